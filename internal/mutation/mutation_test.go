@@ -2,7 +2,6 @@ package mutation
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -14,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/overlay"
 )
 
 var shouldMutate = flag.Bool("mutate", false, "build and run each defect, which takes minutes")
@@ -53,23 +52,14 @@ var (
 
 // writeOverlay returns the path of an overlay file that applies the defect.
 func (defect defect) writeOverlay(t *testing.T) string {
-	sourcePath, err := filepath.Abs(filepath.Join("..", defect.path))
-	testutil.RequireNoError(t, err)
-	source, err := os.ReadFile(sourcePath)
-	testutil.RequireNoError(t, err)
-	text := string(source)
+	var substitutions []overlay.Substitution
 	for pair := range slices.Chunk(defect.replacements, 2) {
-		if !strings.Contains(text, pair[0]) {
-			t.Fatalf("%s does not contain %q; update defect %s in defects_test.go", defect.path, pair[0], defect.name)
-		}
-		text = strings.ReplaceAll(text, pair[0], pair[1])
+		substitutions = append(substitutions, overlay.Substitution{Path: "internal/" + defect.path, Old: pair[0], New: pair[1]})
 	}
-	directory := t.TempDir()
-	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.WriteFile(mutantPath, []byte(text), 0o600))
-	testutil.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	overlayPath, err := overlay.WriteFiles("../..", t.TempDir(), substitutions)
+	if err != nil {
+		t.Fatalf("defect %s in defects_test.go: %v", defect.name, err)
+	}
 	return overlayPath
 }
 

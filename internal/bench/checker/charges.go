@@ -20,10 +20,7 @@ const (
 // findCostOutside returns a class with an allowance whose cost in rho is not within the bounds.
 func (checker *checker) findCostOutside(outcome history.Outcome, minRho, maxRho float64) (class int, rho float64, found bool) {
 	for class, row := range checker.workload.AllowanceClasses {
-		rho = 0
-		if class < len(outcome.CostUnits) {
-			rho = float64(outcome.CostUnits[class]) / workload.UnitsPerRho
-		}
+		rho = float64(getCostUnits(outcome, class)) / workload.UnitsPerRho
 		// The margin is float64's error in computing a bound.
 		if row.Allowance > 0 && !(rho >= minRho*(1-1e-14) && rho <= maxRho) {
 			return class, rho, true

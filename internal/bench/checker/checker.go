@@ -76,8 +76,14 @@ type checker struct {
 	mutex           sync.Mutex // guards the fields below while checks run in parallel
 	result          Result
 	violationCounts map[CheckID]int
+	// accountsResult merges the results of the blocks of accounts.
+	accountsResult Result
 	// pooledNoise is every client's noise, in units of its own σ.
 	pooledNoise squareSum
+}
+
+func newChecker(definition *workload.Workload, record *history.History, models []*population.Model, scope Scope) *checker {
+	return &checker{workload: definition, history: record, models: models, scope: scope, violationCounts: map[CheckID]int{}}
 }
 
 // Scope selects the checks of one part of a history, so that several machines can check it together.
@@ -104,7 +110,7 @@ func Check(definition *workload.Workload, record *history.History) Result {
 
 // CheckScope runs the checks of scope.
 func CheckScope(definition *workload.Workload, record *history.History, scope Scope) Result {
-	checker := &checker{workload: definition, history: record, scope: scope, models: population.ListModels(definition), violationCounts: map[CheckID]int{}}
+	checker := newChecker(definition, record, population.ListModels(definition), scope)
 	if err := checker.validateShape(); err != nil {
 		checker.addViolation(CheckRun, "the history does not fit the workload: %v", err)
 		return checker.result
@@ -113,14 +119,14 @@ func CheckScope(definition *workload.Workload, record *history.History, scope Sc
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	startCheck := func(check func()) { group.Go(func() error { check(); return nil }) }
-	if scope.BeginPosition < scope.EndPosition {
-		startCheck(checker.checkAccounts)
-	}
 	if scope.HasRun {
 		startCheck(checker.checkRun)
 		startCheck(checker.checkTransactions)
 	}
 	startCheck(checker.checkNoiseIndependence)
+	if scope.BeginPosition < scope.EndPosition {
+		checker.startAccountChecks(startCheck)
+	}
 	for _, index := range scope.ModelIndexes {
 		startCheck(func() {
 			modelChecker := modelChecker{checker, checker.models[index], &record.Models[index]}
@@ -136,7 +142,7 @@ func CheckScope(definition *workload.Workload, record *history.History, scope Sc
 	if noise := checker.pooledNoise; !noise.hasUnitVariance() {
 		checker.addViolation(CheckCharge, "the pooled noise has %.4f times the assigned variance, over %.0f samples", noise.getVariance(), noise.sampleCount)
 	}
-	slices.SortFunc(checker.result.Violations, compareViolations)
+	checker.result.AddResult(checker.accountsResult)
 	return checker.result
 }
 

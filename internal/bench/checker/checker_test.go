@@ -26,8 +26,8 @@ type fixture struct {
 	read        *history.BudgetRead
 }
 
-func newFixture(t *testing.T) fixture {
-	definition, record := historytest.Build(t)
+func newFixture(t *testing.T, modifiers ...func(*workload.Workload)) fixture {
+	definition, record := historytest.Build(t, modifiers...)
 	model := &record.Models[0]
 	return fixture{record, definition, model, &model.Attempts[1], &model.Attempts[1].Clients[3], &record.Transactions[1], &record.Reads[1]}
 }
@@ -201,11 +201,12 @@ func revealLateUpload(f fixture) {
 	f.model.Reveals = append(f.model.Reveals, history.Reveal{Attempt: f.attempt.ID, Digest: digest, ShareCount: 16})
 }
 
+func countDenials(f fixture) uint64 {
+	result := checker.Check(f.workload, f.History)
+	return result.HotAdmission.WithRoom - result.HotAdmission.Admitted + result.OtherAdmission.WithRoom - result.OtherAdmission.Admitted
+}
+
 func TestDenialCountsOnlyIfPatientHadRoom(t *testing.T) {
-	countDenials := func(f fixture) uint64 {
-		result := checker.Check(f.workload, f.History)
-		return result.HotAdmission.WithRoom - result.HotAdmission.Admitted + result.OtherAdmission.WithRoom - result.OtherAdmission.Admitted
-	}
 	f := newFixture(t)
 	if count := countDenials(f); count != 0 || f.model.Rounds[1].Denied.IsEmpty() {
 		t.Fatalf("%d of %d denials count, expected none of some", count, f.model.Rounds[1].Denied.GetCardinality())
@@ -231,5 +232,53 @@ func TestDenialCountsOnlyIfPatientHadRoom(t *testing.T) {
 	f.Transactions = append(f.Transactions, history.Transaction{ScheduledTime: 9 * time.Second, DecisionTime: 11 * time.Second, Named: []uint32{denied.Maximum()}})
 	if count := countDenials(f); count != secondShardCount-1 {
 		t.Errorf("with a concurrent hold, %d denials count, expected %d", count, secondShardCount-1)
+	}
+}
+
+func TestHoldOfAnotherAttemptExcusesDenialWhileInEffect(t *testing.T) {
+	const admissionTime = 10*time.Second + historytest.AdmissionDelay
+	for name, testCase := range map[string]struct {
+		joinTime, decisionTime time.Duration
+		isInEffect             bool
+	}{
+		"begins at the admission":      {admissionTime, time.Minute, true},
+		"begins after the admission":   {admissionTime + 1, time.Minute, false},
+		"settles at the admission":     {time.Second, admissionTime - time.Second, true},
+		"settles before the admission": {time.Second, admissionTime - time.Second - 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			// The denied patients stay in the round's own hold, which is no excuse.
+			denied := f.attempt.Contributed
+			f.model.Rounds[1].Denied.Or(denied)
+			other := f.addExpiredAttempt(testCase.decisionTime)
+			other.RoundIndex, other.Unused = 0, denied
+			other.Clients = []history.Client{{JoinTime: testCase.joinTime, AdmissionTime: testCase.joinTime}}
+			if count := countDenials(f); count == 0 || (count < denied.GetCardinality()) != testCase.isInEffect {
+				t.Errorf("%d of %d denials count, with isInEffect %t", count, denied.GetCardinality(), testCase.isInEffect)
+			}
+		})
+	}
+}
+
+func TestEveryAccountOfSeveralBlocksIsCheckedOnce(t *testing.T) {
+	const patientCount = 150_000
+	f := newFixture(t, func(definition *workload.Workload) { definition.PatientCount = patientCount })
+	expectedCount := uint64(len(f.Transactions))
+	for _, attempt := range f.model.Attempts {
+		expectedCount += attempt.Contributed.OrCardinality(attempt.Unused)
+	}
+	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(f)} {
+		if count := result.HotAdmission.Admitted + result.OtherAdmission.Admitted; result.ViolationCount != 0 || count != expectedCount {
+			t.Errorf("violations %v and %d admissions, expected none and %d", result.Violations, count, expectedCount)
+		}
+	}
+	for position := range f.Final.RemainingUnits {
+		f.Final.RemainingUnits[position]++
+	}
+	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(f)} {
+		if result.ViolationCount != patientCount || len(result.Violations) != 20 {
+			t.Errorf("%d violations with %d messages, expected %d with 20", result.ViolationCount, len(result.Violations), patientCount)
+		}
 	}
 }

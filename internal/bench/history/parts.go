@@ -121,14 +121,21 @@ func (model *Model) SelectAccounts(begin, end uint32) Model {
 // SelectAccounts returns the transactions and reads as far as they concern the positions from begin
 // up to end.
 func (record *History) SelectAccounts(begin, end uint32) (selected History) {
-	isOutside := func(position uint32) bool { return position < begin || position >= end }
+	isInside := func(position uint32) bool { return begin <= position && position < end }
+	selectPositions := func(positions []uint32) []uint32 {
+		return slices.DeleteFunc(slices.Clone(positions), func(position uint32) bool { return !isInside(position) })
+	}
 	for _, transaction := range record.Transactions {
-		if transaction.Named = slices.DeleteFunc(slices.Clone(transaction.Named), isOutside); len(transaction.Named) > 0 {
-			transaction.Admitted = slices.DeleteFunc(slices.Clone(transaction.Admitted), isOutside)
+		if slices.ContainsFunc(transaction.Named, isInside) || slices.ContainsFunc(transaction.Admitted, isInside) {
+			transaction.Named, transaction.Admitted = selectPositions(transaction.Named), selectPositions(transaction.Admitted)
 			selected.Transactions = append(selected.Transactions, transaction)
 		}
 	}
-	selected.Reads = slices.DeleteFunc(slices.Clone(record.Reads), func(read BudgetRead) bool { return isOutside(read.Position) })
+	for _, read := range record.Reads {
+		if isInside(read.Position) {
+			selected.Reads = append(selected.Reads, read)
+		}
+	}
 	return selected
 }
 

@@ -51,13 +51,16 @@ type builder struct {
 	weights                   []float32
 }
 
-// Build returns the workload of WorkloadJSON, and a history that passes. After each round, one
-// transaction commits and one contributor's budget is read.
-func Build(t testing.TB) (*workload.Workload, *history.History) {
+// Build returns the workload of WorkloadJSON after modifiers, and a history that passes. After each
+// round, one transaction commits and one contributor's budget is read.
+func Build(t testing.TB, modifiers ...func(*workload.Workload)) (*workload.Workload, *history.History) {
 	t.Helper()
 	definition, err := workload.Parse([]byte(WorkloadJSON))
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, modify := range modifiers {
+		modify(definition)
 	}
 	patients := population.NewPatients(definition)
 	builder := &builder{TB: t, workload: definition, model: population.ListModels(definition)[0], random: rand.New(rand.NewPCG(1, 2))}

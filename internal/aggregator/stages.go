@@ -99,6 +99,7 @@ func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*p
 	if err := runner.reservePatients(ctx, attempt, admission.members); err != nil {
 		return nil, err
 	}
+	trustees.startKeyTransfer(ctx, runner.name, admission.round.GetContext().ListTrustees(), admission.roster)
 	closed, err := runner.collectUploads(ctx, attempt, admission)
 	if err != nil {
 		return nil, err

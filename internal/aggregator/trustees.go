@@ -24,8 +24,6 @@ const (
 	// trusteeCallTimeout allows for a trustee that must first verify a whole roster's keys. A paused
 	// or unreachable trustee fails much sooner, by the connection's pings.
 	trusteeCallTimeout = 30 * time.Second
-	// maxKeyTransferCount allows for a trustee that evicts keys between two calls.
-	maxKeyTransferCount = 2
 )
 
 // trusteeRetryPolicy gives up quickly. A quorum makes up for one trustee, a failed Prepare aborts
@@ -218,31 +216,6 @@ func (clients *trusteeClients) collectSignatures(ctx context.Context, study stri
 		}
 	}
 	return prepared, fmt.Errorf("%d trustees signed, expected at least %d: %w", len(prepared.signatures), clients.committee.GetQuorum(), errors.Join(failures...))
-}
-
-// prepareWithKeys calls PrepareRound, and repeats it with the client keys that the trustee lacks.
-func (process *trusteeProcess) prepareWithKeys(ctx context.Context, request *pomonav1.PrepareRoundRequest, roster *secagg.Roster) (*pomonav1.PrepareRoundResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
-	defer cancel()
-	for transferCount := 0; ; transferCount++ {
-		response, err := transport.RetryValue(ctx, trusteeRetryPolicy, func(ctx context.Context) (*pomonav1.PrepareRoundResponse, error) {
-			return process.PrepareRound(ctx, request)
-		})
-		missingIndexes := response.GetMissingKeyIndexes()
-		if err != nil || len(missingIndexes) == 0 {
-			return response, err
-		}
-		if transferCount == maxKeyTransferCount {
-			return nil, fmt.Errorf("%d client keys are still missing after %d transfers", len(missingIndexes), transferCount)
-		}
-		if clientCount := roster.GetClientCount(); len(missingIndexes) > clientCount || int(slices.Max(missingIndexes)) >= clientCount {
-			return nil, fmt.Errorf("missing_key_indexes has %d indexes up to %d, but the roster has %d clients", len(missingIndexes), slices.Max(missingIndexes), clientCount)
-		}
-		request.SignedKeys = make([][]byte, len(missingIndexes))
-		for position, clientIndex := range missingIndexes {
-			request.SignedKeys[position] = roster.GetEntry(int(clientIndex)).Key.Signed
-		}
-	}
 }
 
 // unmaskSum asks every trustee with a package in the commit for its shares, and unmasks as soon as

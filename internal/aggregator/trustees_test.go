@@ -20,6 +20,8 @@ const (
 	noFault trusteeFault = iota
 	// faultSilent answers no call, like a paused process.
 	faultSilent
+	// faultAddKeysRefused is a trustee of a release without AddClientKeys.
+	faultAddKeysRefused
 	faultPrepareUnavailable
 	faultRevealUnavailable
 	// faultAccusing reports every client's shares as invalid, repeatedly.
@@ -33,6 +35,8 @@ type faultyTrustee struct {
 	pomonav1connect.TrusteeServiceClient
 	fault       atomic.Int32
 	revealCount atomic.Int32
+	// addedKeyCount and preparedKeyCount count the signed keys in AddClientKeys and in PrepareRound.
+	addedKeyCount, preparedKeyCount atomic.Int32
 }
 
 func (trustee *faultyTrustee) hasFault(fault trusteeFault) bool {
@@ -46,7 +50,16 @@ func (trustee *faultyTrustee) GetNonce(ctx context.Context, request *pomonav1.Ge
 	return trustee.TrusteeServiceClient.GetNonce(ctx, request)
 }
 
+func (trustee *faultyTrustee) AddClientKeys(ctx context.Context, request *pomonav1.AddClientKeysRequest) (*pomonav1.AddClientKeysResponse, error) {
+	if trustee.hasFault(faultAddKeysRefused) {
+		return nil, apierror.New(apierror.PermissionDenied, "injected by the test")
+	}
+	defer trustee.addedKeyCount.Add(int32(len(request.GetSignedKeys())))
+	return trustee.TrusteeServiceClient.AddClientKeys(ctx, request)
+}
+
 func (trustee *faultyTrustee) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
+	trustee.preparedKeyCount.Add(int32(len(request.GetSignedKeys())))
 	switch {
 	case trustee.hasFault(faultPrepareUnavailable):
 		return nil, apierror.New(apierror.Unavailable, "injected by the test")
@@ -70,15 +83,45 @@ func (trustee *faultyTrustee) RevealShares(ctx context.Context, request *pomonav
 	return response, err
 }
 
-func TestTrusteeFaults(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
+// startWithFaultyTrustees starts an aggregator whose calls pass through the returned trustees.
+func (cluster *testCluster) startWithFaultyTrustees(t *testing.T) *[4]faultyTrustee {
 	var trustees [4]faultyTrustee
 	cluster.startAggregator(t, "only", func(started *aggregator) {
 		for index, processes := range started.trustees.current.processes {
 			trustees[index].TrusteeServiceClient, processes[0].TrusteeServiceClient = processes[0].TrusteeServiceClient, &trustees[index]
 		}
 	})
+	return &trustees
+}
+
+func TestTrusteesGetKeysBeforeTheUploads(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	trustees := cluster.startWithFaultyTrustees(t)
+	// The quorum needs trustee 2, which can get the keys only in PrepareRound.
+	trustees[2].fault.Store(int32(faultAddKeysRefused))
+	trustees[3].fault.Store(int32(faultPrepareUnavailable))
+	study := cluster.createStudy(t, "keys", threeHospitals, smallParameterCount, nil)
+	joined := study.joinClients(study.awaitAttempt(nil), study.clients)
+	pollUntil(t, func(context.Context) error {
+		if count := int(trustees[0].addedKeyCount.Load() + trustees[1].addedKeyCount.Load()); count != 2*len(joined) {
+			return fmt.Errorf("trustees 0 and 1 got %d keys in AddClientKeys, expected %d", count, 2*len(joined))
+		}
+		return nil
+	})
+	study.uploadVectors(joined)
+	study.waitForRelease(joined)
+	for index, expectedCount := range []int{0, 0, len(joined)} {
+		if count := int(trustees[index].preparedKeyCount.Load()); count != expectedCount {
+			t.Errorf("trustee %d got %d keys in PrepareRound, expected %d", index, count, expectedCount)
+		}
+	}
+}
+
+func TestTrusteeFaults(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	trustees := cluster.startWithFaultyTrustees(t)
 	setFaults := func(faults [4]trusteeFault) {
 		for index, fault := range faults {
 			trustees[index].fault.Store(int32(fault))

@@ -38,7 +38,7 @@ var expectedRolesByServer = map[identity.Role]map[string]string{
 		"AwaitAttempt": "client", "Join": "client", "GetClientKeys": "client", "ConnectStudy": "client", "AwaitSum": "client",
 		"ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
 	},
-	identity.RoleTrustee: {"GetNonce": "aggregator", "PrepareRound": "aggregator", "RevealShares": "aggregator"},
+	identity.RoleTrustee: {"GetNonce": "aggregator", "AddClientKeys": "aggregator", "PrepareRound": "aggregator", "RevealShares": "aggregator"},
 }
 
 // listCalls returns "METHOD PATH" of every call that any server has.

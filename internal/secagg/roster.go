@@ -118,7 +118,8 @@ func (roster *Roster) checkEpoch(epoch identity.Epoch) error {
 // compactEntrySize is the size of one client in PrepareRoundRequest.roster.
 const compactEntrySize = sha256.Size + NonceSize
 
-func (roster *Roster) encodeCompact() []byte {
+// EncodeCompact returns the roster as trustees receive it: each entry's key ID and join nonce.
+func (roster *Roster) EncodeCompact() []byte {
 	encoded := make([]byte, 0, len(roster.entries)*compactEntrySize)
 	for _, entry := range roster.entries {
 		encoded = append(append(encoded, entry.Key.ID[:]...), entry.JoinNonce[:]...)

@@ -217,7 +217,7 @@ func (round *Round) buildClosedRound(survived []bool, honestCount int) *ClosedRo
 		MaskedSum:           round.maskedSum,
 		HonestSurvivorCount: honestCount,
 		encodedRecord:       record.EncodeBytes(),
-		compactRoster:       round.roster.encodeCompact(),
+		compactRoster:       round.roster.EncodeCompact(),
 		sealedShares:        sealedShares,
 	}
 }

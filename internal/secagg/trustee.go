@@ -79,6 +79,16 @@ func (trustee *Trustee) AddClientKey(key *identity.ClientKey) error {
 	return nil
 }
 
+// ListMissingKeys returns the indexes of the clients in compactRoster, a result of
+// Roster.EncodeCompact, whose keys are not cached.
+func (trustee *Trustee) ListMissingKeys(compactRoster []byte) ([]uint32, error) {
+	if size := len(compactRoster); size%compactEntrySize != 0 || size > MaxClientCount*compactEntrySize {
+		return nil, fmt.Errorf("roster has %d bytes, expected %d for each of at most %d clients", size, compactEntrySize, MaxClientCount)
+	}
+	_, _, missingIndexes := trustee.resolveRoster(compactRoster)
+	return missingIndexes, nil
+}
+
 // Prepare runs every check on a survivor set, and then signs its digest and
 // seals the shares that Reveal will return. Missing keys and bad shares are
 // reported in the response instead. It ignores request.SignedKeys, which the

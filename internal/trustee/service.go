@@ -30,7 +30,8 @@ type service struct {
 	manifests  *identity.ManifestStore
 	membership atomic.Pointer[membership]
 	ledger     ledgerReader
-	prepares   *semaphore.Weighted
+	// keyAdditions is separate from prepares, so that optional calls cannot displace required ones.
+	prepares, keyAdditions *semaphore.Weighted
 	// keyMutex serializes batches of new keys. At the start of an epoch every
 	// study brings the same keys at once, and only the first should verify them.
 	keyMutex sync.Mutex
@@ -66,6 +67,29 @@ func (service *service) GetNonce(context.Context, *pomonav1.GetNonceRequest) (*p
 	return &pomonav1.GetNonceResponse{Nonce: nonce[:]}, nil
 }
 
+func (service *service) AddClientKeys(ctx context.Context, request *pomonav1.AddClientKeysRequest) (*pomonav1.AddClientKeysResponse, error) {
+	if !service.keyAdditions.TryAcquire(1) {
+		return nil, apierror.New(apierror.Overloaded, "%d AddClientKeys calls are in progress", maxConcurrentPrepares)
+	}
+	defer service.keyAdditions.Release(1)
+
+	if keyCount := len(request.GetSignedKeys()); keyCount > secagg.MaxClientCount {
+		return nil, reportRefusal(ctx, fmt.Errorf("signed_keys has %d keys, expected at most %d", keyCount, secagg.MaxClientCount))
+	}
+	member, err := service.getMembership()
+	if err != nil {
+		return nil, reportRefusal(ctx, err)
+	}
+	if err := service.verifyClientKeys(member, request.GetSignedKeys()); err != nil {
+		return nil, reportRefusal(ctx, err)
+	}
+	missingIndexes, err := member.ListMissingKeys(request.GetRoster())
+	if err != nil {
+		return nil, reportRefusal(ctx, err)
+	}
+	return &pomonav1.AddClientKeysResponse{MissingKeyIndexes: missingIndexes}, nil
+}
+
 func (service *service) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
 	if !service.prepares.TryAcquire(1) {
 		return nil, apierror.New(apierror.Overloaded, "%d PrepareRound calls are in progress", maxConcurrentPrepares)
@@ -87,7 +111,7 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 	if err != nil {
 		return nil, reportRefusal(ctx, err)
 	}
-	if err := service.addClientKeys(member, request.GetSignedKeys()); err != nil {
+	if err := service.verifyClientKeys(member, request.GetSignedKeys()); err != nil {
 		return nil, reportRefusal(ctx, err)
 	}
 	response, err := member.Prepare(request, study)
@@ -100,9 +124,9 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 	return response, nil
 }
 
-// addClientKeys verifies the new keys against the manifest, in parallel. It does
+// verifyClientKeys verifies the new keys against the manifest, in parallel. It does
 // not stop when the caller gives up, so that the caller's retry finds them cached.
-func (service *service) addClientKeys(member *membership, signedKeys [][]byte) error {
+func (service *service) verifyClientKeys(member *membership, signedKeys [][]byte) error {
 	if len(signedKeys) == 0 {
 		return nil
 	}

@@ -54,16 +54,22 @@ func NewServerOptions(local *identity.Identity, keys *identity.TrusteeKeys, ledg
 	if err != nil {
 		return transport.ServerOptions{}, err
 	}
-	service := &service{manifests: local.ManifestStore, ledger: ledgerReader{client: ledger}, prepares: semaphore.NewWeighted(maxConcurrentPrepares)}
+	service := &service{
+		manifests:    local.ManifestStore,
+		ledger:       ledgerReader{client: ledger},
+		prepares:     semaphore.NewWeighted(maxConcurrentPrepares),
+		keyAdditions: semaphore.NewWeighted(maxConcurrentPrepares),
+	}
 	service.membership.Store(&membership{trustee, manifest})
 	_, handler := pomonav1connect.NewTrusteeServiceHandler(service, transport.NewHandlerOptions(), connect.WithHandlerOptions(handlerOptions...))
 	return transport.ServerOptions{
 		Identity: local,
 		Handler:  handler,
 		Permissions: transport.Permissions{
-			pomonav1connect.TrusteeServiceGetNonceProcedure:     {identity.RoleAggregator},
-			pomonav1connect.TrusteeServicePrepareRoundProcedure: {identity.RoleAggregator},
-			pomonav1connect.TrusteeServiceRevealSharesProcedure: {identity.RoleAggregator},
+			pomonav1connect.TrusteeServiceGetNonceProcedure:      {identity.RoleAggregator},
+			pomonav1connect.TrusteeServiceAddClientKeysProcedure: {identity.RoleAggregator},
+			pomonav1connect.TrusteeServicePrepareRoundProcedure:  {identity.RoleAggregator},
+			pomonav1connect.TrusteeServiceRevealSharesProcedure:  {identity.RoleAggregator},
 		},
 	}, nil
 }

@@ -182,6 +182,36 @@ func TestTrusteeRefusesContextWithoutItsNonce(t *testing.T) {
 	requireRefusal(t, err, apierror.Stale, "stale trustee nonce")
 }
 
+func TestAddedKeysAreNotMissingAtPrepare(t *testing.T) {
+	cluster := startCluster(t)
+	attempt := cluster.startAttempt(1, 1)
+	request := &pomonav1.AddClientKeysRequest{Roster: attempt.Roster.EncodeCompact()}
+	for _, expectedCount := range []int{attempt.Roster.GetClientCount(), 0} {
+		response, err := cluster.trustees[0].AddClientKeys(t.Context(), request)
+		if err != nil || len(response.GetMissingKeyIndexes()) != expectedCount {
+			t.Fatalf("response %v, error %v; expected %d missing_key_indexes", response, err, expectedCount)
+		}
+		for _, clientIndex := range response.GetMissingKeyIndexes() {
+			request.SignedKeys = append(request.SignedKeys, attempt.Roster.GetEntry(int(clientIndex)).Key.Signed)
+		}
+	}
+	if response, err := cluster.trustees[0].PrepareRound(t.Context(), attempt.FinishUploads(t).BuildPrepareRequest(0)); err != nil || response.GetSignature() == nil {
+		t.Errorf("response %v, error %v; expected a signature", response, err)
+	}
+}
+
+func TestAddClientKeysRefusesMalformedRequests(t *testing.T) {
+	cluster := startCluster(t)
+	for expectedText, request := range map[string]*pomonav1.AddClientKeysRequest{
+		"roster has 47 bytes":        {Roster: make([]byte, 47)},
+		"at most 32768 clients":      {Roster: make([]byte, 48*(secagg.MaxClientCount+1))},
+		"signed_keys has 32769 keys": {SignedKeys: make([][]byte, secagg.MaxClientCount+1)},
+	} {
+		_, err := cluster.trustees[0].AddClientKeys(t.Context(), request)
+		requireRefusal(t, err, apierror.InvalidArgument, expectedText)
+	}
+}
+
 func TestTrusteeRefusesSubstitutedKey(t *testing.T) {
 	cluster := startCluster(t)
 	original, operatorKey := cluster.Members[0].Key, identity.GenerateExchangeKey()
@@ -210,6 +240,8 @@ func TestTrusteeRefusesSubstitutedKey(t *testing.T) {
 			attempt := cluster.StartAttempt(t, cluster.newContext(1, 1), members)
 			closed := attempt.FinishUploads(t)
 			_, err = cluster.sendPrepare(0, attempt, closed)
+			requireRefusal(t, err, apierror.InvalidArgument, "signed_keys[")
+			_, err = cluster.trustees[0].AddClientKeys(t.Context(), &pomonav1.AddClientKeysRequest{Roster: attempt.Roster.EncodeCompact(), SignedKeys: [][]byte{signed}})
 			requireRefusal(t, err, apierror.InvalidArgument, "signed_keys[")
 
 			// The genuine key does not stand in for the substitute's ID.
@@ -305,9 +337,10 @@ func TestOnlyAggregatorsMayCall(t *testing.T) {
 		}
 		client := cluster.newClient(principal.String(), cluster.servers[0].GetAddress())
 		_, nonceErr := client.GetNonce(t.Context(), &pomonav1.GetNonceRequest{})
+		_, addErr := client.AddClientKeys(t.Context(), &pomonav1.AddClientKeysRequest{})
 		_, prepareErr := client.PrepareRound(t.Context(), &pomonav1.PrepareRoundRequest{})
 		_, revealErr := client.RevealShares(t.Context(), &pomonav1.RevealSharesRequest{})
-		for _, err := range []error{nonceErr, prepareErr, revealErr} {
+		for _, err := range []error{nonceErr, addErr, prepareErr, revealErr} {
 			if connect.CodeOf(err) != connect.CodePermissionDenied {
 				t.Errorf("%s: error %v, expected permission denied", principal, err)
 			}

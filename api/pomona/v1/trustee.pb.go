@@ -102,6 +102,106 @@ func (x *GetNonceResponse) GetNonce() []byte {
 	return nil
 }
 
+type AddClientKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PrepareRoundRequest.
+	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The signed client keys that an earlier response listed as missing.
+	SignedKeys    [][]byte `protobuf:"bytes,2,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddClientKeysRequest) Reset() {
+	*x = AddClientKeysRequest{}
+	mi := &file_pomona_v1_trustee_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddClientKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddClientKeysRequest) ProtoMessage() {}
+
+func (x *AddClientKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_trustee_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddClientKeysRequest.ProtoReflect.Descriptor instead.
+func (*AddClientKeysRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AddClientKeysRequest) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *AddClientKeysRequest) GetSignedKeys() [][]byte {
+	if x != nil {
+		return x.SignedKeys
+	}
+	return nil
+}
+
+type AddClientKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Roster indexes of the clients whose signed keys this trustee lacks. Repeat
+	// the request with those keys.
+	MissingKeyIndexes []uint32 `protobuf:"varint,1,rep,packed,name=missing_key_indexes,json=missingKeyIndexes,proto3" json:"missing_key_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AddClientKeysResponse) Reset() {
+	*x = AddClientKeysResponse{}
+	mi := &file_pomona_v1_trustee_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddClientKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddClientKeysResponse) ProtoMessage() {}
+
+func (x *AddClientKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_trustee_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddClientKeysResponse.ProtoReflect.Descriptor instead.
+func (*AddClientKeysResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AddClientKeysResponse) GetMissingKeyIndexes() []uint32 {
+	if x != nil {
+		return x.MissingKeyIndexes
+	}
+	return nil
+}
+
 type PrepareRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unmasking record: the context, the survivors and the hashes of their
@@ -119,7 +219,7 @@ type PrepareRoundRequest struct {
 
 func (x *PrepareRoundRequest) Reset() {
 	*x = PrepareRoundRequest{}
-	mi := &file_pomona_v1_trustee_proto_msgTypes[2]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +231,7 @@ func (x *PrepareRoundRequest) String() string {
 func (*PrepareRoundRequest) ProtoMessage() {}
 
 func (x *PrepareRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_trustee_proto_msgTypes[2]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +244,7 @@ func (x *PrepareRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRoundRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrepareRoundRequest) GetRecord() []byte {
@@ -195,7 +295,7 @@ type PrepareRoundResponse struct {
 
 func (x *PrepareRoundResponse) Reset() {
 	*x = PrepareRoundResponse{}
-	mi := &file_pomona_v1_trustee_proto_msgTypes[3]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +307,7 @@ func (x *PrepareRoundResponse) String() string {
 func (*PrepareRoundResponse) ProtoMessage() {}
 
 func (x *PrepareRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_trustee_proto_msgTypes[3]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +320,7 @@ func (x *PrepareRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRoundResponse.ProtoReflect.Descriptor instead.
 func (*PrepareRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrepareRoundResponse) GetSignature() []byte {
@@ -262,7 +362,7 @@ type RevealSharesRequest struct {
 
 func (x *RevealSharesRequest) Reset() {
 	*x = RevealSharesRequest{}
-	mi := &file_pomona_v1_trustee_proto_msgTypes[4]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +374,7 @@ func (x *RevealSharesRequest) String() string {
 func (*RevealSharesRequest) ProtoMessage() {}
 
 func (x *RevealSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_trustee_proto_msgTypes[4]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +387,7 @@ func (x *RevealSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealSharesRequest.ProtoReflect.Descriptor instead.
 func (*RevealSharesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevealSharesRequest) GetAttempt() *AttemptID {
@@ -314,7 +414,7 @@ type RevealSharesResponse struct {
 
 func (x *RevealSharesResponse) Reset() {
 	*x = RevealSharesResponse{}
-	mi := &file_pomona_v1_trustee_proto_msgTypes[5]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +426,7 @@ func (x *RevealSharesResponse) String() string {
 func (*RevealSharesResponse) ProtoMessage() {}
 
 func (x *RevealSharesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_trustee_proto_msgTypes[5]
+	mi := &file_pomona_v1_trustee_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +439,7 @@ func (x *RevealSharesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealSharesResponse.ProtoReflect.Descriptor instead.
 func (*RevealSharesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevealSharesResponse) GetShares() []byte {
@@ -356,7 +456,13 @@ const file_pomona_v1_trustee_proto_rawDesc = "" +
 	"\x17pomona/v1/trustee.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\"\x11\n" +
 	"\x0fGetNonceRequest\"(\n" +
 	"\x10GetNonceResponse\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\x8b\x01\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"O\n" +
+	"\x14AddClientKeysRequest\x12\x16\n" +
+	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1f\n" +
+	"\vsigned_keys\x18\x02 \x03(\fR\n" +
+	"signedKeys\"G\n" +
+	"\x15AddClientKeysResponse\x12.\n" +
+	"\x13missing_key_indexes\x18\x01 \x03(\rR\x11missingKeyIndexes\"\x8b\x01\n" +
 	"\x13PrepareRoundRequest\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12#\n" +
@@ -372,9 +478,10 @@ const file_pomona_v1_trustee_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\".\n" +
 	"\x14RevealSharesResponse\x12\x16\n" +
-	"\x06shares\x18\x01 \x01(\fR\x06shares2\xf7\x01\n" +
+	"\x06shares\x18\x01 \x01(\fR\x06shares2\xcb\x02\n" +
 	"\x0eTrusteeService\x12C\n" +
-	"\bGetNonce\x12\x1a.pomona.v1.GetNonceRequest\x1a\x1b.pomona.v1.GetNonceResponse\x12O\n" +
+	"\bGetNonce\x12\x1a.pomona.v1.GetNonceRequest\x1a\x1b.pomona.v1.GetNonceResponse\x12R\n" +
+	"\rAddClientKeys\x12\x1f.pomona.v1.AddClientKeysRequest\x1a .pomona.v1.AddClientKeysResponse\x12O\n" +
 	"\fPrepareRound\x12\x1e.pomona.v1.PrepareRoundRequest\x1a\x1f.pomona.v1.PrepareRoundResponse\x12O\n" +
 	"\fRevealShares\x12\x1e.pomona.v1.RevealSharesRequest\x1a\x1f.pomona.v1.RevealSharesResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
@@ -390,26 +497,30 @@ func file_pomona_v1_trustee_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_trustee_proto_rawDescData
 }
 
-var file_pomona_v1_trustee_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_pomona_v1_trustee_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pomona_v1_trustee_proto_goTypes = []any{
-	(*GetNonceRequest)(nil),      // 0: pomona.v1.GetNonceRequest
-	(*GetNonceResponse)(nil),     // 1: pomona.v1.GetNonceResponse
-	(*PrepareRoundRequest)(nil),  // 2: pomona.v1.PrepareRoundRequest
-	(*PrepareRoundResponse)(nil), // 3: pomona.v1.PrepareRoundResponse
-	(*RevealSharesRequest)(nil),  // 4: pomona.v1.RevealSharesRequest
-	(*RevealSharesResponse)(nil), // 5: pomona.v1.RevealSharesResponse
-	(*AttemptID)(nil),            // 6: pomona.v1.AttemptID
+	(*GetNonceRequest)(nil),       // 0: pomona.v1.GetNonceRequest
+	(*GetNonceResponse)(nil),      // 1: pomona.v1.GetNonceResponse
+	(*AddClientKeysRequest)(nil),  // 2: pomona.v1.AddClientKeysRequest
+	(*AddClientKeysResponse)(nil), // 3: pomona.v1.AddClientKeysResponse
+	(*PrepareRoundRequest)(nil),   // 4: pomona.v1.PrepareRoundRequest
+	(*PrepareRoundResponse)(nil),  // 5: pomona.v1.PrepareRoundResponse
+	(*RevealSharesRequest)(nil),   // 6: pomona.v1.RevealSharesRequest
+	(*RevealSharesResponse)(nil),  // 7: pomona.v1.RevealSharesResponse
+	(*AttemptID)(nil),             // 8: pomona.v1.AttemptID
 }
 var file_pomona_v1_trustee_proto_depIdxs = []int32{
-	6, // 0: pomona.v1.RevealSharesRequest.attempt:type_name -> pomona.v1.AttemptID
+	8, // 0: pomona.v1.RevealSharesRequest.attempt:type_name -> pomona.v1.AttemptID
 	0, // 1: pomona.v1.TrusteeService.GetNonce:input_type -> pomona.v1.GetNonceRequest
-	2, // 2: pomona.v1.TrusteeService.PrepareRound:input_type -> pomona.v1.PrepareRoundRequest
-	4, // 3: pomona.v1.TrusteeService.RevealShares:input_type -> pomona.v1.RevealSharesRequest
-	1, // 4: pomona.v1.TrusteeService.GetNonce:output_type -> pomona.v1.GetNonceResponse
-	3, // 5: pomona.v1.TrusteeService.PrepareRound:output_type -> pomona.v1.PrepareRoundResponse
-	5, // 6: pomona.v1.TrusteeService.RevealShares:output_type -> pomona.v1.RevealSharesResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	2, // 2: pomona.v1.TrusteeService.AddClientKeys:input_type -> pomona.v1.AddClientKeysRequest
+	4, // 3: pomona.v1.TrusteeService.PrepareRound:input_type -> pomona.v1.PrepareRoundRequest
+	6, // 4: pomona.v1.TrusteeService.RevealShares:input_type -> pomona.v1.RevealSharesRequest
+	1, // 5: pomona.v1.TrusteeService.GetNonce:output_type -> pomona.v1.GetNonceResponse
+	3, // 6: pomona.v1.TrusteeService.AddClientKeys:output_type -> pomona.v1.AddClientKeysResponse
+	5, // 7: pomona.v1.TrusteeService.PrepareRound:output_type -> pomona.v1.PrepareRoundResponse
+	7, // 8: pomona.v1.TrusteeService.RevealShares:output_type -> pomona.v1.RevealSharesResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -427,7 +538,7 @@ func file_pomona_v1_trustee_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_trustee_proto_rawDesc), len(file_pomona_v1_trustee_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -115,6 +115,15 @@ func (tap *Tap) GetNonce(ctx context.Context, request *pomonav1.GetNonceRequest)
 	return upstream.GetNonce(ctx, request)
 }
 
+// AddClientKeys implements pomonav1connect.TrusteeServiceHandler.
+func (tap *Tap) AddClientKeys(ctx context.Context, request *pomonav1.AddClientKeysRequest) (*pomonav1.AddClientKeysResponse, error) {
+	upstream, err := tap.getUpstream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return upstream.AddClientKeys(ctx, request)
+}
+
 // PrepareRound implements pomonav1connect.TrusteeServiceHandler.
 func (tap *Tap) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
 	upstream, err := tap.getUpstream(ctx)

@@ -35,6 +35,9 @@ const (
 const (
 	// TrusteeServiceGetNonceProcedure is the fully-qualified name of the TrusteeService's GetNonce RPC.
 	TrusteeServiceGetNonceProcedure = "/pomona.v1.TrusteeService/GetNonce"
+	// TrusteeServiceAddClientKeysProcedure is the fully-qualified name of the TrusteeService's
+	// AddClientKeys RPC.
+	TrusteeServiceAddClientKeysProcedure = "/pomona.v1.TrusteeService/AddClientKeys"
 	// TrusteeServicePrepareRoundProcedure is the fully-qualified name of the TrusteeService's
 	// PrepareRound RPC.
 	TrusteeServicePrepareRoundProcedure = "/pomona.v1.TrusteeService/PrepareRound"
@@ -48,6 +51,10 @@ type TrusteeServiceClient interface {
 	// GetNonce returns the nonce that a new context must hold for this trustee
 	// process to prepare it. It changes at every start and periodically.
 	GetNonce(context.Context, *v1.GetNonceRequest) (*v1.GetNonceResponse, error)
+	// AddClientKeys verifies and caches a roster's keys while its clients train,
+	// so that PrepareRound need not. It is optional, and grants nothing. An
+	// invalid key fails with ERROR_REASON_INVALID_ARGUMENT.
+	AddClientKeys(context.Context, *v1.AddClientKeysRequest) (*v1.AddClientKeysResponse, error)
 	// PrepareRound checks one survivor set and signs its digest. An identical
 	// retry succeeds. A stale nonce fails with ERROR_REASON_STALE, a second
 	// survivor set with CONFLICT, and any other refusal with INVALID_ARGUMENT.
@@ -74,6 +81,12 @@ func NewTrusteeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(trusteeServiceMethods.ByName("GetNonce")),
 			connect.WithClientOptions(opts...),
 		),
+		addClientKeys: connect.NewClient[v1.AddClientKeysRequest, v1.AddClientKeysResponse](
+			httpClient,
+			baseURL+TrusteeServiceAddClientKeysProcedure,
+			connect.WithSchema(trusteeServiceMethods.ByName("AddClientKeys")),
+			connect.WithClientOptions(opts...),
+		),
 		prepareRound: connect.NewClient[v1.PrepareRoundRequest, v1.PrepareRoundResponse](
 			httpClient,
 			baseURL+TrusteeServicePrepareRoundProcedure,
@@ -91,14 +104,24 @@ func NewTrusteeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // trusteeServiceClient implements TrusteeServiceClient.
 type trusteeServiceClient struct {
-	getNonce     *connect.Client[v1.GetNonceRequest, v1.GetNonceResponse]
-	prepareRound *connect.Client[v1.PrepareRoundRequest, v1.PrepareRoundResponse]
-	revealShares *connect.Client[v1.RevealSharesRequest, v1.RevealSharesResponse]
+	getNonce      *connect.Client[v1.GetNonceRequest, v1.GetNonceResponse]
+	addClientKeys *connect.Client[v1.AddClientKeysRequest, v1.AddClientKeysResponse]
+	prepareRound  *connect.Client[v1.PrepareRoundRequest, v1.PrepareRoundResponse]
+	revealShares  *connect.Client[v1.RevealSharesRequest, v1.RevealSharesResponse]
 }
 
 // GetNonce calls pomona.v1.TrusteeService.GetNonce.
 func (c *trusteeServiceClient) GetNonce(ctx context.Context, req *v1.GetNonceRequest) (*v1.GetNonceResponse, error) {
 	response, err := c.getNonce.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddClientKeys calls pomona.v1.TrusteeService.AddClientKeys.
+func (c *trusteeServiceClient) AddClientKeys(ctx context.Context, req *v1.AddClientKeysRequest) (*v1.AddClientKeysResponse, error) {
+	response, err := c.addClientKeys.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -128,6 +151,10 @@ type TrusteeServiceHandler interface {
 	// GetNonce returns the nonce that a new context must hold for this trustee
 	// process to prepare it. It changes at every start and periodically.
 	GetNonce(context.Context, *v1.GetNonceRequest) (*v1.GetNonceResponse, error)
+	// AddClientKeys verifies and caches a roster's keys while its clients train,
+	// so that PrepareRound need not. It is optional, and grants nothing. An
+	// invalid key fails with ERROR_REASON_INVALID_ARGUMENT.
+	AddClientKeys(context.Context, *v1.AddClientKeysRequest) (*v1.AddClientKeysResponse, error)
 	// PrepareRound checks one survivor set and signs its digest. An identical
 	// retry succeeds. A stale nonce fails with ERROR_REASON_STALE, a second
 	// survivor set with CONFLICT, and any other refusal with INVALID_ARGUMENT.
@@ -150,6 +177,12 @@ func NewTrusteeServiceHandler(svc TrusteeServiceHandler, opts ...connect.Handler
 		connect.WithSchema(trusteeServiceMethods.ByName("GetNonce")),
 		connect.WithHandlerOptions(opts...),
 	)
+	trusteeServiceAddClientKeysHandler := connect.NewUnaryHandlerSimple(
+		TrusteeServiceAddClientKeysProcedure,
+		svc.AddClientKeys,
+		connect.WithSchema(trusteeServiceMethods.ByName("AddClientKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	trusteeServicePrepareRoundHandler := connect.NewUnaryHandlerSimple(
 		TrusteeServicePrepareRoundProcedure,
 		svc.PrepareRound,
@@ -166,6 +199,8 @@ func NewTrusteeServiceHandler(svc TrusteeServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case TrusteeServiceGetNonceProcedure:
 			trusteeServiceGetNonceHandler.ServeHTTP(w, r)
+		case TrusteeServiceAddClientKeysProcedure:
+			trusteeServiceAddClientKeysHandler.ServeHTTP(w, r)
 		case TrusteeServicePrepareRoundProcedure:
 			trusteeServicePrepareRoundHandler.ServeHTTP(w, r)
 		case TrusteeServiceRevealSharesProcedure:
@@ -181,6 +216,10 @@ type UnimplementedTrusteeServiceHandler struct{}
 
 func (UnimplementedTrusteeServiceHandler) GetNonce(context.Context, *v1.GetNonceRequest) (*v1.GetNonceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.TrusteeService.GetNonce is not implemented"))
+}
+
+func (UnimplementedTrusteeServiceHandler) AddClientKeys(context.Context, *v1.AddClientKeysRequest) (*v1.AddClientKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.TrusteeService.AddClientKeys is not implemented"))
 }
 
 func (UnimplementedTrusteeServiceHandler) PrepareRound(context.Context, *v1.PrepareRoundRequest) (*v1.PrepareRoundResponse, error) {

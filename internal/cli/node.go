@@ -63,7 +63,8 @@ func (app *application) newNodeAddCommand() *cobra.Command {
 	return app.completeUpdateCommand(&cobra.Command{
 		Use:   "add ID=HOST:PORT[@ZONE]...",
 		Short: "Give running nodes their share of the replicas",
-		Long: `Give running nodes their share of the replicas and leaders.
+		Long: `Give running nodes their share of the replicas and leaders. It waits only for the replicas. A leader
+hands over a few seconds later, unless the new replica lags or its node is much slower.
 
 Start each with 'pomona ledger run' first, and do not run 'pomona ledger init' on it.
 A drained node becomes active again. Without @ZONE, a known node keeps its zone.`,
@@ -134,7 +135,7 @@ func (app *application) completeUpdateCommand(command *cobra.Command, parseReque
 		result.PlacementVersion = status.PlacementVersion
 		return app.printResult(result, func(writer io.Writer) {
 			printNodes(writer, health.NewReport(status).Nodes)
-			fmt.Fprintln(writer, "\nThe replicas have moved.")
+			fmt.Fprintln(writer, "\nThe replicas have moved. Leaders may still be moving: 'pomona status' shows them.")
 		})
 	})
 	return command

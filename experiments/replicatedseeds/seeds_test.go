@@ -1,213 +1,153 @@
 package replicatedseeds
 
 import (
-	"flag"
-	"fmt"
-	"math/bits"
+	"bytes"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/bench/population"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
-	"github.com/pomona-consortium/pomona/internal/encoding"
+	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/kernel"
-	"github.com/pomona-consortium/pomona/internal/secagg"
-	"github.com/pomona-consortium/pomona/internal/secagg/secaggtest"
 	"github.com/pomona-consortium/pomona/internal/testutil"
 )
 
-var (
-	workloadPath = flag.String("workload", "../../workloads/smoke.json", "workload whose rounds BenchmarkWorkload runs")
+const (
+	vectorLength = minRangeLength + 67
+	maskedLength = vectorLength + 4
 )
 
-// cost is the single-threaded time of each party, and the bytes that trustees reveal.
-type cost struct {
-	clients, trustees, aggregator time.Duration
-	revealedBytes                 int
+// fault replaces a trustee's correct reveal.
+type fault func(maskSum []byte) ([]byte, error)
+
+func failCall([]byte) ([]byte, error) { return nil, apierror.New(apierror.Unavailable, "injected") }
+
+func truncateSum(maskSum []byte) ([]byte, error) { return maskSum[1:], nil }
+
+func reverseSum(maskSum []byte) ([]byte, error) {
+	slices.Reverse(maskSum)
+	return maskSum, nil
 }
 
-func measureStep(total *time.Duration, step func()) {
-	startTime := time.Now()
-	step()
-	*total += time.Since(startTime)
-}
-
-func fillVector(vector []uint32, client int) {
-	for index := range vector {
-		vector[index] = uint32(client*index + 1)
+// runRound unmasks three clients' sum, and ends the test if a returned sum is wrong.
+func runRound(t *testing.T, trusteeCount int, signerIndexes []int, faultsByTrustee map[int]fault) (callCount int, err error) {
+	t.Helper()
+	maskedSum, expectedSum, packages := make([]uint32, maskedLength), make([]uint32, vectorLength), make([][]byte, trusteeCount)
+	for index := range expectedSum {
+		expectedSum[index], maskedSum[index] = uint32(index), uint32(index)
 	}
-}
-
-// runReplicatedRound checks that the survivors' sum is exact.
-func runReplicatedRound(t testing.TB, trusteeCount int, availableTrustees []int, survivorCount, length int) (spent cost) {
-	scheme, context := NewScheme(trusteeCount), []byte("context")
-	vector, sum, expected := make([]uint32, length), make([]uint32, length), make([]uint32, length)
-	received := make([][]SealedSeeds, trusteeCount)
-	for client := range survivorCount {
-		channels := make([]Channel, trusteeCount)
-		for trustee := range channels {
-			var err error
-			channels[trustee], err = NewChannel()
-			testutil.RequireNoError(t, err)
+	for range 3 {
+		seeds, seedsByTrustee := DrawSeeds(trusteeCount)
+		kernel.AddMasks(maskedSum, 0, seeds)
+		for trusteeIndex, heldSeeds := range seedsByTrustee {
+			packages[trusteeIndex] = append(packages[trusteeIndex], heldSeeds...)
 		}
-		fillVector(vector, client)
-		kernel.AddVector(expected, vector)
-		measureStep(&spent.clients, func() {
-			for trustee, sealed := range scheme.MaskVector(vector, context, channels) {
-				received[trustee] = append(received[trustee], SealedSeeds{channels[trustee], sealed})
-			}
-		})
-		measureStep(&spent.aggregator, func() { kernel.AddVector(sum, vector) })
 	}
-	seedsByTrustee, err := scheme.AssignSeeds(availableTrustees)
-	testutil.RequireNoError(t, err)
-	for trustee, assignedSeeds := range seedsByTrustee {
-		var masks []uint32
-		measureStep(&spent.trustees, func() {
-			masks, err = scheme.SumNegatedMasks(trustee, assignedSeeds, received[trustee], context, length)
-		})
-		testutil.RequireNoError(t, err)
-		measureStep(&spent.aggregator, func() { kernel.AddVector(sum, masks) })
-		spent.revealedBytes += 4 * len(masks)
+	var callCounter atomic.Int32
+	callTrustee := func(trusteeIndex int, request *pomonav1.RevealSharesRequest) (*pomonav1.RevealSharesResponse, error) {
+		callCounter.Add(1)
+		maskSum, err := SumMasks(request, trusteeCount, trusteeIndex, packages[trusteeIndex], maskedLength)
+		if injectFault := faultsByTrustee[trusteeIndex]; injectFault != nil {
+			maskSum, err = injectFault(maskSum)
+		}
+		return &pomonav1.RevealSharesResponse{Shares: maskSum}, err
 	}
-	if !slices.Equal(sum, expected) {
-		t.Fatalf("trustees %v unmask a wrong sum", availableTrustees)
+	sum, err := Unmasker{trusteeCount, signerIndexes, &pomonav1.RevealSharesRequest{}, callTrustee}.UnmaskSum(maskedSum, vectorLength)
+	if err == nil && !slices.Equal(sum, expectedSum) {
+		t.Fatalf("signers %v of %d unmask a wrong sum", signerIndexes, trusteeCount)
 	}
-	return spent
+	return int(callCounter.Load()), err
 }
 
-func TestThresholdOfTrusteesUnmasksAndFewerCannot(t *testing.T) {
+func TestThresholdOfTrusteesUnmasksAndFewerLackASeed(t *testing.T) {
 	for _, trusteeCount := range []int{4, 7} {
-		for availableMask := range uint32(1) << trusteeCount {
-			var available []int
-			for trustee := range trusteeCount {
-				if availableMask>>trustee&1 == 1 {
-					available = append(available, trustee)
-				}
+		seeds, seedsByTrustee := DrawSeeds(trusteeCount)
+		for subset := range trusteeSet(1) << trusteeCount {
+			signerIndexes, hasEverySeed := subset.listTrustees(), true
+			for seed := range slices.Chunk(seeds, kernel.SeedSize) {
+				hasEverySeed = hasEverySeed && slices.ContainsFunc(signerIndexes, func(index int) bool { return bytes.Contains(seedsByTrustee[index], seed) })
 			}
-			if bits.OnesCount32(availableMask) > trusteeCount/3 {
-				runReplicatedRound(t, trusteeCount, available, 3, 67)
-			} else if _, err := NewScheme(trusteeCount).AssignSeeds(available); err == nil {
-				t.Errorf("trustees %v of %d hold every seed", available, trusteeCount)
+			callCount, err := runRound(t, trusteeCount, signerIndexes, nil)
+			if expected := len(signerIndexes) > trusteeCount/3; hasEverySeed != expected || (err == nil) != expected {
+				t.Errorf("trustees %v of %d: hasEverySeed is %t and the error is %v, expected success %t", signerIndexes, trusteeCount, hasEverySeed, err, expected)
+			}
+			if err == nil && callCount != len(signerIndexes) {
+				t.Errorf("trustees %v got %d calls, expected one each", signerIndexes, callCount)
 			}
 		}
 	}
 }
 
-// pairwiseFixture runs the product's protocol, with every key already cached as in a steady round.
-type pairwiseFixture struct {
-	*secaggtest.Consortium
-	trustees   []*secagg.Trustee
-	roundCount uint64
+func TestCountHeldSeedsMatchesDrawSeeds(t *testing.T) {
+	for _, trusteeCount := range []int{4, 7, 10} {
+		_, seedsByTrustee := DrawSeeds(trusteeCount)
+		for trusteeIndex, heldSeeds := range seedsByTrustee {
+			if expectedSize := CountHeldSeeds(trusteeCount) * kernel.SeedSize; len(heldSeeds) != expectedSize {
+				t.Errorf("trustee %d of %d holds %d bytes, expected %d", trusteeIndex, trusteeCount, len(heldSeeds), expectedSize)
+			}
+		}
+	}
 }
 
-func newPairwiseFixture(t testing.TB, trusteeCount int, model *population.Model) *pairwiseFixture {
-	var hospitalSizes []int
-	for hospital := range len(model.ClientOffsets) - 1 {
-		hospitalSizes = append(hospitalSizes, model.GetHospitalClientCount(uint16(hospital)))
-	}
-	fixture := &pairwiseFixture{Consortium: secaggtest.NewConsortium(t, trusteeCount, hospitalSizes...)}
-	for _, keys := range fixture.Deployment.TrusteeKeys {
-		trustee, err := secagg.NewTrustee(fixture.Committee, keys)
-		testutil.RequireNoError(t, err)
-		for _, member := range fixture.Members {
-			testutil.RequireNoError(t, trustee.AddClientKey(member.Key))
+func TestUnmaskSumWithFaultySigners(t *testing.T) {
+	for _, testCase := range []struct {
+		name                string
+		trusteeCount        int
+		signerIndexes       []int
+		faultsByTrustee     map[int]fault
+		isUnmasked, isFinal bool
+	}{
+		{"unavailable", 4, []int{0, 2, 3}, map[int]fault{2: failCall}, true, false},
+		{"wrong size", 4, []int{0, 2, 3}, map[int]fault{0: truncateSum}, true, false},
+		{"wrong sum", 4, []int{0, 2, 3}, map[int]fault{3: reverseSum}, true, false},
+		{"two of seven", 7, []int{0, 1, 3, 5, 6}, map[int]fault{1: failCall, 6: reverseSum}, true, false},
+		{"too many wrong sums", 4, []int{0, 2, 3}, map[int]fault{0: reverseSum, 2: reverseSum}, false, true},
+		{"a correct signer may return", 4, []int{0, 2, 3}, map[int]fault{0: reverseSum, 2: failCall}, false, false},
+	} {
+		_, err := runRound(t, testCase.trusteeCount, testCase.signerIndexes, testCase.faultsByTrustee)
+		if (err == nil) != testCase.isUnmasked || errors.Is(err, ErrCheckFailed) != testCase.isFinal {
+			t.Errorf("%s: error is %v, expected success %t and ErrCheckFailed %t", testCase.name, err, testCase.isUnmasked, testCase.isFinal)
 		}
-		fixture.trustees = append(fixture.trustees, trustee)
 	}
-	fixture.runRound(t, len(fixture.Members), 8)
-	return fixture
 }
 
-// runRound drops the clients after the first survivorCount, who are in the random order of their key IDs.
-func (fixture *pairwiseFixture) runRound(t testing.TB, survivorCount, length int) (spent cost) {
-	fixture.roundCount++
-	context := secagg.Context{Round: fixture.roundCount, Attempt: 1}
-	_, context.Study = secaggtest.NewSpec(t, "study", length)
-	context.Study.Settings.MaxDropout = encoding.DefaultMaxDropout
-	for _, trustee := range fixture.trustees {
-		context.TrusteeNonces = append(context.TrusteeNonces, trustee.GetNonce())
-	}
-	var attempt *secaggtest.Attempt
-	var err error
-	measureStep(&spent.aggregator, func() { attempt = fixture.StartAttempt(t, context, fixture.Members) })
-	vector := make([]uint32, attempt.GetContext().GetMaskedLength())
-	for client := range survivorCount {
-		assignment, contribution := attempt.GetAssignment(client), secagg.Contribution{ClientIndex: client}
-		for _, id := range attempt.Members[client].Client.ListMissingKeys(assignment.Neighbors) {
-			neighbor, _ := attempt.Roster.FindIndex(id)
-			testutil.RequireNoError(t, attempt.Members[client].Client.AddNeighborKey(attempt.Members[neighbor].Key))
-		}
-		fillVector(vector, client)
-		kernel.AddVector(attempt.ExpectedSum, vector[:length])
-		measureStep(&spent.clients, func() { contribution.SealedShares, err = attempt.Sessions[client].Mask(assignment, vector) })
-		testutil.RequireNoError(t, err)
-		measureStep(&spent.aggregator, func() { _, err = attempt.AddUpload([]secagg.Contribution{contribution}, vector) })
-		testutil.RequireNoError(t, err)
-	}
-
-	var closed *secagg.ClosedRound
-	measureStep(&spent.aggregator, func() { closed, err = attempt.Close() })
-	testutil.RequireNoError(t, err)
-	responses, shares := map[int]*pomonav1.PrepareRoundResponse{}, map[int][]byte{}
-	for index, trustee := range fixture.trustees {
-		request := closed.BuildPrepareRequest(index)
-		measureStep(&spent.trustees, func() { responses[index], err = trustee.Prepare(request, context.Study) })
-		testutil.RequireNoError(t, err)
-	}
-	commit, revealRequest := attempt.BuildCommit(closed, responses)
-	for index, trustee := range fixture.trustees {
-		measureStep(&spent.trustees, func() { shares[index], err = trustee.Reveal(revealRequest, commit) })
-		testutil.RequireNoError(t, err)
-		spent.revealedBytes += len(shares[index])
-	}
-	var sum []uint32
-	measureStep(&spent.aggregator, func() { sum, err = secagg.Unmask(closed.Record, closed.MaskedSum, shares) })
-	if err != nil || !slices.Equal(sum, attempt.ExpectedSum) {
-		t.Fatalf("the pairwise sum is wrong: %v", err)
-	}
-	return spent
+func TestSumMasksRefusesInvalidParticipants(t *testing.T) {
+	request := &pomonav1.RevealSharesRequest{}
+	_, err := SumMasks(request, 4, 0, nil, 8)
+	testutil.RequireErrorText(t, err, "expected only fixed32 field 1000")
+	_, err = SumMasks(addParticipants(request, 0b0001), 4, 0, nil, 8)
+	testutil.RequireErrorText(t, err, "none of the participants [0] holds seed 3")
 }
 
-// BenchmarkWorkload runs one round of each model group in both designs, and
-// scales the costs by the group's rounds a second. Run it with -cpu 1.
-func BenchmarkWorkload(b *testing.B) {
-	definition, err := workload.Load(*workloadPath)
-	testutil.RequireNoError(b, err)
-	models := slices.CompactFunc(population.ListModels(definition), func(left, right *population.Model) bool { return left.ModelGroup == right.ModelGroup })
-	// A client that drops out before joining or after uploading leaves no mask to repair.
-	countSurvivors := func(model *population.Model) int {
-		return model.ClientCount - int(float64(model.ClientCount)*(definition.ClientDropoutRate/2+definition.StragglerFraction*2/3))
-	}
-	for _, trusteeCount := range []int{4, 7} {
-		fixtures := map[*population.Model]*pairwiseFixture{}
-		for _, model := range models {
-			fixtures[model] = newPairwiseFixture(b, trusteeCount, model)
+// A reveal that does not depend on the survivors' order cannot select one of them.
+func FuzzSumMasks(f *testing.F) {
+	f.Add([]byte(addParticipants(&pomonav1.RevealSharesRequest{}, 0b1011).ProtoReflect().GetUnknown()))
+	_, first := DrawSeeds(4)
+	_, second := DrawSeeds(4)
+	f.Fuzz(func(t *testing.T, unknownFields []byte) {
+		request := &pomonav1.RevealSharesRequest{}
+		request.ProtoReflect().SetUnknown(unknownFields)
+		expected, _ := SumMasks(request, 4, 0, slices.Concat(first[0], second[0]), 8)
+		if actual, _ := SumMasks(request, 4, 0, slices.Concat(second[0], first[0]), 8); !bytes.Equal(actual, expected) {
+			t.Errorf("the reveal of the reordered survivors is %x, expected %x", actual, expected)
 		}
-		runDesign := func(name string, runRound func(*population.Model) cost) {
-			b.Run(fmt.Sprintf("trustees=%d/%s", trusteeCount, name), func(b *testing.B) {
-				rates := map[string]float64{}
-				for b.Loop() {
-					for _, model := range models {
-						spent, roundsPerSecond := runRound(model), float64(model.ModelCount)/float64(model.Period)
-						rates["client-cores"] += spent.clients.Seconds() * roundsPerSecond
-						rates["trustee-cores"] += spent.trustees.Seconds() * roundsPerSecond
-						rates["aggregator-cores"] += spent.aggregator.Seconds() * roundsPerSecond
-						rates["revealed-MB/s"] += float64(spent.revealedBytes) / 1e6 * roundsPerSecond
-					}
-				}
-				for unit, total := range rates {
-					b.ReportMetric(total/float64(b.N), unit)
-				}
-			})
+	})
+}
+
+func TestIsClientConcealed(t *testing.T) {
+	for _, testCase := range []struct {
+		revealedSets [][]bool
+		expected     bool
+	}{
+		{nil, true},
+		{[][]bool{{true, true, false}}, true},
+		{[][]bool{{false, true, true}}, true},
+		{[][]bool{{true, false, false}}, false},
+		{[][]bool{{true, true, true}, {false, true, true}}, false},
+	} {
+		if actual := IsClientConcealed(testCase.revealedSets, 0); actual != testCase.expected {
+			t.Errorf("revealedSets %v: IsClientConcealed of client 0 is %t, expected %t", testCase.revealedSets, actual, testCase.expected)
 		}
-		runDesign("pairwise", func(model *population.Model) cost {
-			return fixtures[model].runRound(b, countSurvivors(model), model.ParameterCount+1)
-		})
-		runDesign("replicated", func(model *population.Model) cost {
-			return runReplicatedRound(b, trusteeCount, []int{0, 1, 2, 3, 4, 5, 6}[:trusteeCount], countSurvivors(model), model.ParameterCount+1)
-		})
 	}
 }

@@ -12,7 +12,9 @@ import (
 )
 
 // substitutionsByVariant lists what connects each experiment to the product.
-var substitutionsByVariant = map[string][]overlay.Substitution{}
+var substitutionsByVariant = map[string][]overlay.Substitution{
+	"replicatedseeds": replicatedSeedsSubstitutions,
+}
 
 func main() {
 	if len(os.Args) != 3 || substitutionsByVariant[os.Args[1]] == nil {

@@ -19,7 +19,7 @@ type Substitution struct {
 
 // AddImport returns the substitution that adds importPath to the import block of the file at path.
 func AddImport(path, importPath string) Substitution {
-	return Substitution{Path: path, Old: "\nimport (\n", New: fmt.Sprintf("\nimport (%q\n", importPath)}
+	return Substitution{Path: path, Old: "\nimport (\n", New: fmt.Sprintf("\nimport (\n%q;", importPath)}
 }
 
 // WriteFiles applies substitutions in order, and writes the changed files and

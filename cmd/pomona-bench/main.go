@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench/fault"
+	"github.com/pomona-consortium/pomona/internal/bench"
 )
 
 func main() {
-	fault.RunWrapperIfRequested()
+	bench.RunSubprocessIfRequested()
 	ctx, stopListening := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stopListening)

@@ -41,6 +41,12 @@ type Options struct {
 	Logger            *slog.Logger
 }
 
+// RunSubprocessIfRequested does not return if Run started this process. The main function must call it first.
+func RunSubprocessIfRequested() {
+	fault.RunWrapperIfRequested()
+	generator.ServeTransactionsIfRequested()
+}
+
 // Run starts a cluster, runs the workload and stops the cluster. The processes inherit the caller's
 // CPUs; see PinToCPUs. A service that misbehaves during the run shows in the history, not as an error.
 func Run(ctx context.Context, options Options) (record *history.History, err error) {
@@ -114,7 +120,7 @@ func measureWorkload(ctx context.Context, options Options, cluster *localcluster
 	finished := make(chan error, 1)
 	go func() { finished <- load.RunWorkload(ctx) }()
 	_ = transport.Sleep(ctx, time.Until(load.GetStartTime())) // RunWorkload returns ctx's error.
-	before := readUsage(cluster, injector.GetProxyCPUTime())
+	before := readUsage(cluster, load, injector)
 	operated := make(chan error, 1)
 	go func() { operated <- runOperations(ctx, options, cluster, load.GetStartTime()) }()
 	var samples []history.ResourceSample
@@ -126,7 +132,7 @@ func measureWorkload(ctx context.Context, options Options, cluster *localcluster
 	if err != nil {
 		return nil, err
 	}
-	after := readUsage(cluster, injector.GetProxyCPUTime())
+	after := readUsage(cluster, load, injector)
 
 	record, err := load.CollectHistory(ctx)
 	if err != nil {

@@ -4,18 +4,20 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/bench/checker"
-	"github.com/pomona-consortium/pomona/internal/bench/fault"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
+	"github.com/pomona-consortium/pomona/internal/bench/population"
 	"github.com/pomona-consortium/pomona/internal/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/localcluster"
 	"github.com/pomona-consortium/pomona/internal/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/testutil"
 )
 
 func TestMain(m *testing.M) {
-	fault.RunWrapperIfRequested()
+	RunSubprocessIfRequested()
 	os.Exit(m.Run())
 }
 
@@ -54,6 +56,9 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		if violations := checker.Check(definition, record).Violations; len(violations) > 0 {
 			t.Fatalf("violations %v, expected none", violations)
 		}
+		if expectedCount := len(slices.Collect(population.PlanTransactions(definition))); len(record.Transactions) != expectedCount {
+			t.Errorf("the history has %d transactions, expected %d", len(record.Transactions), expectedCount)
+		}
 		attempts := record.Models[0].Attempts
 		if index := slices.IndexFunc(attempts, func(attempt history.Attempt) bool { return attempt.IsCharged() }); index >= 0 {
 			// The clean result must depend on what was recorded.
@@ -67,4 +72,28 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		definition.ModelGroups[0].Period *= 2
 	}
 	t.Error("no run released a round")
+}
+
+func TestRunReplaysTransactionsInFlightAtFault(t *testing.T) {
+	t.Parallel()
+	definition, err := workload.Parse([]byte(strings.Replace(tinyWorkload,
+		`[5, 4, 0.002, 0], "faults": []`, `[300, 4, 0.00002, 0], "faults": [[2, "trustee:0", "pause", 1, "time"]]`, 1)))
+	testutil.RequireNoError(t, err)
+	definition.Duration = 6
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	record, err := Run(t.Context(), Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger})
+	testutil.RequireNoError(t, err)
+
+	plans, replayedCount := slices.Collect(population.PlanTransactions(definition)), 0
+	for index, transaction := range record.Transactions {
+		if transaction.Replay == nil || plans[index].IsReplayed {
+			continue
+		}
+		if replayedCount++; !record.Faults[0].HasOnsetDuring(transaction.ScheduledTime, transaction.FinishTime) {
+			t.Errorf("transaction %d was replayed, but was not in flight at the onset %v", index, record.Faults[0].Onset)
+		}
+	}
+	if replayedCount == 0 {
+		t.Error("no transaction was replayed because of the fault")
+	}
 }

@@ -1,10 +1,12 @@
 package bench
 
 import (
-	"syscall"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/bench/fault"
+	"github.com/pomona-consortium/pomona/internal/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
+	"github.com/pomona-consortium/pomona/internal/bench/subprocess"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/localcluster"
 )
@@ -16,11 +18,10 @@ type usageSnapshot struct {
 	relayCPUTime, generatorCPUTime time.Duration
 }
 
-// readUsage counts proxyCPUTime as the generator's.
-func readUsage(cluster *localcluster.Cluster, proxyCPUTime time.Duration) usageSnapshot {
-	var own syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only for invalid arguments.
-	snapshot := usageSnapshot{service: map[string]localcluster.Usage{}, generatorCPUTime: time.Duration(own.Utime.Nano()+own.Stime.Nano()) + proxyCPUTime}
+// readUsage counts the CPU time of the harness's subprocesses as the generator's.
+func readUsage(cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector) usageSnapshot {
+	injectorCPUTime, _ := injector.GetSubprocessCPUTime() // Injector.Finish reports the error.
+	snapshot := usageSnapshot{service: map[string]localcluster.Usage{}, generatorCPUTime: subprocess.ReadOwnCPUTime() + load.GetSubprocessCPUTime() + injectorCPUTime}
 	for _, process := range cluster.ListProcesses() {
 		if process.Principal.Role == identity.RoleRelay {
 			snapshot.relayCPUTime += process.GetUsage().CPUTime

@@ -41,7 +41,7 @@ const (
 	operatorEndpoint = "operator"
 )
 
-// RunWrapperIfRequested does not return if an Injector started this process, to wrap a ledger node or as its proxy.
+// RunWrapperIfRequested does not return if an Injector started this process, to wrap a ledger node or as a subprocess.
 func RunWrapperIfRequested() {
 	slowsync.RunWrapperIfRequested()
 	proxy.ServeIfRequested()
@@ -185,21 +185,31 @@ func (injector *Injector) Start(ctx context.Context, environment Environment) er
 }
 
 // Finish disarms the faults that wait for a round, and waits until all others have ended. It
-// returns an error for each action that failed, and if the proxy has exited; Environment.Log tells
+// returns an error for each action that failed, and if a subprocess has exited; Environment.Log tells
 // which faults fired.
 func (injector *Injector) Finish() error {
 	for _, injection := range injector.injections {
 		injection.disarm()
 	}
 	injector.tasks.Wait()
-	_, proxyErr := injector.proxy.GetCPUTime()
-	return errors.Join(injector.joinFailures(), proxyErr)
+	_, subprocessErr := injector.GetSubprocessCPUTime()
+	return errors.Join(injector.joinFailures(), subprocessErr)
 }
 
-// GetProxyCPUTime returns the CPU time of the proxy's process, or 0 if it is not running.
-func (injector *Injector) GetProxyCPUTime() time.Duration {
-	cpuTime, _ := injector.proxy.GetCPUTime() // Finish reports an exited proxy.
-	return cpuTime
+// GetSubprocessCPUTime returns the CPU time of the proxy and the fsync supervisors, and an error for
+// each that has exited.
+func (injector *Injector) GetSubprocessCPUTime() (time.Duration, error) {
+	injector.mutex.Lock()
+	nodes := injector.nodes
+	injector.mutex.Unlock()
+	totalTime, joinedErr := injector.proxy.GetCPUTime()
+	for _, node := range nodes {
+		if node.syncSupervisor != nil {
+			cpuTime, err := node.syncSupervisor.GetCPUTime()
+			totalTime, joinedErr = totalTime+cpuTime, errors.Join(joinedErr, err)
+		}
+	}
+	return totalTime, joinedErr
 }
 
 // Close ends any fault still in effect, and closes every connection through the proxy.

@@ -72,7 +72,7 @@ func (node *node) addSlowCount(difference int) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.slowCount += difference; node.syncSupervisor != nil {
-		node.syncSupervisor.SetDelay(time.Duration(min(node.slowCount, 1)) * slowDelay)
+		return node.syncSupervisor.SetDelay(time.Duration(min(node.slowCount, 1)) * slowDelay)
 	}
 	return nil
 }

@@ -1,9 +1,10 @@
 // Package generator drives a cluster through the public client library, open-loop, and records a
 // history. It judges nothing.
 //
-// The caller's duties, in order: New; start the cluster, with the Generator as the tap's observer;
-// SetUp; RunWorkload; let every fault end; CollectHistory; Close. Generators that each have a Share
-// of one run call the steps of SetUp and CollectHistory themselves.
+// The caller's duties, in order: ServeTransactionsIfRequested at the start of main; New; start the
+// cluster, with the Generator as the tap's observer; SetUp; RunWorkload; let every fault end;
+// CollectHistory; Close. Generators that each have a Share of one run call the steps of SetUp and
+// CollectHistory themselves.
 package generator
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
 	"github.com/pomona-consortium/pomona/internal/bench/population"
+	"github.com/pomona-consortium/pomona/internal/bench/subprocess"
 	"github.com/pomona-consortium/pomona/internal/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/roundwire"
@@ -89,8 +91,11 @@ type Generator struct {
 	// These are set by SetUp.
 	enrollment *population.Enrollment
 	startTime  time.Time
-	// transactionPollSlots has a semaphore for each decision group.
-	transactionPollSlots []chan struct{}
+	// hotPatients is indexed by patient index.
+	hotPatients        []HotPatient
+	decisionGroupCount int
+	// transactionProcess is nil for a generator with a Share.
+	transactionProcess *subprocess.Process
 
 	schedulingLag history.Histogram
 	// laggedCount counts the actions that exceeded history.MaxSchedulingLag.
@@ -169,6 +174,10 @@ func getClientPrincipal(id population.ClientID) identity.Principal {
 	return identity.Principal{Role: identity.RoleClient, Hospital: identity.FormatHospitalName(int(id.Hospital)), Name: fmt.Sprintf("client-%d", id.Index)}
 }
 
+func getLedgerPrincipal(role identity.Role) identity.Principal {
+	return identity.Principal{Role: role, Name: "bench"}
+}
+
 func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddresses []string) (client.Config, error) {
 	issued, err := generator.Deployment.IssueIdentity(principal)
 	if err != nil {
@@ -196,7 +205,7 @@ func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddr
 }
 
 func (generator *Generator) newLedger(role identity.Role, addresses ...string) (*client.Ledger, error) {
-	config, err := generator.issueConfig(identity.Principal{Role: role, Name: "bench"}, addresses)
+	config, err := generator.issueConfig(getLedgerPrincipal(role), addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -214,8 +223,9 @@ func (generator *Generator) addAgent(id population.ClientID) error {
 	return err
 }
 
-// Close closes every connection.
+// Close closes every connection, and ends the transactions' process.
 func (generator *Generator) Close() {
+	generator.transactionProcess.Close()
 	for _, agent := range generator.agents {
 		agent.Close()
 	}
@@ -284,6 +294,16 @@ func (generator *Generator) hasFaultOnset(begin, end time.Duration) bool {
 	return false
 }
 
+// hasOverdueFault reports whether a fault was due by instant, and is not known to have fired.
+func (generator *Generator) hasOverdueFault(instant time.Duration) bool {
+	for index, fault := range generator.Faults.ListFaults() {
+		if !fault.HasFired && generator.Workload.Faults[index].At.ToDuration() <= instant {
+			return true
+		}
+	}
+	return false
+}
+
 // hasHospitalCrashed reports whether a fault has killed a hospital's clients since begin. A restarted
 // client has lost its join nonce, and so cannot upload.
 func (generator *Generator) hasHospitalCrashed(hospital uint16, begin time.Duration) bool {
@@ -320,8 +340,12 @@ func (generator *Generator) RunWorkload(ctx context.Context) error {
 		rounds.Go(func() { study.runRounds(workCtx) })
 	}
 	stopReads := make(chan struct{})
-	if generator.Share.hasReaders() {
+	if generator.transactionProcess != nil {
+		others.Go(func() { generator.collectTransactions(ctx) })
+	} else if generator.Share.hasReaders() {
 		others.Go(func() { generator.runTransactions(workCtx) })
+	}
+	if generator.Share.hasReaders() {
 		others.Go(func() { generator.readBudgets(workCtx, stopReads) })
 	}
 	go generator.logProgress(workCtx)

@@ -18,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/bench/population"
+	"github.com/pomona-consortium/pomona/internal/bench/subprocess"
 	"github.com/pomona-consortium/pomona/internal/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/encoding"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -38,8 +39,11 @@ const (
 func formatPolicyName(class int) string { return fmt.Sprintf("class-%d", class) }
 
 // SetUp creates the policies, enrolls the patients and creates the studies, on an empty ledger.
-func (generator *Generator) SetUp(ctx context.Context) error {
+func (generator *Generator) SetUp(ctx context.Context) (err error) {
 	begin := time.Now()
+	if generator.transactionProcess, err = subprocess.Start(transactionProcessName); err != nil {
+		return err
+	}
 	if err := generator.CreatePolicies(ctx); err != nil {
 		return fmt.Errorf("create the policies: %w", err)
 	}
@@ -53,6 +57,9 @@ func (generator *Generator) SetUp(ctx context.Context) error {
 	}
 	schedule, err := generator.SubmitStudies(ctx, baseStartDelay+time.Duration(len(generator.studies))*startDelayPerStudy+generator.EstimateConnectTime())
 	if err != nil {
+		return err
+	}
+	if err := generator.submitTransactionJob(ctx); err != nil {
 		return err
 	}
 	if err := generator.ConnectClients(ctx, schedule); err != nil {
@@ -74,12 +81,13 @@ func (generator *Generator) PrepareCohorts(ctx context.Context, ledgerIndexes []
 	if err != nil {
 		return err
 	}
-	for range layout.GetDecisionGroupCount() {
-		generator.transactionPollSlots = append(generator.transactionPollSlots, make(chan struct{}, maxParallelPollCount))
-	}
 	generator.enrollment, err = population.NewEnrollment(generator.patients, int(layout.GetShardCount()), ledgerIndexes)
-	if err != nil || !generator.Share.hasClients() {
+	if err != nil {
 		return err
+	}
+	generator.hotPatients, generator.decisionGroupCount = generator.listHotPatients(ledgerIndexes), int(layout.GetDecisionGroupCount())
+	if !generator.Share.hasClients() {
+		return nil
 	}
 	if generator.Share != nil {
 		generator.enrollment.RestrictToHospitals(generator.Share.HasHospital)
@@ -97,7 +105,7 @@ type Schedule struct {
 
 // SubmitStudies creates every study, with time zero at startDelay from now.
 func (generator *Generator) SubmitStudies(ctx context.Context, startDelay time.Duration) (Schedule, error) {
-	generator.startTime = time.Now().Add(startDelay)
+	generator.startTime = readClocks().Add(startDelay)
 	err := generator.visitStudies(ctx, parallelRequestCount, (*study).submitStudy)
 	schedule := Schedule{StartTime: generator.startTime}
 	for _, study := range generator.studies {
@@ -237,9 +245,7 @@ func (study *study) submitStudy(ctx context.Context) error {
 // ConnectClients does what Agent.Run does before a study's first round: each hospital verifies the
 // specification, and each client connects to the aggregator.
 func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedule) error {
-	// A time from another process has no monotonic clock reading, which this adds.
-	now := time.Now()
-	generator.startTime = now.Add(schedule.StartTime.Sub(now))
+	generator.startTime = addMonotonicReading(schedule.StartTime)
 	ctx, cancel := context.WithDeadline(ctx, generator.startTime.Add(connectTimeout))
 	defer cancel()
 	type route struct {

@@ -30,11 +30,27 @@ const (
 	maxParallelPollCount = 32
 )
 
+// HotPatient is a patient that transactions name.
+type HotPatient struct {
+	Token                 client.Token
+	Position, LedgerIndex uint32
+}
+
+func (generator *Generator) listHotPatients(ledgerIndexes []uint32) []HotPatient {
+	patients := make([]HotPatient, generator.Workload.HotPatientCount)
+	for index := range patients {
+		patients[index] = HotPatient{Token: generator.tokens.GetToken(index), Position: generator.enrollment.Positions[index], LedgerIndex: ledgerIndexes[index]}
+	}
+	return patients
+}
+
 // transaction is one direct transaction, owned by its goroutine.
 type transaction struct {
 	history.Transaction
 	generator *Generator
 	key       string
+	// pollSlots is the semaphore of the key's decision group.
+	pollSlots chan struct{}
 	// requests holds each request sent so far, for a replay.
 	requests []func(context.Context) (*pomonav1.Outcome, error)
 }
@@ -42,12 +58,17 @@ type transaction struct {
 func (generator *Generator) runTransactions(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	pollSlotsByGroup := make([]chan struct{}, generator.decisionGroupCount)
+	for group := range pollSlotsByGroup {
+		pollSlotsByGroup[group] = make(chan struct{}, maxParallelPollCount)
+	}
 	index := 0
 	for plan := range population.PlanTransactions(generator.Workload) {
 		if generator.sleepUntil(ctx, plan.ScheduledTime) != nil {
 			return
 		}
 		started := &transaction{generator: generator, key: fmt.Sprintf("transaction-%d", index)}
+		started.pollSlots = pollSlotsByGroup[studyspec.GetDecisionGroup(started.key, len(pollSlotsByGroup))]
 		index++
 		running.Go(func() {
 			started.runTransaction(ctx, plan)
@@ -65,8 +86,12 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 	transaction.sendRequests(ctx, plan)
 	transaction.FinishTime = generator.getTime()
 
-	isReplayed := plan.IsReplayed || generator.hasFaultOnset(plan.ScheduledTime, transaction.FinishTime)
-	if isReplayed && transport.Sleep(ctx, transactionReplayDelay) == nil {
+	isReplayed := func() bool {
+		return plan.IsReplayed || generator.hasFaultOnset(plan.ScheduledTime, transaction.FinishTime)
+	}
+	// The transactions' process learns of an onset late, so an overdue fault may have begun already.
+	mayBeReplayed := generator.hasOverdueFault(transaction.FinishTime) || isReplayed()
+	if mayBeReplayed && transport.Sleep(ctx, transactionReplayDelay) == nil && isReplayed() {
 		for _, send := range transaction.requests {
 			replayCtx, cancel := context.WithTimeout(ctx, readTimeout)
 			if outcome, err := send(replayCtx); err == nil {
@@ -91,8 +116,8 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 	defer cancel()
 	tokens := make([]client.Token, len(plan.PatientIndexes))
 	for offset, patientIndex := range plan.PatientIndexes {
-		tokens[offset] = generator.tokens.GetToken(patientIndex)
-		transaction.Named = append(transaction.Named, generator.enrollment.Positions[patientIndex])
+		tokens[offset] = generator.hotPatients[patientIndex].Token
+		transaction.Named = append(transaction.Named, generator.hotPatients[patientIndex].Position)
 	}
 	reserved, err := sendRequest(ctx, transaction, ledger.ReserveBudget, &pomonav1.ReserveBudgetRequest{
 		Key:       transaction.key,
@@ -106,7 +131,7 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 	transaction.ReserveTime = generator.getTime()
 	admitted, err := client.DecodePatientSet(reserved.GetAdmittedPatientSet())
 	for _, ledgerIndex := range admitted {
-		index := slices.IndexFunc(transaction.Named, func(position uint32) bool { return generator.enrollment.GetLedgerIndex(position) == ledgerIndex })
+		index := slices.IndexFunc(plan.PatientIndexes, func(patientIndex int) bool { return generator.hotPatients[patientIndex].LedgerIndex == ledgerIndex })
 		if index < 0 {
 			err = fmt.Errorf("ledger index %#x was not named", ledgerIndex)
 			break
@@ -148,12 +173,10 @@ func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
 
 // awaitDecision polls a transaction whose end its owner did not see.
 func (transaction *transaction) awaitDecision(ctx context.Context) {
-	slotsByGroup := transaction.generator.transactionPollSlots
-	pollSlots := slotsByGroup[studyspec.GetDecisionGroup(transaction.key, len(slotsByGroup))]
 	for transaction.DecisionTime == 0 {
-		pollSlots <- struct{}{}
+		transaction.pollSlots <- struct{}{}
 		response, err := callOnce(ctx, transaction.generator.operator.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
-		<-pollSlots
+		<-transaction.pollSlots
 		transaction.recordOutcome(response.GetTransaction())
 		if client.GetErrorReason(err) == apierror.NotFound {
 			transaction.DecisionTime = transaction.generator.getTime()

@@ -22,6 +22,13 @@ func (histogram Histogram) AddSample(duration time.Duration) {
 	atomic.AddUint64(&histogram[min(max(duration, 0)/histogramResolution, histogramBucketCount-1)], 1)
 }
 
+// AddCounts adds the samples of other. It is safe for concurrent use with AddSample.
+func (histogram Histogram) AddCounts(other Histogram) {
+	for bucket, count := range other {
+		atomic.AddUint64(&histogram[bucket], count)
+	}
+}
+
 // GetQuantile returns the upper bound of the bucket that holds the quantile, or 0 without samples.
 func (histogram Histogram) GetQuantile(quantile float64) time.Duration {
 	var sampleCount, cumulativeCount uint64

@@ -147,9 +147,7 @@ func (record *History) AddTotals(other *History) {
 	usage.WANBytes += other.Usage.WANBytes
 	usage.WANUploadBytes += other.Usage.WANUploadBytes
 	usage.WANModelBytes += other.Usage.WANModelBytes
-	for bucket, count := range other.SchedulingLag {
-		record.SchedulingLag[bucket] += count
-	}
+	record.SchedulingLag.AddCounts(other.SchedulingLag)
 	for name, count := range other.RequestErrorCounts {
 		record.RequestErrorCounts[name] += count
 	}

@@ -3,31 +3,23 @@ package proxy
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/rpc"
 	"net/url"
-	"os"
-	"os/exec"
-	"os/signal"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/pomona-consortium/pomona/internal/bench/subprocess"
 )
 
-const serveArgument = "serve-fault-proxy"
+const processName = "fault-proxy"
 
-// Process is a [Proxy] in a child process. Inside the load generator, a proxy would add the
-// generator's garbage collections and busy goroutines to every message between two servers.
-//
-// The child is the current executable, whose main function must first call [ServeIfRequested]. It
-// starts with the first source, and ends when its standard input does. It is safe for concurrent use.
+// Process is a [Proxy] in a [subprocess.Process], which starts with the first source. The main
+// function must first call [ServeIfRequested]. It is safe for concurrent use.
 type Process struct {
 	reportFailure func(error)
 
 	mutex     sync.Mutex // guards the fields below
-	command   *exec.Cmd
-	client    *rpc.Client
+	child     *subprocess.Process
 	isClosed  bool
 	state     State
 	endpoints []string
@@ -46,33 +38,9 @@ func NewProcess(reportFailure func(error)) *Process {
 	return &Process{reportFailure: reportFailure, state: State{DestinationsByAddress: map[string]string{}}}
 }
 
-type pipes struct {
-	io.Reader
-	io.WriteCloser
-}
-
-func (process *Process) startChild() error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	command := exec.Command(executable, serveArgument)
-	command.Stderr = os.Stderr
-	input, inputError := command.StdinPipe()
-	output, outputError := command.StdoutPipe()
-	if err := errors.Join(inputError, outputError); err != nil {
-		return err
-	}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start the proxy: %w", err)
-	}
-	process.command, process.client = command, rpc.NewClient(pipes{output, input})
-	return nil
-}
-
 // sendState returns once the child applies the current destinations and rules. The caller holds the mutex.
 func (process *Process) sendState() error {
-	if process.client == nil {
+	if process.child == nil {
 		return nil
 	}
 	process.state.RulesByLink = map[[2]string]Rule{}
@@ -85,7 +53,7 @@ func (process *Process) sendState() error {
 			}
 		}
 	}
-	return process.client.Call("Child.SetState", process.state, new(bool))
+	return process.child.CallMethod("SetState", process.state, nil)
 }
 
 func (process *Process) addEndpoint(name string) error {
@@ -102,8 +70,9 @@ func (process *Process) AddSource(name string) (*url.URL, error) {
 	if process.isClosed {
 		return nil, errors.New("the proxy is closed")
 	}
-	if process.client == nil {
-		if err := process.startChild(); err != nil {
+	if process.child == nil {
+		var err error
+		if process.child, err = subprocess.Start(processName); err != nil {
 			return nil, err
 		}
 	}
@@ -111,7 +80,7 @@ func (process *Process) AddSource(name string) (*url.URL, error) {
 		return nil, err
 	}
 	var proxyURL string
-	if err := process.client.Call("Child.AddSource", name, &proxyURL); err != nil {
+	if err := process.child.CallMethod("AddSource", name, &proxyURL); err != nil {
 		return nil, err
 	}
 	return url.Parse(proxyURL)
@@ -148,24 +117,15 @@ func (process *Process) AddRule(rule Rule) (removeRule func()) {
 func (process *Process) GetCPUTime() (cpuTime time.Duration, err error) {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	if process.client == nil {
-		return 0, nil
-	}
-	if err := process.client.Call("Child.GetCPUTime", false, &cpuTime); err != nil {
-		return 0, fmt.Errorf("proxy process %d does not answer: %w", process.command.Process.Pid, err)
-	}
-	return cpuTime, nil
+	return process.child.GetCPUTime()
 }
 
 // Close ends the child, and with it every connection.
 func (process *Process) Close() {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	if process.client != nil {
-		_ = process.client.Close()
-		_ = process.command.Wait()
-	}
-	process.client, process.isClosed = nil, true
+	process.child.Close()
+	process.child, process.isClosed = nil, true
 }
 
 // Child is the child's side of a [Process].
@@ -177,14 +137,6 @@ func (child Child) AddSource(name string, proxyURL *string) error {
 	if err == nil {
 		*proxyURL = added.String()
 	}
-	return err
-}
-
-// GetCPUTime serves [Process.GetCPUTime].
-func (Child) GetCPUTime(_ bool, cpuTime *time.Duration) error {
-	var usage syscall.Rusage
-	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	*cpuTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	return err
 }
 
@@ -215,15 +167,5 @@ func (child Child) SetState(state State, _ *bool) error {
 
 // ServeIfRequested does not return if this process was started by a [Process].
 func ServeIfRequested() {
-	if len(os.Args) != 2 || os.Args[1] != serveArgument {
-		return
-	}
-	// The parent handles an interrupt, and needs the proxy while it stops the cluster.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM)
-	server := rpc.NewServer()
-	if err := server.Register(Child{New()}); err != nil {
-		panic(err)
-	}
-	server.ServeConn(pipes{os.Stdin, os.Stdout})
-	os.Exit(0)
+	subprocess.ServeIfRequested(processName, func() any { return Child{New()} })
 }

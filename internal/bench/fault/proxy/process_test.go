@@ -52,8 +52,9 @@ func TestProcessAppliesEachRuleToItsOwnLinks(t *testing.T) {
 	if cpuTime, err := process.GetCPUTime(); err != nil || cpuTime <= 0 {
 		t.Errorf("GetCPUTime returned %v, %v; expected a positive duration", cpuTime, err)
 	}
+	command := process.child.Command
 	process.Close()
-	if state := process.command.ProcessState; !state.Success() {
+	if state := command.ProcessState; !state.Success() {
 		t.Errorf("the child has state %v after its standard input closed, expected exit status 0", state)
 	}
 }
@@ -62,7 +63,7 @@ func TestProcessReportsExitedChild(t *testing.T) {
 	var failure error
 	process := NewProcess(func(err error) { failure = err })
 	conn := newFixtureWithProxy(t, process).openTunnel("client")
-	testutil.RequireNoError(t, process.command.Process.Kill())
+	testutil.RequireNoError(t, process.child.Command.Process.Kill())
 	_, _ = io.ReadAll(conn) // It returns once the child has exited.
 	if _, err := process.GetCPUTime(); err == nil {
 		t.Error("GetCPUTime succeeded, expected an error")

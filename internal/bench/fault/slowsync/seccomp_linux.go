@@ -86,7 +86,7 @@ func receiveDescriptor(conn *net.UnixConn) (int, error) {
 
 // superviseProcess answers one process's calls until it exits. If it returns earlier, the calls fail
 // with ENOSYS.
-func (supervisor *Supervisor) superviseProcess(conn *net.UnixConn) {
+func (supervisor *service) superviseProcess(conn *net.UnixConn) {
 	descriptor, err := receiveDescriptor(conn)
 	if err != nil {
 		slog.Error("seccomp listener was not received", "error", err)

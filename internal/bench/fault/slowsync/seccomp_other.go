@@ -11,4 +11,4 @@ var errUnsupported = errors.New("delaying fsync needs Linux")
 
 func execWithFilter(string, []string) error { return errUnsupported }
 
-func (*Supervisor) superviseProcess(conn *net.UnixConn) { _ = conn.Close() }
+func (*service) superviseProcess(conn *net.UnixConn) { _ = conn.Close() }

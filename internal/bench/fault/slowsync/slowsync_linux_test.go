@@ -14,6 +14,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/testutil"
 )
 
 const writerArgument = "run-writer"
@@ -65,11 +66,11 @@ func TestDelayAppliesToPebbleWritesWhileSet(t *testing.T) {
 	}
 
 	measureWrite()
-	supervisor.SetDelay(delay)
+	testutil.RequireNoError(t, supervisor.SetDelay(delay))
 	if duration := measureWrite(); duration < delay {
 		t.Errorf("a synced write took %v, expected at least %v", duration, delay)
 	}
-	supervisor.SetDelay(0)
+	testutil.RequireNoError(t, supervisor.SetDelay(0))
 	measureWrite()
 	if count := supervisor.GetDelayedCount(); count != 1 {
 		t.Errorf("%d calls were delayed, expected 1", count)

@@ -37,6 +37,13 @@ func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) err
 	return update.update.AddClippedSum(gradientSum, patientCount)
 }
 
+// AddClippedSumAt is AddClippedSum for gradients that are zero outside the len(gradientSum)
+// coordinates from offset on, as when the other tensors are frozen. Each patient's whole gradient
+// must be in one call.
+func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
+	return update.update.AddClippedSumAt(offset, gradientSum, patientCount)
+}
+
 // Train calls trainer under the timing rules of [Agent.Run]. A study whose sampling rate is below 1
 // requires it before Seal: it then returns at a time fixed beforehand, and discards the gradients of
 // a trainer that has failed or not finished, without an error.

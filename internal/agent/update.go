@@ -124,6 +124,13 @@ func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) err
 	})
 }
 
+// AddClippedSumAt is AddClippedSum for a sum that is zero outside a range of coordinates.
+func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
+	return update.addPatients(patientCount, func(accumulator *encoding.Accumulator) error {
+		return accumulator.AddClippedSumAt(offset, gradientSum, patientCount)
+	})
+}
+
 func (update *Update) addPatients(patientCount int, add func(*encoding.Accumulator) error) error {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()

@@ -1,6 +1,7 @@
 package encoding
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"unsafe"
@@ -54,7 +55,7 @@ func (accumulator *Accumulator) GetPatientCount() int { return accumulator.patie
 // A gradient with a NaN or an infinity counts as zero, and the patient is still
 // counted. No error depends on the values in gradient.
 func (accumulator *Accumulator) AddGradient(gradient []float32) error {
-	if err := accumulator.checkAddition(len(gradient), 1); err != nil {
+	if err := cmp.Or(accumulator.checkGradientLength(len(gradient)), accumulator.checkPatientCount(1)); err != nil {
 		return err
 	}
 	accumulator.patientCount++
@@ -71,7 +72,19 @@ func (accumulator *Accumulator) AddGradient(gradient []float32) error {
 // the bound on each single patient is the caller's responsibility. On error,
 // the accumulator is unchanged.
 func (accumulator *Accumulator) AddClippedSum(gradientSum []float64, patientCount int) error {
-	if err := accumulator.checkAddition(len(gradientSum), patientCount); err != nil {
+	if err := accumulator.checkGradientLength(len(gradientSum)); err != nil {
+		return err
+	}
+	return accumulator.AddClippedSumAt(0, gradientSum, patientCount)
+}
+
+// AddClippedSumAt is AddClippedSum for a sum that is zero outside the
+// len(gradientSum) coordinates from offset on.
+func (accumulator *Accumulator) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
+	if parameterCount := len(accumulator.gradientSum); offset < 0 || len(gradientSum) > parameterCount-offset {
+		return fmt.Errorf("gradient_sum has offset %d and length %d, expected a range within parameter_count %d", offset, len(gradientSum), parameterCount)
+	}
+	if err := accumulator.checkPatientCount(patientCount); err != nil {
 		return err
 	}
 	// The error omits the norm and patientCount, which are private and not noised.
@@ -79,7 +92,7 @@ func (accumulator *Accumulator) AddClippedSum(gradientSum []float64, patientCoun
 		return fmt.Errorf("gradient_sum is not finite or its norm exceeds patient_count times clip_norm %v: clip each patient's gradient before summing", accumulator.clipNorm)
 	}
 	accumulator.patientCount += patientCount
-	kernel.AddTruncated(accumulator.gradientSum, gradientSum, fixedPointOne/accumulator.clipNorm)
+	kernel.AddTruncated(accumulator.gradientSum[offset:][:len(gradientSum)], gradientSum, fixedPointOne/accumulator.clipNorm)
 	return nil
 }
 
@@ -88,10 +101,14 @@ func (accumulator *Accumulator) viewAsFloats() []float64 {
 	return unsafe.Slice((*float64)(unsafe.Pointer(unsafe.SliceData(accumulator.gradientSum))), cap(accumulator.gradientSum))
 }
 
-func (accumulator *Accumulator) checkAddition(gradientLength, patientCount int) error {
+func (accumulator *Accumulator) checkGradientLength(gradientLength int) error {
 	if gradientLength != len(accumulator.gradientSum) {
 		return fmt.Errorf("gradient length is %d, expected parameter_count %d", gradientLength, len(accumulator.gradientSum))
 	}
+	return nil
+}
+
+func (accumulator *Accumulator) checkPatientCount(patientCount int) error {
 	if patientCount < 0 || patientCount > MaxCohortSize-accumulator.patientCount {
 		return fmt.Errorf("patient_count is %d, expected at least 0 and a total of at most %d", patientCount, MaxCohortSize)
 	}

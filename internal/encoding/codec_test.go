@@ -150,6 +150,24 @@ func TestDecodeInvertsEncodeAroundBlockSizes(t *testing.T) {
 	}
 }
 
+func TestAddClippedSumAtEqualsThePaddedSum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		settings := ceilingSettings
+		settings.ParameterCount = rapid.IntRange(1, 200).Draw(t, "parameterCount")
+		offset := rapid.IntRange(0, settings.ParameterCount).Draw(t, "offset")
+		values := rapid.SliceOfN(rapid.Float64Range(-1, 1), 0, settings.ParameterCount-offset).Draw(t, "values")
+		padded := make([]float64, settings.ParameterCount)
+		copy(padded[offset:], values)
+
+		actual, expected := accumulateGradients(t, settings), accumulateGradients(t, settings)
+		testutil.RequireNoError(t, actual.AddClippedSumAt(offset, values, len(values)))
+		testutil.RequireNoError(t, expected.AddClippedSum(padded, len(values)))
+		if !slices.Equal(actual.gradientSum, expected.gradientSum) || actual.GetPatientCount() != len(values) {
+			t.Fatalf("accumulator is %+v, expected %+v", actual, expected)
+		}
+	})
+}
+
 func TestExtremeClientsDoNotWrapAround(t *testing.T) {
 	const clientCount = 2000
 	rapid.Check(t, func(t *rapid.T) {
@@ -256,6 +274,11 @@ func TestInvalidInputIsRefusedWithoutChange(t *testing.T) {
 		{"clip_norm 1", accumulator.AddClippedSum([]float64{2.0001, 0}, 2)},
 		{"clip_norm 1", accumulator.AddClippedSum([]float64{1e300, 0}, 2)},
 		{"clip_norm 1", accumulator.AddClippedSum([]float64{1, 0}, 0)},
+		{"gradient length is 1", accumulator.AddClippedSum([]float64{1}, 1)},
+		{"offset -1", accumulator.AddClippedSumAt(-1, []float64{1}, 1)},
+		{"offset 1 and length 2", accumulator.AddClippedSumAt(1, []float64{1, 0}, 1)},
+		{"offset 3 and length 0", accumulator.AddClippedSumAt(3, nil, 1)},
+		{"clip_norm 1", accumulator.AddClippedSumAt(1, []float64{1.001}, 1)},
 		{"not finite", accumulator.AddClippedSum([]float64{math.NaN(), 0}, 2)},
 		{"vector length is 2", codec.Encode(vector[:2], accumulator, 1)},
 		{"admitted_count is 11", codec.Encode(vector, accumulator, 11)},

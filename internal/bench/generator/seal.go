@@ -3,7 +3,6 @@ package generator
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
@@ -11,21 +10,15 @@ import (
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
-// gradientSumPool holds *[]float64 that are zero beyond workload.SignalCoordinateCount.
-var gradientSumPool = sync.Pool{New: func() any { return new([]float64) }}
-
 // sealUpdate builds a client's upload, describes its vector in record, and stores the noised,
 // unmasked vector in plaintext.
 func (round *round) sealUpdate(ctx context.Context, update *client.Update, record *history.Client, plaintext *[]uint32) (*client.Upload, error) {
 	enrollment, admitted := round.generator.enrollment, update.GetAdmittedPatients()
-	gradientSum := gradientSumPool.Get().(*[]float64)
-	defer gradientSumPool.Put(gradientSum)
-	*gradientSum = slices.Grow((*gradientSum)[:0], round.ParameterCount)[:round.ParameterCount]
-	signal := (*gradientSum)[:workload.SignalCoordinateCount]
+	signal := make([]float64, workload.SignalCoordinateCount)
 	for coordinate, count := range enrollment.CountSignal(admitted) {
 		signal[coordinate] = float64(count)
 	}
-	if err := update.AddClippedSum(*gradientSum, len(admitted)); err != nil {
+	if err := update.AddClippedSumAt(0, signal, len(admitted)); err != nil {
 		return nil, err
 	}
 	*plaintext = slices.Grow((*plaintext)[:0], round.ParameterCount+1)

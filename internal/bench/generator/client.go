@@ -7,11 +7,9 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/bench/population"
 	"github.com/pomona-consortium/pomona/internal/bench/workload"
-	"github.com/pomona-consortium/pomona/internal/memory"
 )
 
-// runClient takes one client through one attempt, as far as its plan says. Each long wait is on a new
-// goroutine, because over 100,000 clients wait at once, and a request leaves a large stack.
+// runClient takes one client through one attempt, as far as its plan says.
 func (round *round) runClient(ctx context.Context, attempt *attempt, number int, joinDeadline time.Time) {
 	generator, plan := round.generator, round.plans[number]
 	trace := &requestTrace{round: round, attempt: attempt, isCaptured: round.mayBeReplayed(), replayCtx: ctx}
@@ -25,9 +23,8 @@ func (round *round) runClient(ctx context.Context, attempt *attempt, number int,
 		return
 	}
 	pending := &pendingUpload{requestTrace: trace, member: member, update: update, dueTime: member.AdmissionTime + plan.TrainingDelay, isTruncated: plan.Dropout == population.DropDuringUpload}
-	round.clients.Go(func() {
-		if generator.sleepUntil(ctx, pending.dueTime) == nil && !generator.hasHospitalCrashed(member.Hospital, member.JoinTime) {
-			memory.GrowStack()
+	round.scheduleTask(ctx, &round.clients, pending.dueTime, func() {
+		if !generator.hasHospitalCrashed(member.Hospital, member.JoinTime) {
 			pending.sendUpload(ctx)
 		}
 	})

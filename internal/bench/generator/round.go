@@ -129,20 +129,17 @@ func (study *study) reachPoint(scheduledStart time.Duration, point workload.Trig
 	}
 }
 
-// mayBeReplayed reports whether the round's requests must be kept. A fault can begin at any time
-// from its at_s on.
-func (round *round) mayBeReplayed() bool {
-	for index, fault := range round.generator.Faults.ListFaults() {
-		if !fault.HasFired && round.generator.Workload.Faults[index].At.ToDuration() <= round.deadline {
-			return true
+// scheduleTask runs task in group at instant, unless ctx ends first. The wait takes no goroutine,
+// because hundreds of thousands of uploads and replays wait at once.
+func (round *round) scheduleTask(ctx context.Context, group *sync.WaitGroup, instant time.Duration, task func()) {
+	group.Add(1)
+	stopWatching := context.AfterFunc(ctx, group.Done)
+	time.AfterFunc(instant-round.generator.getTime(), func() {
+		if stopWatching() {
+			defer group.Done()
+			task()
 		}
-	}
-	return round.isReplayed()
-}
-
-// isReplayed is final from the round's deadline on.
-func (round *round) isReplayed() bool {
-	return round.IsRoundReplayed(round.index) || round.generator.hasFaultOnset(round.start, round.deadline)
+	})
 }
 
 // recordRound runs after the last client, and replaces the clients' lists with sets.

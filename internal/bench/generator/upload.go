@@ -2,13 +2,13 @@ package generator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/memory"
 	"github.com/pomona-consortium/pomona/internal/roundwire"
 	"github.com/pomona-consortium/pomona/internal/transport"
 )
@@ -62,12 +62,10 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 	canRelayFail := generator.canRelayFail(identity.FormatHospitalName(int(member.Hospital)))
 	// A relay confirms an upload only after it has forwarded its sum, which can take until uploads close.
 	awaitsConfirmation := canRelayFail && len(generator.relayMeters) > 0
-	if !awaitsConfirmation && generator.hasPromptReplies() {
-		generator.uploadSlots <- struct{}{}
-		releaseSlot := sync.OnceFunc(func() { <-generator.uploadSlots })
-		defer releaseSlot()
-		defer time.AfterFunc(uploadSlotTimeout, releaseSlot).Stop()
+	if !awaitsConfirmation {
+		defer generator.acquireUploadSlot()()
 	}
+	memory.GrowStack()
 	plaintext := plaintextPool.Get().(*[]uint32)
 	upload := pending.buildUpload(ctx, plaintext)
 	if upload == nil {
@@ -122,9 +120,28 @@ func (pending *pendingUpload) recordReply(sendTime time.Duration, err error) {
 	}
 }
 
-// hasPromptReplies reports whether only a lack of CPU can delay a reply: the service is on this machine,
-// and no fault window is open.
+// acquireUploadSlot waits for one of uploadSlots if replies are prompt, and returns its release.
+func (generator *Generator) acquireUploadSlot() (releaseSlot func()) {
+	if !generator.hasPromptReplies() {
+		return func() {}
+	}
+	generator.uploadSlots <- struct{}{}
+	timeout := time.AfterFunc(uploadSlotTimeout, func() { <-generator.uploadSlots })
+	return func() {
+		if timeout.Stop() {
+			<-generator.uploadSlots
+		}
+	}
+}
+
+// hasPromptReplies reports whether only a lack of CPU can delay the reply to an upload: the service is on
+// this machine, and no process that handles uploads has an open fault window.
 func (generator *Generator) hasPromptReplies() bool {
 	now := generator.getTime()
-	return generator.Share == nil && !slices.ContainsFunc(generator.Faults.ListFaults(), func(fault history.Fault) bool { return fault.IsWindowOpenDuring(now, now) })
+	for index, fault := range generator.Faults.ListFaults() {
+		if generator.Workload.Faults[index].Target.HandlesUploads() && fault.IsWindowOpenDuring(now, now) {
+			return false
+		}
+	}
+	return generator.Share == nil
 }

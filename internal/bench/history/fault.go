@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/bench/workload"
@@ -43,26 +44,28 @@ func IsHospitalFaulty(definition *workload.Workload, faults []Fault, hospital ui
 }
 
 // FaultLog is written by the fault injector during a run, and read by the generator. It is safe for
-// concurrent use.
+// concurrent use. Reads take no lock, because every client makes several in each round.
 type FaultLog struct {
-	mutex  sync.Mutex
-	faults []Fault
+	writeMutex sync.Mutex
+	faults     atomic.Pointer[[]Fault]
 }
 
 // NewFaultLog returns the log of faultCount faults, none of which has fired.
-func NewFaultLog(faultCount int) *FaultLog { return &FaultLog{faults: make([]Fault, faultCount)} }
+func NewFaultLog(faultCount int) *FaultLog {
+	log := &FaultLog{}
+	log.faults.Store(new(make([]Fault, faultCount)))
+	return log
+}
 
 // RecordFault sets the interval of the workload's fault at index. Call it at the onset with the
 // planned end, and again with the actual end.
 func (log *FaultLog) RecordFault(index int, onset, end time.Duration) {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	log.faults[index] = Fault{HasFired: true, Onset: onset, End: end}
+	log.writeMutex.Lock()
+	defer log.writeMutex.Unlock()
+	faults := slices.Clone(log.ListFaults())
+	faults[index] = Fault{HasFired: true, Onset: onset, End: end}
+	log.faults.Store(&faults)
 }
 
-// ListFaults returns a copy of the log.
-func (log *FaultLog) ListFaults() []Fault {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	return slices.Clone(log.faults)
-}
+// ListFaults returns a snapshot of the log, which the caller must not modify.
+func (log *FaultLog) ListFaults() []Fault { return *log.faults.Load() }

@@ -67,6 +67,11 @@ func (target Target) IsBudgetShard() bool {
 	return target.Kind == TargetLedgerLeader || target.Kind == TargetLedgerFollower || target.Kind == TargetLedgerShard
 }
 
+// HandlesUploads reports whether the target sends, forwards or receives masked vectors.
+func (target Target) HandlesUploads() bool {
+	return target.Kind == TargetAggregator || target.Kind == TargetHospital || target.Kind == TargetRelay
+}
+
 // IsWholeGroup reports whether the target is every replica of a Raft group.
 func (target Target) IsWholeGroup() bool {
 	return target.Kind == TargetLedgerShard || target.Kind == TargetDecisionGroup

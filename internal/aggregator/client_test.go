@@ -110,9 +110,13 @@ func (participation *participation) joinAttempt() (err error) {
 	}
 	participation.masked = make([]uint32, roundContext.GetMaskedLength())
 	copy(participation.masked, participation.plaintext)
-	sealedShares, err := participation.session.Mask(participation.assignment, participation.masked)
+	masker, sealedShares, err := participation.session.StartMasking(participation.assignment)
+	if err != nil {
+		return err
+	}
+	masker.MaskBlock(participation.masked)
 	participation.header = &pomonav1.UploadHeader{Attempt: id, Contributors: []*pomonav1.Contributor{{ClientIndex: participation.assignment.ClientIndex, SealedShares: sealedShares}}}
-	return err
+	return nil
 }
 
 func (participation *participation) addNeighborKeys() error {

@@ -45,7 +45,7 @@ func NewClient(committee *Committee, key *identity.ClientKey, privateKey identit
 	return client, nil
 }
 
-// ListMissingKeys returns the neighbors that Session.Mask needs AddNeighborKey for.
+// ListMissingKeys returns the neighbors that Session.StartMasking needs AddNeighborKey for.
 func (client *Client) ListMissingKeys(neighbors []KeyID) []KeyID {
 	var missing []KeyID
 	for _, id := range neighbors {
@@ -99,8 +99,8 @@ func (client *Client) Join(study Study) *Session {
 // GetNonce returns the nonce to send with the join.
 func (session *Session) GetNonce() Nonce { return session.nonce }
 
-// CheckAssignment checks that assignment is for this session. Mask does so too;
-// call it first to avoid training for an attempt that the client must sit out.
+// CheckAssignment checks that assignment is for this session. StartMasking does so
+// too; call it first to avoid training for an attempt that the client must sit out.
 func (session *Session) CheckAssignment(assignment *Assignment) error {
 	client, context := session.client, &assignment.Context
 	if err := client.committee.checkContext(context); err != nil {
@@ -122,23 +122,10 @@ func (session *Session) CheckAssignment(assignment *Assignment) error {
 	return nil
 }
 
-// Mask masks vector in place and returns the sealed shares to upload with it.
-// vector has Context.GetMaskedLength elements: the encoded, noised update, then
-// the check coordinates, which Mask sets. It succeeds at most once for a
+// StartMasking returns a Masker for the client's vector, and the sealed shares to
+// upload with it. The vector has Context.GetMaskedLength elements: the encoded,
+// noised update, then the check coordinates. It succeeds at most once for a
 // session; to retry an upload, send the same bytes. On error nothing changes.
-func (session *Session) Mask(assignment *Assignment, vector []uint32) (sealedShares []byte, err error) {
-	if expectedLength := assignment.Context.GetMaskedLength(); len(vector) != expectedLength {
-		return nil, fmt.Errorf("vector has length %d, expected %d", len(vector), expectedLength)
-	}
-	masker, sealedShares, err := session.StartMasking(assignment)
-	if err != nil {
-		return nil, err
-	}
-	masker.MaskBlock(vector)
-	return sealedShares, nil
-}
-
-// StartMasking is Mask for a caller that passes the vector to the Masker in blocks.
 func (session *Session) StartMasking(assignment *Assignment) (masker *Masker, sealedShares []byte, err error) {
 	client, context := session.client, &assignment.Context
 	if err := session.CheckAssignment(assignment); err != nil {

@@ -73,22 +73,19 @@ func TestSessionMasksOnce(t *testing.T) {
 	attempt := fixture.startAttempt(t, 8)
 	assignment, session, client := attempt.GetAssignment(0), attempt.Sessions[0], attempt.Members[0].Client
 
-	// Refused calls do not use up the session.
-	_, err := session.Mask(assignment, make([]uint32, 12))
+	// A refused call does not use up the session.
+	_, _, err := session.StartMasking(assignment)
 	requireErrorText(t, err, "has not been verified")
 	testutil.RequireNoError(t, errors.Join(client.AddNeighborKey(attempt.Members[1].Key), client.AddNeighborKey(attempt.Members[2].Key)))
-	_, err = session.Mask(assignment, make([]uint32, 8))
-	requireErrorText(t, err, "length 8, expected 12")
 
 	var successCount atomic.Int32
 	var calls sync.WaitGroup
 	for range 8 {
 		calls.Go(func() {
-			vector := make([]uint32, 12)
-			if _, err := session.Mask(assignment, vector); err == nil {
+			if masker, _, err := session.StartMasking(assignment); err == nil {
 				successCount.Add(1)
-			} else if !errors.Is(err, secagg.ErrAlreadyMasked) || slices.Max(vector) != 0 {
-				t.Errorf("error %v, vector %v; expected ErrAlreadyMasked and no change", err, vector)
+			} else if !errors.Is(err, secagg.ErrAlreadyMasked) || masker != nil {
+				t.Errorf("error %v, masker %p; expected ErrAlreadyMasked and nil", err, masker)
 			}
 		})
 	}
@@ -99,7 +96,7 @@ func TestSessionMasksOnce(t *testing.T) {
 
 	restarted, err := secagg.NewClient(fixture.Committee, attempt.Members[0].Key, attempt.Members[0].PrivateKey)
 	testutil.RequireNoError(t, err)
-	if _, err := restarted.Join(assignment.Context.Study).Mask(assignment, make([]uint32, 12)); !errors.Is(err, secagg.ErrNotInRoster) {
+	if _, _, err := restarted.Join(assignment.Context.Study).StartMasking(assignment); !errors.Is(err, secagg.ErrNotInRoster) {
 		t.Errorf("restarted client with the same key: error %v, expected ErrNotInRoster", err)
 	}
 }

@@ -118,10 +118,11 @@ func (attempt *Attempt) MaskVector(t testutil.T, clientIndex int, assignment *se
 		neighborIndex, _ := attempt.Roster.FindIndex(id)
 		testutil.RequireNoError(t, client.AddNeighborKey(attempt.Members[neighborIndex].Key))
 	}
-	// Mask must overwrite the check coordinates, whatever a reused buffer holds.
+	// MaskBlock must overwrite the check coordinates, whatever a reused buffer holds.
 	masked := slices.Concat(vector, slices.Repeat([]uint32{7}, secagg.CheckCoordinateCount))
-	sealedShares, err := attempt.Sessions[clientIndex].Mask(assignment, masked)
+	masker, sealedShares, err := attempt.Sessions[clientIndex].StartMasking(assignment)
 	testutil.RequireNoError(t, err)
+	masker.MaskBlock(masked)
 	return secagg.Contribution{ClientIndex: clientIndex, SealedShares: sealedShares}, masked
 }
 

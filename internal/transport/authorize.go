@@ -17,26 +17,15 @@ import (
 // specific pattern applies, and a request that matches none is denied.
 type Permissions map[string][]identity.Role
 
-type (
-	peerConnKey  struct{}
-	principalKey struct{}
-)
+type peerConnKey struct{}
 
 // GetPrincipal returns the authenticated sender of the request that ctx belongs to. Outside a
 // request it returns the zero Principal, which has no role.
 func GetPrincipal(ctx context.Context) identity.Principal {
-	if principal, found := ctx.Value(principalKey{}).(identity.Principal); found {
-		return principal
-	}
 	if conn, found := ctx.Value(peerConnKey{}).(*peerConn); found {
 		return conn.peer.Principal
 	}
 	return identity.Principal{}
-}
-
-// WithPrincipal returns a context for calling a handler in the same process as principal.
-func WithPrincipal(ctx context.Context, principal identity.Principal) context.Context {
-	return context.WithValue(ctx, principalKey{}, principal)
 }
 
 // authorizer admits a request to next, before any of its body is read.

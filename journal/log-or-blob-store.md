@@ -6,11 +6,25 @@ Each round makes two large values durable on a majority: the masked sum at the c
 Raft log they are written to the write-ahead log, to a table when the memtable is flushed, and again by a checkpoint, and they
 queue ahead of small commands. A blob store would write each once, and leave only a hash in the log.
 
-## Method
+## The store
 
-`experiments/blobstore` has such a store: content-addressed files, synced on a majority over mutual TLS. Its benchmark replays
-60 s of a workload's schedule against the real decision group and replication, with only these two values in each round, and a
-small command every 20 ms beside them. The three nodes share one process and one disk, and all studies are in one group.
+`make variant VARIANT=blobstore` builds the product with `experiments/blobstore`. Masked sums, unmasking records, prepared
+packages, survivor lists, weights and optimizer state go to the store, and the command holds their SHA-256. It has every
+advantage that we could find:
+
+- The hashes are fields of the command, so a commit or a release is one quorum write and one proposal. The log needs two
+  proposals in sequence: the chunks, then the command.
+- A command's values share one request and one write on each node, and concurrent writes share one `fdatasync`.
+- Each node has one file, and reuses the extents of deleted values. A value is written once, and there is no compaction.
+- A read comes from the node's own file, is verified, and falls back to a peer.
+- Every 5 s a node asks each decision group which hashes it refers to, and deletes the other values that are over 30 s old.
+
+## An earlier store, in one process
+
+The first store had a file for each value, and synced the file and its directory. Its benchmark replayed 60 s of a workload's
+schedule against the real decision group and replication, with only the masked sum and the model in each round, and a small
+command every 20 ms beside them. The three nodes shared one process and one disk, and all studies were in one group. The store
+and the benchmark are in commit 62fdee5:
 
     GOEXPERIMENT=simd go test ./experiments/blobstore -bench . -benchtime 1x -workload ../../workloads/ceiling.json
 
@@ -33,13 +47,13 @@ and fixing that closed the gap.
 
 ## Decision
 
-The log stays. It ties at the ceiling, and is six times faster when 162 studies commit at the same moment, as in `uneven.json`,
-because their values share syncs; the blob store syncs a file and its directory for each.
+The log stays. In one process it tied at the ceiling, and was six times faster when 162 studies commit at the same moment, as in
+`uneven.json`. That came from the first store's two syncs for each value, and is no property of blob stores.
 
 At 4 MB the blob store is clearly better: a third of the CPU, a fifth of the disk writes and no long stalls. That case puts
 40 MB/s through one group on one disk, where a real cluster of that size spreads the studies over many groups and machines.
 
 The store is also not the whole cost. It would need its own repair after a lost disk, its own move when a group's members
-change, and collection of values whose command never committed, none of which the experiment has, and all of which the log gets
-from recovery and snapshots that the simulation already checks. If decision groups' disks become the limit at 4 MB or more, the
+change, and rejection of a command that arrives after its values were collected. The experiment has none of these. The log gets them
+from staging, recovery and snapshots that the simulation already checks. If decision groups' disks become the limit at 4 MB or more, the
 next step is to send only values of several megabytes to a blob store. The `Blob` references in the commands leave room for it.

@@ -2,267 +2,134 @@ package blobstore
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"flag"
+	"errors"
 	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
-	"os"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/bench/population"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
-	"github.com/pomona-consortium/pomona/internal/decision"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
-	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/testutil"
 	"github.com/pomona-consortium/pomona/internal/transport"
 )
 
-var (
-	workloadPath   = flag.String("workload", "../../workloads/smoke.json", "workload whose rounds BenchmarkWorkload stores")
-	replayDuration = flag.Duration("duration", time.Minute, "how much of the workload to replay")
-)
+var testGroup = route.MakeDecisionGroupID(0)
 
-const groupID = 1
-
-// cluster is three nodes in one process, each with a blob store and a replica of
-// one decision group, on mutual TLS and the real disk.
+// cluster is the three voters of testGroup, on mutual TLS and the real disk. It implements [Placements].
 type cluster struct {
-	hosts      []*replication.Host
-	stores     []Store
-	servers    []*transport.Server
-	lastBlobID atomic.Uint64
+	stores  []*Store
+	servers []*transport.Server
 }
 
-func startCluster(t testing.TB) *cluster {
+func (cluster *cluster) GetPlacement() *statev1.Placement {
+	return &statev1.Placement{Groups: []*statev1.GroupPlacement{{GroupId: uint32(testGroup), Voters: []uint64{1, 2, 3}}}}
+}
+
+func (cluster *cluster) FindNode(nodeID uint64) (*pomonav1.LedgerNode, bool) {
+	return &pomonav1.LedgerNode{Address: cluster.servers[nodeID-1].GetAddress()}, true
+}
+
+func startCluster(t *testing.T) *cluster {
 	started, deployment := &cluster{}, identitytest.NewDeployment(t, identity.DeploymentOptions{})
-	nodeIDs, ledgerOnly := []uint64{1, 2, 3}, []identity.Role{identity.RoleLedger}
-	var addresses []string
-	var muxes []*http.ServeMux
-	var dialers []*transport.Dialer
-	for _, nodeID := range nodeIDs {
-		local, mux := identitytest.IssueIdentity(t, deployment, fmt.Sprint("ledger/", nodeID)), http.NewServeMux()
-		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Identity: local, Handler: mux, Permissions: transport.Permissions{Path: ledgerOnly, replication.PeerPath: ledgerOnly}})
-		testutil.RequireNoError(t, err)
+	for _, nodeID := range started.GetPlacement().Groups[0].Voters {
+		local := identitytest.IssueIdentity(t, deployment, fmt.Sprint("ledger/", nodeID))
+		store := testutil.Must(Open(Options{NodeID: nodeID, Directory: t.TempDir(), Dialer: transport.NewDialer(local, nil), Placements: started}))
+		t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
+		server := testutil.Must(transport.Listen("127.0.0.1:0", transport.ServerOptions{Identity: local, Handler: store, Permissions: transport.Permissions{Path: {identity.RoleLedger}}}))
 		t.Cleanup(server.Close)
-		started.servers, addresses = append(started.servers, server), append(addresses, server.GetAddress())
-		muxes, dialers = append(muxes, mux), append(dialers, transport.NewDialer(local, nil))
-	}
-	for index, nodeID := range nodeIDs {
-		storage := replication.StorageConfig{DataDirectory: t.TempDir(), DeploymentID: "experiment", NodeID: nodeID}
-		testutil.RequireNoError(t, replication.Init(storage, map[uint32][]uint64{groupID: nodeIDs}))
-		host, err := replication.Open(replication.Config{
-			StorageConfig: storage,
-			Logger:        slog.New(slog.DiscardHandler),
-			GetOpenFunc: func(uint32) statestore.OpenFunc {
-				return func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(0, store) }
-			},
-			ResolveAddress: func(peerID uint64) (string, bool) { return addresses[peerID-1], true },
-			Dial: func(ctx context.Context, peerID uint64, address string) (net.Conn, error) {
-				return dialers[index].DialTLS(ctx, address, transport.ExpectLedgerNode(peerID))
-			},
-			AuthenticatePeer: func(request *http.Request) (uint64, error) {
-				peerID, _ := transport.GetPrincipal(request.Context()).GetLedgerNodeID()
-				return peerID, nil
-			},
-		})
-		testutil.RequireNoError(t, err)
-		t.Cleanup(func() { testutil.RequireNoError(t, host.Close()) })
-		store := Store{Node{t.TempDir()}, slices.Delete(slices.Clone(addresses), index, index+1), dialers[index].NewVectorClient(transport.Peer{Role: identity.RoleLedger})}
-		muxes[index].Handle(replication.PeerPath, host)
-		muxes[index].Handle(Path, store.Local)
-		go started.servers[index].Serve(t.Context()) //nolint:errcheck // A server that fails makes the calls to it fail.
-		testutil.RequireNoError(t, host.StartReplica(groupID, nodeIDs))
-		started.hosts, started.stores = append(started.hosts, host), append(started.stores, store)
+		go server.Serve(t.Context()) //nolint:errcheck // A server that fails makes the calls to it fail.
+		started.stores, started.servers = append(started.stores, store), append(started.servers, server)
 	}
 	return started
 }
 
-func TestValueSurvivesAMinorityAndNeedsAMajority(t *testing.T) {
+func TestWriteNeedsAMajorityAndReadSkipsACorruptCopy(t *testing.T) {
 	cluster := startCluster(t)
+	store := cluster.stores[0]
+	var batch Batch
+	reference := FormatReference(batch.AddBlob([]byte("weights")))
 	cluster.servers[2].Close()
-	hash, err := cluster.stores[0].PutValue(t.Context(), []byte("weights"))
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.WriteFile(cluster.stores[0].Local.getPath(hash), []byte("corrupt"), 0o600))
-	if value, err := cluster.stores[0].GetValue(t.Context(), hash); string(value) != "weights" {
+	testutil.RequireNoError(t, store.WriteBatch(t.Context(), testGroup, &batch))
+	testutil.Must(store.values.file.WriteAt([]byte("corrupt"), headerBytes))
+	if value, err := store.readValue(t.Context(), testGroup, reference); string(value) != "weights" {
 		t.Errorf("value is %q, %v; expected the peer's intact copy", value, err)
 	}
-	cluster.stores[0].DeleteValue(t.Context(), hash)
-	if value, err := cluster.stores[1].GetValue(t.Context(), hash); err == nil {
-		t.Errorf("a deleted value reads %q", value)
-	}
+
 	cluster.servers[1].Close()
-	if _, err := cluster.stores[0].PutValue(t.Context(), []byte("sum")); err == nil {
-		t.Error("a write to one node of three succeeded")
+	_, err := store.readValue(t.Context(), testGroup, reference)
+	testutil.RequireErrorText(t, err, "the copy of node 1 is corrupt")
+	testutil.RequireErrorText(t, store.WriteBatch(t.Context(), testGroup, &batch), "2 of the 3 voters")
+}
+
+func TestEachNodeResolvesEveryReference(t *testing.T) {
+	makeResult := func(encode func([]byte) []byte) *statev1.DecisionResult {
+		return &statev1.DecisionResult{
+			Model: &pomonav1.GetModelResponse{Weights: encode([]byte("weights")), OptimizerState: encode([]byte("moments")), Survivors: []string{string(encode([]byte("a/1\nb/2")))}},
+			CommittedRound: &pomonav1.GetCommittedRoundResponse{SealedSum: &pomonav1.SealedSum{
+				MaskedSum: encode(make([]byte, 1<<20)), UnmaskingRecord: encode([]byte("record")),
+				Packages: []*pomonav1.TrusteePackage{{Package: encode([]byte("shares"))}, {Package: encode(nil)}},
+			}},
+		}
+	}
+	expected := makeResult(func(value []byte) []byte { return value })
+	expected.Model.Survivors = []string{"a/1", "b/2"}
+	var batch Batch
+	unresolved := makeResult(func(value []byte) []byte { return FormatReference(batch.AddBlob(value)) })
+
+	cluster := startCluster(t)
+	testutil.RequireNoError(t, cluster.stores[0].WriteBatch(t.Context(), testGroup, &batch))
+	for _, store := range cluster.stores {
+		result := proto.CloneOf(unresolved)
+		testutil.RequireNoError(t, store.ResolveReferences(t.Context(), testGroup, result))
+		if !proto.Equal(result, expected) {
+			t.Errorf("the result of node %d differs from the written values", store.NodeID)
+		}
 	}
 }
 
-type command = statev1.DecisionCommand
-
-// propose finds the leader by trying each node.
-func (cluster *cluster) propose(ctx context.Context, proposed *command) (*statev1.DecisionResult, error) {
-	encoded, result := statestore.Marshal(proposed), new(statev1.DecisionResult)
-	for try := 0; ; try++ {
-		answer, err := cluster.hosts[try%3].Propose(ctx, groupID, encoded)
-		if err == nil {
-			if err := proto.Unmarshal(answer, result); err != nil {
-				return nil, err
-			}
-			return result, apierror.FromDetail(result.Error)
-		}
-		if try%3 == 2 && transport.Sleep(ctx, 10*time.Millisecond) != nil {
-			return nil, err
-		}
+func TestCollectionDeletesOnlyOldUnreferencedValues(t *testing.T) {
+	var batch Batch
+	var references [][]byte
+	addBlob := func() *statev1.Blob {
+		blob := batch.AddBlob(fmt.Append(nil, len(references)))
+		references = append(references, FormatReference(blob))
+		return blob
 	}
-}
-
-// proposeWithValue makes value durable, and then proposes the command that refers to it.
-// With the blob store, the command's blob is only the hash. Its chunk is proposed
-// while the value is written, as if the hash were a field of the command.
-func (cluster *cluster) proposeWithValue(ctx context.Context, useBlobStore bool, value []byte, makeCommand func(*statev1.Blob) *command) (Hash, error) {
-	var hash Hash
-	var running errgroup.Group
-	logged := value
-	if useBlobStore {
-		logged = make([]byte, sha256.Size)
-		running.Go(func() (err error) {
-			hash, err = cluster.stores[0].PutValue(ctx, value)
-			return err
-		})
+	study := &statev1.StudyRecord{
+		// The definition keeps this reference after version 0 is deleted, so it must not retain the value.
+		Definition:     &statev1.CreateStudy{InitialWeights: addBlob()},
+		OptimizerState: addBlob(),
+		Models:         []*statev1.ModelRecord{{Weights: addBlob(), Survivors: addBlob()}},
+		CommittedRound: &statev1.RoundCommit{MaskedSum: addBlob(), UnmaskingRecord: addBlob(), Survivors: addBlob(), Packages: []*statev1.StagedPackage{{Package: addBlob()}}},
 	}
-	blob, chunks := decision.SplitBlob(cluster.lastBlobID.Add(1), logged)
-	for _, chunk := range chunks {
-		running.Go(func() error {
-			_, err := cluster.propose(ctx, chunk)
-			return err
-		})
-	}
-	if err := running.Wait(); err != nil {
-		return hash, err
-	}
-	_, err := cluster.propose(ctx, makeCommand(blob))
-	return hash, err
-}
+	cluster := startCluster(t)
+	cluster.servers[2].Close() // The write then waits for both other nodes.
+	testutil.RequireNoError(t, cluster.stores[0].WriteBatch(t.Context(), testGroup, &batch))
 
-// latencies is safe for concurrent use.
-type latencies struct {
-	mutex  sync.Mutex
-	values []time.Duration
-}
-
-func (samples *latencies) addSince(startTime time.Time) {
-	samples.mutex.Lock()
-	defer samples.mutex.Unlock()
-	samples.values = append(samples.values, time.Since(startTime))
-}
-
-func (samples *latencies) report(b *testing.B, name string) {
-	slices.Sort(samples.values)
-	for _, percentile := range []int{50, 99} {
-		b.ReportMetric(samples.values[len(samples.values)*percentile/100].Seconds()*1e3, fmt.Sprintf("%s-p%d-ms", name, percentile))
-	}
-}
-
-// replayModel commits a masked sum and releases a model at each of the model's scheduled starts.
-func (cluster *cluster) replayModel(ctx context.Context, useBlobStore bool, model *population.Model, startTime time.Time, rounds *latencies) error {
-	study := fmt.Sprint("model-", model.Index)
-	if _, err := cluster.propose(ctx, &command{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: &statev1.CreateStudy{Name: study, RoundCount: 1 << 30, RetainedVersionCount: 3}}}); err != nil {
-		return err
-	}
-	var retained []Hash
-	for round := 0; model.GetScheduledStart(round) < *replayDuration; round++ {
-		sum, weights := make([]byte, 4*model.ParameterCount), make([]byte, 4*model.ParameterCount)
-		_, _ = rand.Read(sum)
-		_, _ = rand.Read(weights)
-		opened, err := cluster.propose(ctx, &command{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: &statev1.OpenAttempt{Request: &pomonav1.OpenAttemptRequest{Study: study, Incarnation: 1}, TimeoutMs: 1}}})
-		if err != nil {
-			return err
+	for _, testCase := range []struct {
+		cutoffOffset         time.Duration
+		queryErr             error
+		expectedDeletedCount int
+	}{{-time.Hour, nil, 0}, {time.Hour, errors.New("no leader"), 0}, {time.Hour, nil, 1}} {
+		queryGroup := func(context.Context, route.GroupID, *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+			return ListReferences([]*statev1.StudyRecord{study, {}}), testCase.queryErr
 		}
-		attempt := opened.OpenedAttempt.Attempt
-		if _, err := cluster.propose(ctx, &command{Operation: &statev1.DecisionCommand_Admit{Admit: &statev1.Admit{Subject: decision.MakeAttemptSubject(attempt), Final: true}}}); err != nil {
-			return err
-		}
-		time.Sleep(time.Until(startTime.Add(model.GetScheduledStart(round))))
-
-		commitTime := time.Now()
-		sumHash, err := cluster.proposeWithValue(ctx, useBlobStore, sum, func(blob *statev1.Blob) *command {
-			return &command{Operation: &statev1.DecisionCommand_Commit{Commit: &statev1.Commit{Subject: decision.MakeAttemptSubject(attempt), Round: &statev1.RoundCommit{MaskedSum: blob}}}}
-		})
-		if err != nil {
-			return err
-		}
-		weightsHash, err := cluster.proposeWithValue(ctx, useBlobStore, weights, func(blob *statev1.Blob) *command {
-			return &command{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: &statev1.ReleaseModel{Attempt: attempt, Weights: blob}}}
-		})
-		if err != nil {
-			return err
-		}
-		rounds.addSince(commitTime)
-		if retained = append(retained, weightsHash); useBlobStore {
-			cluster.stores[0].DeleteValue(ctx, sumHash)
-			if round >= 3 {
-				cluster.stores[0].DeleteValue(ctx, retained[round-3])
+		for _, store := range cluster.stores {
+			if err := store.collectGarbage(t.Context(), route.Layout{DecisionGroupCount: 1}, queryGroup, time.Now().Add(testCase.cutoffOffset)); !errors.Is(err, testCase.queryErr) {
+				t.Errorf("%+v: the collection's error is %v", testCase, err)
 			}
 		}
-	}
-	return nil
-}
-
-// BenchmarkWorkload replays, in real time, only what the two designs differ in:
-// each round's masked sum and model. A small command every 20 ms shows how much
-// they delay other work. Run it with -benchtime 1x.
-func BenchmarkWorkload(b *testing.B) {
-	definition, err := workload.Load(*workloadPath)
-	testutil.RequireNoError(b, err)
-	renewal := &command{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: &statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{Incarnation: 1}}}}
-	probe := &command{Operation: &statev1.DecisionCommand_AdvanceClock{AdvanceClock: &statev1.AdvanceClock{}}}
-	for _, design := range []string{"log", "blobstore"} {
-		b.Run(design, func(b *testing.B) {
-			cluster := startCluster(b)
-			_, err := cluster.propose(b.Context(), renewal)
-			testutil.RequireNoError(b, err)
-			var before, after syscall.Rusage
-			var rounds, probes latencies
-			var running errgroup.Group
-			testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
-			startTime := time.Now().Add(time.Second)
-			for _, model := range population.ListModels(definition) {
-				running.Go(func() error {
-					return cluster.replayModel(b.Context(), design == "blobstore", model, startTime, &rounds)
-				})
+		for index, reference := range references {
+			_, err := cluster.stores[0].readValue(t.Context(), testGroup, reference)
+			if isDeleted := apierror.GetReason(err) == apierror.Unavailable; isDeleted != (index < testCase.expectedDeletedCount) {
+				t.Errorf("%+v: the error of reading value %d is %v", testCase, index, err)
 			}
-			for due := startTime; due.Before(startTime.Add(*replayDuration)); due = due.Add(20 * time.Millisecond) {
-				time.Sleep(time.Until(due))
-				running.Go(func() error {
-					defer probes.addSince(time.Now())
-					_, err := cluster.propose(b.Context(), probe)
-					return err
-				})
-			}
-			testutil.RequireNoError(b, running.Wait())
-			testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
-
-			roundCount := float64(len(rounds.values))
-			b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/1e6/roundCount, "cpu-ms/round")
-			b.ReportMetric(float64(after.Oublock-before.Oublock)*512/1e6/roundCount, "disk-MB/round")
-			rounds.report(b, "round")
-			probes.report(b, "small")
-		})
+		}
 	}
 }

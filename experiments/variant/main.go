@@ -14,6 +14,7 @@ import (
 // substitutionsByVariant lists what connects each experiment to the product.
 var substitutionsByVariant = map[string][]overlay.Substitution{
 	"replicatedseeds": replicatedSeedsSubstitutions,
+	"blobstore":       blobstoreSubstitutions,
 }
 
 func main() {

@@ -17,9 +17,14 @@ type Substitution struct {
 	Old, New string
 }
 
+// InsertAfter returns the substitution that inserts text after each occurrence of anchor in the file at path.
+func InsertAfter(path, anchor, text string) Substitution {
+	return Substitution{Path: path, Old: anchor, New: anchor + text}
+}
+
 // AddImport returns the substitution that adds importPath to the import block of the file at path.
 func AddImport(path, importPath string) Substitution {
-	return Substitution{Path: path, Old: "\nimport (\n", New: fmt.Sprintf("\nimport (\n%q;", importPath)}
+	return InsertAfter(path, "\nimport (\n", fmt.Sprintf("%q;", importPath))
 }
 
 // WriteFiles applies substitutions in order, and writes the changed files and

@@ -24,6 +24,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pomona-consortium/pomona/internal/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/bench/history"
@@ -37,7 +39,7 @@ import (
 const (
 	itemPlan         = "plan"         // history.Hash of the options, once the policies exist
 	itemEnrolled     = "enrolled"     // []uint32, the ledger indexes of the patients that a generator enrolled
-	itemIndexes      = "indexes"      // []uint32, the ledger indexes of all patients
+	itemIndexes      = "indexes"      // []uint32, a copy of one enroller's itemEnrolled; the name ends with the enroller's index
 	itemPrepared     = "prepared"     // time.Duration that a generator needs to connect its clients
 	itemSchedule     = "schedule"     // generator.Schedule
 	itemContributors = "contributors" // []uint32, which changes during the run
@@ -148,13 +150,27 @@ func (local *member) listGenerators(maxCount int) []string {
 	return local.MemberAddresses[1 : 1+min(maxCount, local.layout.getGeneratorCount())]
 }
 
-// fetchLedgerIndexes returns every patient's ledger index. Only the coordinator reads from the
-// enrollers, so that no member's traffic grows with the member count.
+// fetchLedgerIndexes returns every patient's ledger index, and publishes them for this member's
+// children. Only the coordinator reads from the enrollers, so that no member's traffic grows with the
+// member count. Each enroller's part is published on arrival, so the tree's levels transfer concurrently.
 func (local *member) fetchLedgerIndexes(ctx context.Context) ([]uint32, error) {
-	if local.MemberIndex > 0 {
-		return fetchItem[[]uint32](ctx, local.exchange, local.MemberAddresses[getIndexParent(local.MemberIndex)], itemIndexes)
+	parts := make([][]uint32, local.layout.enrollerCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelIndexPartCount)
+	for partIndex, enroller := range local.listGenerators(len(parts)) {
+		group.Go(func() (err error) {
+			partName := fmt.Sprintf("%s-%d", itemIndexes, partIndex)
+			address, name := enroller, itemEnrolled
+			if local.MemberIndex > 0 {
+				address, name = local.MemberAddresses[getIndexParent(local.MemberIndex)], partName
+			}
+			if parts[partIndex], err = fetchItem[[]uint32](ctx, local.exchange, address, name); err == nil {
+				local.exchange.publishValue(partName, parts[partIndex])
+			}
+			return err
+		})
 	}
-	parts, err := fetchItems[[]uint32](ctx, local.exchange, local.listGenerators(local.layout.enrollerCount), itemEnrolled)
+	err := group.Wait()
 	return slices.Concat(parts...), err
 }
 
@@ -163,7 +179,6 @@ func (local *member) prepareCohorts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	local.exchange.publishValue(itemIndexes, ledgerIndexes)
 	local.Logger.Info("enrolled", "patients", local.Workload.PatientCount)
 	return local.load.PrepareCohorts(ctx, ledgerIndexes)
 }

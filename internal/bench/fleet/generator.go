@@ -36,6 +36,7 @@ func (local *member) runGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	local.Logger.Info("checked the models")
 	if err := local.checkAccounts(ctx, record, &checked.Result); err != nil {
 		return err
 	}
@@ -89,6 +90,7 @@ func (local *member) setUpClients(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("enroll the patients: %w", err)
 	}
+	local.Logger.Info("enrolled own patients", "patients", end-begin)
 	local.exchange.publishValue(itemEnrolled, ledgerIndexes)
 	if err := local.prepareCohorts(ctx); err != nil {
 		return err

@@ -14,7 +14,9 @@ const (
 	// An enroller sends a command for each hospital, policy and shard, however few patients it has.
 	maxEnrollerCount, patientsPerEnroller = 32, 250_000
 	// indexTreeDegree is the number of members that read all ledger indexes from one member.
-	indexTreeDegree = 4
+	indexTreeDegree = 2
+	// parallelIndexPartCount overlaps the encoding, transfer and decoding of the enrollers' parts.
+	parallelIndexPartCount = 4
 )
 
 // layout is the division of a run, which every member computes alike. The generators, from member 1

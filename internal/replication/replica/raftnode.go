@@ -139,6 +139,8 @@ func (replica *Replica) processReady() {
 				// Raft now probes at that position, which succeeds once the follower
 				// has finished its transfer, and otherwise repeats the notice.
 				replica.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+			case raftpb.MsgApp:
+				replica.sendAppend(message)
 			default:
 				replica.send(message.GetTo(), message)
 			}

@@ -88,6 +88,8 @@ type peer struct {
 	barrier         wire.Position
 	needsBarrier    bool
 	source          *transferSource
+	// lastAppend has the leader's term and the preceding index of the last append with entries.
+	lastAppend wire.Position
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64

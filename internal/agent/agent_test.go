@@ -245,6 +245,29 @@ func TestHospitalSharesLookupsAndKeys(t *testing.T) {
 	}
 }
 
+func TestRetryDownloadsOnlyAChangedModel(t *testing.T) {
+	fixture := newFixture(t, 1)
+	agent := fixture.newAgent("first")
+	first, err := fixture.awaitAttempt(agent)
+	mustSucceed(t, err)
+	fetchAnnounced := func(round uint64, attemptNumber uint32, version *pomonav1.ModelVersion) error {
+		message := proto.CloneOf(fixture.announcement)
+		message.Attempt.Round, message.Attempt.Attempt, message.Model = round, attemptNumber, version
+		mustSucceed(t, first.feed.addAnnouncement(message, first.announcement.holder, nil))
+		attempt, err := fixture.awaitAttempt(agent)
+		mustSucceed(t, err)
+		_, err = attempt.FetchModel(t.Context())
+		return err
+	}
+	for _, attemptNumber := range []uint32{1, 2, 3} {
+		mustSucceed(t, fetchAnnounced(1, attemptNumber, fixture.announcement.GetModel()))
+	}
+	if count := fixture.downloadCount.Load(); count != 1 {
+		t.Errorf("download count of three attempts is %d, expected 1", count)
+	}
+	expectError(t, fetchAnnounced(2, 1, &pomonav1.ModelVersion{Version: 1, Sha256: make([]byte, 32)}), "SHA-256")
+}
+
 func TestPendingJoinEndsWhenLeaseMoves(t *testing.T) {
 	fixture := newFixture(t, 1)
 	fixture.blockJoin = true

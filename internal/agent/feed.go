@@ -40,6 +40,8 @@ type feed struct {
 	study   secagg.Study
 	buffers *bufferPool
 	polls   flight.Flight[struct{}]
+	// downloaded is the model that this site downloaded last.
+	downloaded atomic.Pointer[hashedModel]
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder

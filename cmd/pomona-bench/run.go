@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -102,14 +103,20 @@ func (options *runFlags) runWorkload(command *cobra.Command, workloadPath string
 	return errors.Join(saveHistory(options.historyPath, options.Workload, record), reportHistory(command, options.reportPath, options.Workload, record))
 }
 
-// estimateHeapBytes returns roughly twice the generator's live heap, which is mostly patient lists,
-// goroutines and the uploads that wait for a replay.
+// estimateHeapBytes returns roughly twice the generator's live heap, which is mostly patient lists
+// and the uploads that wait for a replay or for a failed aggregator.
 func estimateHeapBytes(definition *workload.Workload) uint64 {
 	const bytesPerCPU, maxBaseBytes = 512 << 20, 4 << 30
 	const bytesPerPatient, bytesPerCohortMember, bytesPerClient = 64, 24, 32 << 10
 	byteCount := min(uint64(runtime.GOMAXPROCS(0))*bytesPerCPU, maxBaseBytes) + uint64(definition.PatientCount)*bytesPerPatient
+	// Half of the uploads, each with its plaintext, can wait for about 6 s until a lease moves.
+	const stalledBytesPerParameter, stallSeconds = 4, 6
+	canStall := slices.ContainsFunc(definition.Faults, func(row workload.Fault) bool { return row.Target.Kind == workload.TargetAggregator })
 	for _, model := range definition.ListModels() {
 		byteCount += uint64(model.CohortSize)*bytesPerCohortMember + uint64(model.ClientCount)*bytesPerClient
+		if canStall {
+			byteCount += uint64(float64(model.ClientCount*model.ParameterCount*stalledBytesPerParameter) * min(1, stallSeconds/float64(model.Period)))
+		}
 	}
 	return byteCount
 }

@@ -24,6 +24,7 @@ type barrier struct {
 
 // Member is one goroutine's part in a barrier.
 type Member struct {
+	// barrier is nil if the member waits for nobody.
 	barrier *barrier
 	step    int
 }
@@ -40,6 +41,9 @@ func WithMember(ctx context.Context, member *Member) context.Context {
 	return context.WithValue(ctx, memberKey{}, member)
 }
 
+// WithImmediateFlush returns a context whose calls wait for no timer, and for no barrier of ctx.
+func WithImmediateFlush(ctx context.Context) context.Context { return WithMember(ctx, &Member{}) }
+
 // FindMember returns the member of ctx, or nil.
 func FindMember(ctx context.Context) *Member {
 	member, _ := ctx.Value(memberKey{}).(*Member)
@@ -49,6 +53,10 @@ func FindMember(ctx context.Context) *Member {
 // AddQueue records that the member has called [Queue.AddCallBeforeFlush] on queue.
 func (member *Member) AddQueue(queue Flusher) {
 	barrier := member.barrier
+	if barrier == nil {
+		queue.Flush()
+		return
+	}
 	barrier.mutex.Lock()
 	defer barrier.mutex.Unlock()
 	if !slices.Contains(barrier.queues, queue) {
@@ -58,7 +66,7 @@ func (member *Member) AddQueue(queue Flusher) {
 
 // EndStep records that the member has queued all calls of its step. member may be nil.
 func (member *Member) EndStep() {
-	if member == nil {
+	if member == nil || member.barrier == nil {
 		return
 	}
 	barrier := member.barrier

@@ -55,15 +55,15 @@ func TestFrequentSmallFlushesAreMerged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newRecorder(false)
 		for range 100 {
-			queue.takeStep(&NewBarrier(1)[0])
+			queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 			time.Sleep(rateWindow / 100)
 		}
 		queue.checkCounts(t, 100, 100)
 		for range maxSmallFlushCount + smallBatchLength - 1 {
-			queue.takeStep(&NewBarrier(1)[0])
+			queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		}
 		queue.checkCounts(t, 100+maxSmallFlushCount, 100+maxSmallFlushCount)
-		queue.takeStep(&NewBarrier(1)[0])
+		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		queue.checkCounts(t, 101+maxSmallFlushCount, 100+maxSmallFlushCount+smallBatchLength)
 	})
 }
@@ -73,11 +73,11 @@ func TestBusyQueueWaitsBrieflyForEachSource(t *testing.T) {
 		queue := newRecorder(false)
 		queue.SourceCount = 2
 		queue.addCalls(100, rateWindow/100)
-		queue.takeStep(&NewBarrier(1)[0])
+		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		queue.checkCounts(t, 100, 100)
-		queue.takeStep(&NewBarrier(1)[0])
+		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		queue.checkCounts(t, 101, 102)
-		queue.takeStep(&NewBarrier(1)[0])
+		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		time.Sleep(shortInterval)
 		queue.checkCounts(t, 102, 103)
 	})

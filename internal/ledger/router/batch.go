@@ -38,9 +38,9 @@ func newCallQueue(group *group, view *view, interval time.Duration) *callQueue {
 
 type queuedCall struct {
 	ctx context.Context
-	// member is nil unless its barrier flushes the queue.
-	member *batching.Member
-	call   *peerv1.Call
+	// isUrgent is set if a flush of the queue follows.
+	isUrgent bool
+	call     *peerv1.Call
 	// done is called once, and must not block.
 	done func(*peerv1.CallResult)
 }
@@ -69,14 +69,11 @@ func (view *view) findQueue(ctx context.Context, call *peerv1.Call) *callQueue {
 }
 
 func (queue *callQueue) addCall(queued queuedCall) {
-	var isQueued bool
-	if queued.member == nil {
-		isQueued = queue.AddCall(queued)
-	} else {
-		isQueued = queue.AddCallBeforeFlush(queued)
-		queued.member.AddQueue(queue)
+	add := queue.AddCall
+	if queued.isUrgent {
+		add = queue.AddCallBeforeFlush
 	}
-	if !isQueued {
+	if !add(queued) {
 		queued.done(&peerv1.CallResult{Error: apierror.NewDetail(apierror.Overloaded, "%d calls to %s are waiting for node %d", batching.MaxQueueLength, queue.group.id, queue.view.leaderID)})
 	}
 }
@@ -95,7 +92,7 @@ func (queue *callQueue) sendBatch(batch []queuedCall) {
 	calls := make([]*peerv1.Call, len(batch))
 	isUrgent := false
 	for index, queued := range batch {
-		calls[index], isUrgent = queued.call, isUrgent || queued.member != nil
+		calls[index], isUrgent = queued.call, isUrgent || queued.isUrgent
 	}
 	ctx, cancel := context.WithTimeout(queue.view.ctx, batchTimeout)
 	probeTimer := time.AfterFunc(probeDelay, queue.group.startProbe)

@@ -101,7 +101,10 @@ func (pending *pendingCall) waitForResult(result machineResult) error {
 // replaced. It calls done once, which must not block.
 func (group *group) callInView(ctx context.Context, member *batching.Member, view *view, call *peerv1.Call, done func(*peerv1.CallResult)) {
 	if queue := view.findQueue(ctx, call); queue != nil {
-		queue.addCall(queuedCall{ctx, member, call, done})
+		queue.addCall(queuedCall{ctx, member != nil, call, done})
+		if member != nil {
+			member.AddQueue(queue)
+		}
 		return
 	}
 	go func() {

@@ -33,15 +33,14 @@ func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteC
 	results := make([]*peerv1.CallResult, len(request.Calls))
 	var running sync.WaitGroup
 	view := group.view.Load()
-	var member *batching.Member
-	if request.IsUrgent {
-		member = &batching.NewBarrier(1)[0]
-	}
+	// A peer's batch comes from one queue, and so goes to one.
+	var usedQueue *callQueue
 	for index, call := range request.Calls {
 		if queue := view.findQueue(ctx, call); queue != nil && view.leaderID == router.options.NodeID {
 			// The call joins this node's own, and those of other nodes.
 			running.Add(1)
-			queue.addCall(queuedCall{ctx, member, call, func(result *peerv1.CallResult) {
+			usedQueue = queue
+			queue.addCall(queuedCall{ctx, request.IsUrgent, call, func(result *peerv1.CallResult) {
 				results[index] = result
 				running.Done()
 			}})
@@ -49,7 +48,9 @@ func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteC
 			running.Go(func() { results[index] = router.executeBatch(ctx, group.id, request.Calls[index:index+1])[0] })
 		}
 	}
-	member.EndStep()
+	if request.IsUrgent && usedQueue != nil {
+		usedQueue.Flush()
+	}
 	running.Wait()
 	return &peerv1.ExecuteCallsResponse{Results: results}, nil
 }

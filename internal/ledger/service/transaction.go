@@ -119,9 +119,8 @@ func (service *Service) selectCohort(ctx context.Context, field string, selectio
 	}
 	ctx, cancel := context.WithTimeout(ctx, transactionShardTimeout)
 	defer cancel()
-	// Only some calls of a batch need a query, so it is flushed by a barrier of its own.
-	ctx = batching.WithMember(ctx, &batching.NewBarrier(1)[0])
-	return service.coordinator.SelectTokens(ctx, getHospital(ctx), tokens)
+	// Only some calls of a batch need a query, so it is not a step of their barrier.
+	return service.coordinator.SelectTokens(batching.WithImmediateFlush(ctx), getHospital(ctx), tokens)
 }
 
 // CommitBudget implements LedgerService.

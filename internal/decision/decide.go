@@ -210,12 +210,15 @@ func (group *Group) endWithoutCharge(transaction *statev1.TransactionRecord, sta
 // that may have a hold. Only a shard in the admitted set of a commit charges.
 func (group *Group) decide(transaction *statev1.TransactionRecord, unchargedByShard map[uint32][]byte, commitDigest []byte) {
 	outcome, reservation := transaction.Outcome, transaction.Reservation
+	fullCharge := &statev1.ShardDecision{Sequence: reservation.Sequence, CostUnits: outcome.CostUnits}
 	for _, shard := range reservation.Shards {
-		decision := &statev1.ShardDecision{Sequence: reservation.Sequence}
-		if _, isAdmitted := findShardPatients(reservation.Admitted, shard); isAdmitted && outcome.State == stateCommitted {
-			decision.CostUnits, decision.UnchargedPatientSet = outcome.CostUnits, unchargedByShard[shard]
+		decision := fullCharge
+		if _, isAdmitted := findShardPatients(reservation.Admitted, shard); !isAdmitted || outcome.State != stateCommitted {
+			decision = &statev1.ShardDecision{Sequence: reservation.Sequence}
+		} else if uncharged := unchargedByShard[shard]; uncharged != nil {
+			decision = &statev1.ShardDecision{Sequence: reservation.Sequence, CostUnits: outcome.CostUnits, UnchargedPatientSet: uncharged}
 		}
-		group.enqueueDecision(shard, decision)
+		group.queues[shard].addDecision(decision)
 	}
 	group.appendHistory(&pomonav1.AuditRecord{Outcome: outcome, RequestDigest: transaction.RequestDigest, CommitDigest: commitDigest})
 	group.transactions.Delete(makeSubjectKey(outcome))

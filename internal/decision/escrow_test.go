@@ -202,8 +202,8 @@ func TestEscrowInvariantHoldsUnderAnyDeliveryOrder(t *testing.T) {
 		for _, deliver := range system.messages {
 			deliver()
 		}
-		if holdCount := system.checkBalances(); holdCount != 0 || system.group.queuedDecisions.Len() != 0 {
-			t.Fatalf("%d holds and %d queued decisions remain", holdCount, system.group.queuedDecisions.Len())
+		if holdCount := system.checkBalances(); holdCount != 0 || system.group.getStatistics().Statistics.UnsettledDecisionCount != 0 {
+			t.Fatalf("%d holds and %d queued decisions remain", holdCount, system.group.getStatistics().Statistics.UnsettledDecisionCount)
 		}
 		for shard := range escrowShardCount {
 			system.shards[shard].Flush()

@@ -51,8 +51,7 @@ type Group struct {
 	floorSequence uint64
 	nextSequence  uint64
 
-	queues          [patient.MaxShardCount]shardQueue
-	queuedDecisions *statestore.Table[uint64, *statev1.QueuedDecisionRecord]
+	queues [patient.MaxShardCount]shardQueue
 
 	historyLength     uint64
 	historyHeadSHA256 []byte
@@ -157,10 +156,9 @@ func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.Decisio
 }
 
 func (group *Group) getStatistics() *statev1.DecisionResult {
-	statistics := &statev1.DecisionStatistics{
-		NowMs:                  group.nowMs,
-		UndecidedCount:         uint64(group.transactions.Len()),
-		UnsettledDecisionCount: uint64(group.queuedDecisions.Len()),
+	statistics := &statev1.DecisionStatistics{NowMs: group.nowMs, UndecidedCount: uint64(group.transactions.Len())}
+	for shard := range group.queues {
+		statistics.UnsettledDecisionCount += uint64(len(group.queues[shard].decisions))
 	}
 	for transaction := range group.transactions.IterateUnordered() {
 		statistics.OldestUndecidedAgeMs = max(statistics.OldestUndecidedAgeMs, group.nowMs-transaction.OpenMs)

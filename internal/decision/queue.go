@@ -15,36 +15,43 @@ const (
 	maxSettlementBytes  = 1 << 20
 )
 
-// shardQueue locates one shard's unconfirmed decisions in Group.queuedDecisions.
-// They have the positions from cursor up to, and not including, end.
+// shardQueue holds one shard's unconfirmed decisions, of which the first has position cursor.
 type shardQueue struct {
-	cursor, end         uint64
+	cursor              uint64
+	decisions           []*statev1.ShardDecision
 	decisionsBySequence map[uint64]*statev1.ShardDecision
+	// The store has the positions from storedCursor up to, and not including, storedEnd.
+	storedCursor, storedEnd uint64
 }
 
-func (queue *shardQueue) isFull() bool { return queue.end-queue.cursor >= MaxQueueLength }
+// getEnd returns the position of the next decision.
+func (queue *shardQueue) getEnd() uint64 { return queue.cursor + uint64(len(queue.decisions)) }
 
-func (queue *shardQueue) add(decision *statev1.ShardDecision) {
+func (queue *shardQueue) isFull() bool { return len(queue.decisions) >= MaxQueueLength }
+
+// addDecision does not modify decision, which other queues may share.
+func (queue *shardQueue) addDecision(decision *statev1.ShardDecision) {
 	if queue.decisionsBySequence == nil {
 		queue.decisionsBySequence = map[uint64]*statev1.ShardDecision{}
 	}
 	queue.decisionsBySequence[decision.Sequence] = decision
-	queue.end++
+	queue.decisions = append(queue.decisions, decision)
 }
 
-func makeQueueKey(shard uint32, position uint64) uint64 { return uint64(shard)<<56 | position }
-
-func (group *Group) enqueueDecision(shard uint32, decision *statev1.ShardDecision) {
-	queue := &group.queues[shard]
-	group.queuedDecisions.Set(makeQueueKey(shard, queue.end), &statev1.QueuedDecisionRecord{Shard: shard, Position: queue.end, Decision: decision})
-	queue.add(decision)
+// advanceCursor discards the decisions before cursor, which must not be past the end.
+func (queue *shardQueue) advanceCursor(cursor uint64) {
+	for ; queue.cursor < cursor; queue.cursor++ {
+		delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
+		queue.decisions[0] = nil
+		queue.decisions = queue.decisions[1:]
+	}
 }
 
 // GetPendingCursors maps each shard that has unconfirmed decisions to its cursor.
 func (group *Group) GetPendingCursors() map[uint32]uint64 {
 	cursorsByShard := map[uint32]uint64{}
 	for shard := range group.queues {
-		if queue := &group.queues[shard]; queue.cursor < queue.end {
+		if queue := &group.queues[shard]; len(queue.decisions) > 0 {
 			cursorsByShard[uint32(shard)] = queue.cursor
 		}
 	}
@@ -57,19 +64,14 @@ func (group *Group) confirmSettlement(command *statev1.ConfirmSettlement) *state
 		return rejection
 	}
 	for _, confirmed := range command.Cursors {
-		queue := &group.queues[confirmed.Shard]
-		for ; queue.cursor < confirmed.Cursor; queue.cursor++ {
-			key := makeQueueKey(confirmed.Shard, queue.cursor)
-			delete(queue.decisionsBySequence, group.queuedDecisions.Get(key).Decision.Sequence)
-			group.queuedDecisions.Delete(key)
-		}
+		group.queues[confirmed.Shard].advanceCursor(confirmed.Cursor)
 	}
 	return &statev1.DecisionResult{}
 }
 
 func (group *Group) validateCursors(cursors []*statev1.ShardCursor) *statev1.DecisionResult {
 	for _, cursor := range cursors {
-		if cursor.Shard >= patient.MaxShardCount || cursor.Cursor > group.queues[cursor.Shard].end {
+		if cursor.Shard >= patient.MaxShardCount || cursor.Cursor > group.queues[cursor.Shard].getEnd() {
 			return reject(apierror.InvalidArgument, "cursor %d of shard %d is past the end of its queue", cursor.Cursor, cursor.Shard)
 		}
 	}
@@ -97,12 +99,12 @@ func (group *Group) GetSettlement(shard uint32, cursor uint64) *statev1.Settle {
 	}
 	queue := &group.queues[shard]
 	firstPosition := max(cursor, queue.cursor)
-	if firstPosition >= queue.end {
+	if firstPosition >= queue.getEnd() {
 		return nil
 	}
 	settle := &statev1.Settle{DecisionGroup: group.id, FirstPosition: firstPosition, FloorSequence: group.floorSequence}
-	for position, sizeBytes := firstPosition, 0; position < min(queue.end, firstPosition+maxSettlementLength) && sizeBytes < maxSettlementBytes; position++ {
-		decision := group.queuedDecisions.Get(makeQueueKey(shard, position)).Decision
+	for position, sizeBytes := firstPosition, 0; position < min(queue.getEnd(), firstPosition+maxSettlementLength) && sizeBytes < maxSettlementBytes; position++ {
+		decision := queue.decisions[position-queue.cursor]
 		settle.Decisions = append(settle.Decisions, decision)
 		sizeBytes += len(decision.UnchargedPatientSet) + 8*len(decision.CostUnits)
 	}

@@ -27,6 +27,7 @@ const (
 	formatVersion = 1
 
 	headerKey          = "#"
+	queuePrefix        = 'q'
 	chunkPrefix        = 'c'
 	historyPrefix      = 'h'
 	subjectIndexPrefix = 'i'
@@ -35,8 +36,6 @@ const (
 var (
 	transactionCodec = statestore.NewMessageCodec('t', statestore.AppendStringKey,
 		func(row *statev1.TransactionRecord) string { return makeSubjectKey(row.Outcome) })
-	queuedDecisionCodec = statestore.NewMessageCodec('q', statestore.AppendIntegerKey,
-		func(row *statev1.QueuedDecisionRecord) uint64 { return makeQueueKey(row.Shard, row.Position) })
 	studyCodec = statestore.NewMessageCodec('s', statestore.AppendStringKey,
 		func(row *statev1.StudyRecord) string { return row.Definition.GetName() })
 	leaseCodec = statestore.NewMessageCodec('l', statestore.AppendIntegerKey,
@@ -67,7 +66,7 @@ func (group *Group) load() error {
 	}
 	var tableErrors [5]error
 	group.transactions, tableErrors[0] = statestore.OpenTable(group.store, transactionCodec)
-	group.queuedDecisions, tableErrors[1] = statestore.OpenTable(group.store, queuedDecisionCodec)
+	tableErrors[1] = group.loadQueues(header.Cursors)
 	group.studies, tableErrors[2] = statestore.OpenTable(group.store, studyCodec)
 	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
 	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
@@ -83,13 +82,42 @@ func (group *Group) load() error {
 		group.undecided[sequence] = struct{}{}
 		group.floorSequence = min(group.floorSequence, sequence)
 	}
-	for _, confirmed := range header.Cursors {
-		group.queues[uint8(confirmed.Shard)] = shardQueue{cursor: confirmed.Cursor, end: confirmed.Cursor}
-	}
-	for queued := range group.queuedDecisions.IterateUnordered() {
-		group.queues[uint8(queued.Shard)].add(queued.Decision)
-	}
 	return nil
+}
+
+func (group *Group) loadQueues(cursors []*statev1.ShardCursor) (err error) {
+	for _, confirmed := range cursors {
+		group.queues[uint8(confirmed.Shard)] = shardQueue{cursor: confirmed.Cursor, storedCursor: confirmed.Cursor, storedEnd: confirmed.Cursor}
+	}
+	group.store.Scan([]byte{queuePrefix}, []byte{queuePrefix + 1}, func(key, encoded []byte) bool {
+		var record statev1.QueuedDecisionRecord
+		if proto.Unmarshal(encoded, &record) != nil || record.Decision == nil || record.Position != group.queues[uint8(record.Shard)].getEnd() {
+			err = fmt.Errorf("the queued decision at key %q is corrupt or out of sequence", key)
+			return false
+		}
+		queue := &group.queues[uint8(record.Shard)]
+		queue.addDecision(record.Decision)
+		queue.storedEnd++
+		return true
+	})
+	return err
+}
+
+func makeQueueKey(shard uint32, position uint64) []byte {
+	return statestore.AppendIntegerKey([]byte{queuePrefix}, uint64(shard)<<56|position)
+}
+
+// flushQueue never encodes a decision that was queued and confirmed between two flushes.
+func (group *Group) flushQueue(shard uint32) {
+	queue := &group.queues[shard]
+	for position := queue.storedCursor; position < min(queue.storedEnd, queue.cursor); position++ {
+		group.store.Delete(makeQueueKey(shard, position))
+	}
+	for position := max(queue.storedEnd, queue.cursor); position < queue.getEnd(); position++ {
+		record := &statev1.QueuedDecisionRecord{Shard: shard, Position: position, Decision: queue.decisions[position-queue.cursor]}
+		group.store.Set(makeQueueKey(shard, position), statestore.Marshal(record))
+	}
+	queue.storedCursor, queue.storedEnd = queue.cursor, queue.getEnd()
 }
 
 // Flush writes the header, and the rows that changed since the previous flush.
@@ -102,13 +130,13 @@ func (group *Group) Flush() {
 		HistoryHeadSha256: group.historyHeadSHA256,
 	}
 	for shard := range group.queues {
+		group.flushQueue(uint32(shard))
 		if cursor := group.queues[shard].cursor; cursor > 0 {
 			header.Cursors = append(header.Cursors, &statev1.ShardCursor{Shard: uint32(shard), Cursor: cursor})
 		}
 	}
 	group.store.Set([]byte(headerKey), statestore.Marshal(header))
 	group.transactions.Flush()
-	group.queuedDecisions.Flush()
 	group.studies.Flush()
 	group.leases.Flush()
 	group.stagedBlobs.Flush()

@@ -117,7 +117,7 @@ func TestFloorStopsAtTheLowestUndecidedTransaction(t *testing.T) {
 
 func TestShardWithFullQueueIsLeftOut(t *testing.T) {
 	group := newTestGroup(t)
-	group.queues[1].end = MaxQueueLength
+	group.queues[1].decisions = make([]*statev1.ShardDecision, MaxQueueLength)
 	open, _ := makeOpenTransaction("key")
 	if shards := group.openTransaction(open).Reservation.Shards; len(shards) != 1 || shards[0] != 0 {
 		t.Errorf("shards are %v, expected only shard 0", shards)

@@ -22,6 +22,9 @@ const (
 	MaxBatchLength = 256
 	// MaxQueueLength bounds the calls that wait for a batch.
 	MaxQueueLength = 16 << 10
+	// ReadInterval is the Interval of a queue of reads. It is long because each batch costs a leader a round
+	// of heartbeats, and no transaction waits for it. Clients and nodes share it, so that a read waits only once.
+	ReadInterval = 40 * time.Millisecond
 	// maxRunningBatchCount keeps a busy queue sending while each batch takes seconds.
 	maxRunningBatchCount = 512
 

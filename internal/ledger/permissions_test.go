@@ -48,6 +48,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"ListStudies":       "operator auditor hospital researcher",
 	"SetStudyState":     "operator researcher",
 	"ListAttempts":      "operator auditor researcher",
+	"BatchReads":        "operator auditor hospital aggregator researcher",
 	"GetModel":          "operator auditor hospital aggregator researcher",
 	"ListModels":        "operator auditor hospital researcher",
 	"PinModel":          "operator researcher",

@@ -3,7 +3,6 @@ package ledgerclient
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -36,10 +35,7 @@ func (ledger *slowShardLedger) BatchTransactions(_ context.Context, request *pom
 }
 
 func (ledger *slowShardLedger) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	_, handler := pomonav1connect.NewLedgerServiceHandler(ledger)
-	handler.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
+	return serveRequest(ledger, request), nil
 }
 
 func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {

@@ -79,6 +79,12 @@ func (client *Client) WithdrawConsent(ctx context.Context, request *pomonav1.Wit
 
 // GetBudget calls LedgerService.GetBudget.
 func (client *Client) GetBudget(ctx context.Context, request *pomonav1.GetBudgetRequest) (*pomonav1.GetBudgetResponse, error) {
+	if !request.GetIncludeStatement() {
+		result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetBudget{GetBudget: request}})
+		if result.GetBudget() != nil || err != nil {
+			return result.GetBudget(), err
+		}
+	}
 	return callLedger(ctx, client, stub.GetBudget, request, smallHedgeDelay)
 }
 
@@ -157,12 +163,27 @@ func (client *Client) SetStudyState(ctx context.Context, request *pomonav1.SetSt
 
 // ListAttempts calls LedgerService.ListAttempts.
 func (client *Client) ListAttempts(ctx context.Context, request *pomonav1.ListAttemptsRequest) (*pomonav1.ListAttemptsResponse, error) {
+	result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_ListAttempts{ListAttempts: request}})
+	if result.GetAttempts() != nil || err != nil {
+		return result.GetAttempts(), err
+	}
 	return callLedger(ctx, client, stub.ListAttempts, request, smallHedgeDelay)
 }
 
 // GetModel calls LedgerService.GetModel.
 func (client *Client) GetModel(ctx context.Context, request *pomonav1.GetModelRequest) (*pomonav1.GetModelResponse, error) {
+	if request.GetMetadataOnly() && !request.IncludeOptimizerState && !request.IncludeSurvivors {
+		result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetModel{GetModel: request}})
+		if result.GetModel() != nil || err != nil {
+			return result.GetModel(), err
+		}
+	}
 	return callLedger(ctx, client, stub.GetModel, request, selectHedgeDelay(!request.GetMetadataOnly()))
+}
+
+// BatchReads calls LedgerService.BatchReads.
+func (client *Client) BatchReads(ctx context.Context, request *pomonav1.BatchReadsRequest) (*pomonav1.BatchReadsResponse, error) {
+	return callLedger(ctx, client, stub.BatchReads, request, smallHedgeDelay)
 }
 
 // ListModels calls LedgerService.ListModels.

@@ -111,6 +111,7 @@ func checkCalls(t *testing.T, cluster *localcluster.Cluster) {
 		{operator, "BatchTransactions", bytes.Repeat([]byte{1<<3 | 2, 0}, 257), "expected 1 to 256"},
 		{operator, "BatchTransactions", bytes.Repeat([]byte{1<<3 | 2, 0}, emptyElementCount), "too many elements"},
 		{operator, "BatchTransactions", []byte(`{"calls":[` + strings.Repeat("{},", emptyElementCount/4) + "{}]}"), "too many elements"},
+		{operator, "BatchReads", bytes.Repeat([]byte{1<<3 | 2, 0}, 257), "expected 1 to 256"},
 		{operator, "UpdateNodes", bytes.Repeat([]byte{1<<3 | 2, 0}, 1025), "1024"},
 		{operator, "ReserveBudget", encodeMessage(&pomonav1.ReserveBudgetRequest{Key: strings.Repeat("k", 201), Patients: patients, Mechanism: mechanism}), "expected 1 to 200"},
 		{operator, "GetAllowanceHistogram", encodeMessage(&pomonav1.GetAllowanceHistogramRequest{ThresholdUnits: make([]uint64, 257)}), "expected 0 to 256"},

@@ -90,6 +90,13 @@ func (layout Layout) FindGroup(request any) GroupID {
 		if calls := request.GetCalls(); len(calls) > 0 {
 			return layout.GetDecisionGroup(calls[0].GetReserve().GetKey() + calls[0].GetCommit().GetKey())
 		}
+	case *pomonav1.BatchReadsRequest:
+		if calls := request.GetCalls(); len(calls) > 0 {
+			if budget := calls[0].GetGetBudget(); budget != nil {
+				return layout.FindGroup(budget)
+			}
+			return layout.GetDecisionGroup(calls[0].GetGetModel().GetStudy() + calls[0].GetListAttempts().GetStudy())
+		}
 	case *pomonav1.CreateStudyRequest:
 		return layout.GetDecisionGroup(request.GetSpec().GetName())
 	case *pomonav1.RenewLeaseRequest:

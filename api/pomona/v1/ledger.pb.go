@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xa4\x18\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xef\x18\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12L\n" +
@@ -53,6 +53,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\rSetStudyState\x12\x1f.pomona.v1.SetStudyStateRequest\x1a .pomona.v1.SetStudyStateResponse\x12O\n" +
 	"\fListAttempts\x12\x1e.pomona.v1.ListAttemptsRequest\x1a\x1f.pomona.v1.ListAttemptsResponse\x12C\n" +
 	"\bGetModel\x12\x1a.pomona.v1.GetModelRequest\x1a\x1b.pomona.v1.GetModelResponse\x12I\n" +
+	"\n" +
+	"BatchReads\x12\x1c.pomona.v1.BatchReadsRequest\x1a\x1d.pomona.v1.BatchReadsResponse\x12I\n" +
 	"\n" +
 	"ListModels\x12\x1c.pomona.v1.ListModelsRequest\x1a\x1d.pomona.v1.ListModelsResponse\x12C\n" +
 	"\bPinModel\x12\x1a.pomona.v1.PinModelRequest\x1a\x1b.pomona.v1.PinModelResponse\x12[\n" +
@@ -96,56 +98,58 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*SetStudyStateRequest)(nil),          // 23: pomona.v1.SetStudyStateRequest
 	(*ListAttemptsRequest)(nil),           // 24: pomona.v1.ListAttemptsRequest
 	(*GetModelRequest)(nil),               // 25: pomona.v1.GetModelRequest
-	(*ListModelsRequest)(nil),             // 26: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 27: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 28: pomona.v1.ListAuditRecordsRequest
-	(*GetReceiptRequest)(nil),             // 29: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 30: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 31: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 32: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 33: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 34: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 35: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 36: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 37: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 38: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 39: pomona.v1.GetStatusResponse
-	(*UpdateNodesResponse)(nil),           // 40: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 41: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 42: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 43: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 44: pomona.v1.CreatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 45: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 46: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 47: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 48: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 49: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 50: pomona.v1.ListBudgetsResponse
-	(*GetAllowanceHistogramResponse)(nil), // 51: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 52: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 53: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 54: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 55: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 56: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 57: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 58: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 59: pomona.v1.GetStudyResponse
-	(*ListStudiesResponse)(nil),           // 60: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 61: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 62: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 63: pomona.v1.GetModelResponse
-	(*ListModelsResponse)(nil),            // 64: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 65: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 66: pomona.v1.ListAuditRecordsResponse
-	(*GetReceiptResponse)(nil),            // 67: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 68: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 69: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 70: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 71: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 72: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 73: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 74: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 75: pomona.v1.FailRoundResponse
+	(*BatchReadsRequest)(nil),             // 26: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 27: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 28: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 29: pomona.v1.ListAuditRecordsRequest
+	(*GetReceiptRequest)(nil),             // 30: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 31: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 32: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 33: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 34: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 35: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 36: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 37: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 38: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 39: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 40: pomona.v1.GetStatusResponse
+	(*UpdateNodesResponse)(nil),           // 41: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 42: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 43: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 44: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 45: pomona.v1.CreatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 46: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 47: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 48: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 49: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetResponse)(nil),             // 50: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 51: pomona.v1.ListBudgetsResponse
+	(*GetAllowanceHistogramResponse)(nil), // 52: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 53: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 54: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 55: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 56: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 57: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 58: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 59: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 60: pomona.v1.GetStudyResponse
+	(*ListStudiesResponse)(nil),           // 61: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 62: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 63: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 64: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 65: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 66: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 67: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 68: pomona.v1.ListAuditRecordsResponse
+	(*GetReceiptResponse)(nil),            // 69: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 70: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 71: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 72: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 73: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 74: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 75: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 76: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 77: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -174,58 +178,60 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	23, // 23: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
 	24, // 24: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
 	25, // 25: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	26, // 26: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	27, // 27: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	28, // 28: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	29, // 29: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	30, // 30: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	31, // 31: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	32, // 32: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	33, // 33: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	34, // 34: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	35, // 35: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	36, // 36: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	37, // 37: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	38, // 38: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	39, // 39: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	40, // 40: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	41, // 41: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	42, // 42: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	43, // 43: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	44, // 44: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	45, // 45: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	46, // 46: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	47, // 47: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	48, // 48: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	49, // 49: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	50, // 50: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	51, // 51: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	52, // 52: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	53, // 53: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	54, // 54: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	55, // 55: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	56, // 56: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	57, // 57: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	58, // 58: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	59, // 59: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	60, // 60: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	61, // 61: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	62, // 62: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	63, // 63: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	64, // 64: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	65, // 65: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	66, // 66: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	67, // 67: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	68, // 68: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	69, // 69: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	70, // 70: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	71, // 71: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	72, // 72: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	73, // 73: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	74, // 74: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	75, // 75: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	38, // [38:76] is the sub-list for method output_type
-	0,  // [0:38] is the sub-list for method input_type
+	26, // 26: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	27, // 27: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	28, // 28: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	29, // 29: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	30, // 30: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	31, // 31: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	32, // 32: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	33, // 33: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	34, // 34: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	35, // 35: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	36, // 36: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	37, // 37: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	38, // 38: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	39, // 39: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	40, // 40: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	41, // 41: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	42, // 42: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	43, // 43: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	44, // 44: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	45, // 45: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	46, // 46: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	47, // 47: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	48, // 48: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	49, // 49: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	50, // 50: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	51, // 51: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	52, // 52: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	53, // 53: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	54, // 54: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	55, // 55: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	56, // 56: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	57, // 57: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	58, // 58: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	59, // 59: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	60, // 60: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	61, // 61: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	62, // 62: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	63, // 63: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	64, // 64: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	65, // 65: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	66, // 66: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	67, // 67: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	68, // 68: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	69, // 69: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	70, // 70: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	71, // 71: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	72, // 72: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	73, // 73: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	74, // 74: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	75, // 75: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	76, // 76: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	77, // 77: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	39, // [39:78] is the sub-list for method output_type
+	0,  // [0:39] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -240,6 +246,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_budget_proto_init()
 	file_pomona_v1_manifest_proto_init()
 	file_pomona_v1_node_proto_init()
+	file_pomona_v1_read_proto_init()
 	file_pomona_v1_round_proto_init()
 	file_pomona_v1_status_proto_init()
 	file_pomona_v1_study_proto_init()

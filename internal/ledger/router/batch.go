@@ -16,9 +16,6 @@ const (
 	batchTimeout           = 5 * time.Second
 
 	proposalInterval = 10 * time.Millisecond
-	// queryInterval is longer because each batch of queries costs the leader a round of
-	// heartbeats, and no transaction waits for it.
-	queryInterval = 40 * time.Millisecond
 )
 
 // callQueue batches small calls to the leader of one view. A batch is answered

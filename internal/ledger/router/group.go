@@ -8,6 +8,7 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/batching"
 	"github.com/pomona-consortium/pomona/internal/placement"
 	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/transport"
@@ -54,7 +55,7 @@ func (group *group) newView(leaderID uint64, isDown bool) *view {
 	ctx, cancel := context.WithCancel(group.router.ctx)
 	created := &view{leaderID: leaderID, isDown: isDown, ctx: ctx, cancel: cancel}
 	if leaderID != 0 {
-		created.proposals, created.queries = newCallQueue(group, created, proposalInterval), newCallQueue(group, created, queryInterval)
+		created.proposals, created.queries = newCallQueue(group, created, proposalInterval), newCallQueue(group, created, batching.ReadInterval)
 		if !created.proposals.IsRemote && group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
 			// Clients send their reservations to all decision groups at the same time.
 			created.proposals.SourceCount = group.router.options.Layout.DecisionGroupCount

@@ -26,12 +26,17 @@ var unfinishedResult = &pomonav1.TransactionResult{
 	Unfinished: true,
 }
 
+// admitBatch checks callCount, and accounts for the memory of that many calls.
+func admitBatch(ctx context.Context, callCount int) error {
+	if err := checkLength("calls", callCount, 1, batching.MaxBatchLength); err != nil {
+		return err
+	}
+	return acquireResponseBytes(ctx, callCount*callOverheadBytes)
+}
+
 // BatchTransactions implements LedgerService.
 func (service *Service) BatchTransactions(ctx context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
-	if err := checkLength("calls", len(request.Calls), 1, batching.MaxBatchLength); err != nil {
-		return nil, err
-	}
-	if err := acquireResponseBytes(ctx, len(request.Calls)*callOverheadBytes); err != nil {
+	if err := admitBatch(ctx, len(request.Calls)); err != nil {
 		return nil, err
 	}
 	// interceptCall cancels the unfinished calls.

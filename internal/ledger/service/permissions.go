@@ -57,6 +57,7 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceSetStudyStateProcedure: {operator, researcher},
 		pomonav1connect.LedgerServiceListAttemptsProcedure:  {operator, auditor, researcher},
 		pomonav1connect.LedgerServiceGetModelProcedure:      {operator, auditor, hospital, aggregator, researcher},
+		pomonav1connect.LedgerServiceBatchReadsProcedure:    {operator, auditor, hospital, aggregator, researcher},
 		pomonav1connect.LedgerServiceListModelsProcedure:    {operator, auditor, hospital, researcher},
 		pomonav1connect.LedgerServicePinModelProcedure:      {operator, researcher},
 

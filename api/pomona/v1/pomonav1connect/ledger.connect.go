@@ -106,6 +106,9 @@ const (
 	LedgerServiceListAttemptsProcedure = "/pomona.v1.LedgerService/ListAttempts"
 	// LedgerServiceGetModelProcedure is the fully-qualified name of the LedgerService's GetModel RPC.
 	LedgerServiceGetModelProcedure = "/pomona.v1.LedgerService/GetModel"
+	// LedgerServiceBatchReadsProcedure is the fully-qualified name of the LedgerService's BatchReads
+	// RPC.
+	LedgerServiceBatchReadsProcedure = "/pomona.v1.LedgerService/BatchReads"
 	// LedgerServiceListModelsProcedure is the fully-qualified name of the LedgerService's ListModels
 	// RPC.
 	LedgerServiceListModelsProcedure = "/pomona.v1.LedgerService/ListModels"
@@ -205,6 +208,10 @@ type LedgerServiceClient interface {
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
 	// Operator, auditor, hospital, aggregator, the researcher who owns the study.
 	GetModel(context.Context, *v1.GetModelRequest) (*v1.GetModelResponse, error)
+	// Runs independent GetBudget, GetModel and ListAttempts calls in parallel, at
+	// less cost than a call for each. Each keeps its own restriction of roles.
+	// Operator, auditor, hospital, aggregator, researcher.
+	BatchReads(context.Context, *v1.BatchReadsRequest) (*v1.BatchReadsResponse, error)
 	// Operator, auditor, hospital, the researcher who owns the study.
 	ListModels(context.Context, *v1.ListModelsRequest) (*v1.ListModelsResponse, error)
 	// Exempts a version from deletion. Operator, the researcher who owns the study.
@@ -400,6 +407,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
+		batchReads: connect.NewClient[v1.BatchReadsRequest, v1.BatchReadsResponse](
+			httpClient,
+			baseURL+LedgerServiceBatchReadsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("BatchReads")),
+			connect.WithClientOptions(opts...),
+		),
 		listModels: connect.NewClient[v1.ListModelsRequest, v1.ListModelsResponse](
 			httpClient,
 			baseURL+LedgerServiceListModelsProcedure,
@@ -503,6 +516,7 @@ type ledgerServiceClient struct {
 	setStudyState         *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
 	listAttempts          *connect.Client[v1.ListAttemptsRequest, v1.ListAttemptsResponse]
 	getModel              *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
+	batchReads            *connect.Client[v1.BatchReadsRequest, v1.BatchReadsResponse]
 	listModels            *connect.Client[v1.ListModelsRequest, v1.ListModelsResponse]
 	pinModel              *connect.Client[v1.PinModelRequest, v1.PinModelResponse]
 	listAuditRecords      *connect.Client[v1.ListAuditRecordsRequest, v1.ListAuditRecordsResponse]
@@ -751,6 +765,15 @@ func (c *ledgerServiceClient) GetModel(ctx context.Context, req *v1.GetModelRequ
 	return nil, err
 }
 
+// BatchReads calls pomona.v1.LedgerService.BatchReads.
+func (c *ledgerServiceClient) BatchReads(ctx context.Context, req *v1.BatchReadsRequest) (*v1.BatchReadsResponse, error) {
+	response, err := c.batchReads.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListModels calls pomona.v1.LedgerService.ListModels.
 func (c *ledgerServiceClient) ListModels(ctx context.Context, req *v1.ListModelsRequest) (*v1.ListModelsResponse, error) {
 	response, err := c.listModels.CallUnary(ctx, connect.NewRequest(req))
@@ -922,6 +945,10 @@ type LedgerServiceHandler interface {
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
 	// Operator, auditor, hospital, aggregator, the researcher who owns the study.
 	GetModel(context.Context, *v1.GetModelRequest) (*v1.GetModelResponse, error)
+	// Runs independent GetBudget, GetModel and ListAttempts calls in parallel, at
+	// less cost than a call for each. Each keeps its own restriction of roles.
+	// Operator, auditor, hospital, aggregator, researcher.
+	BatchReads(context.Context, *v1.BatchReadsRequest) (*v1.BatchReadsResponse, error)
 	// Operator, auditor, hospital, the researcher who owns the study.
 	ListModels(context.Context, *v1.ListModelsRequest) (*v1.ListModelsResponse, error)
 	// Exempts a version from deletion. Operator, the researcher who owns the study.
@@ -1113,6 +1140,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceBatchReadsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceBatchReadsProcedure,
+		svc.BatchReads,
+		connect.WithSchema(ledgerServiceMethods.ByName("BatchReads")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListModelsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListModelsProcedure,
 		svc.ListModels,
@@ -1239,6 +1272,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListAttemptsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetModelProcedure:
 			ledgerServiceGetModelHandler.ServeHTTP(w, r)
+		case LedgerServiceBatchReadsProcedure:
+			ledgerServiceBatchReadsHandler.ServeHTTP(w, r)
 		case LedgerServiceListModelsProcedure:
 			ledgerServiceListModelsHandler.ServeHTTP(w, r)
 		case LedgerServicePinModelProcedure:
@@ -1374,6 +1409,10 @@ func (UnimplementedLedgerServiceHandler) ListAttempts(context.Context, *v1.ListA
 
 func (UnimplementedLedgerServiceHandler) GetModel(context.Context, *v1.GetModelRequest) (*v1.GetModelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetModel is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) BatchReads(context.Context, *v1.BatchReadsRequest) (*v1.BatchReadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.BatchReads is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListModels(context.Context, *v1.ListModelsRequest) (*v1.ListModelsResponse, error) {

@@ -1,0 +1,59 @@
+package ledger_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/testutil"
+)
+
+func TestBatchedReadsKeepTheirOwnPermissions(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	defer f.startStudy(newStudyRequest("study", 4))()
+	f.reserveAttempt(f.openAttempt("study", 1), f.indexes[0])
+	model, attempts := &pomonav1.GetModelRequest{Study: "study", MetadataOnly: true}, &pomonav1.ListAttemptsRequest{Study: "study"}
+	batch := &pomonav1.BatchReadsRequest{Calls: []*pomonav1.ReadCall{
+		{Kind: &pomonav1.ReadCall_GetBudget{GetBudget: &pomonav1.GetBudgetRequest{Token: f.tokens[0][:]}}},
+		{Kind: &pomonav1.ReadCall_GetModel{GetModel: model}},
+		{Kind: &pomonav1.ReadCall_ListAttempts{ListAttempts: attempts}},
+		{},
+	}}
+
+	results := testutil.Must(f.researcher.BatchReads(f.ctx, batch)).Results
+	checkError(t, apierror.FromDetail(results[0].GetError()), apierror.PermissionDenied, "GetBudget")
+	checkEqual(t, "model", results[1].GetModel(), testutil.Must(f.researcher.GetModel(f.ctx, model)))
+	checkEqual(t, "attempts", results[2].GetAttempts(), testutil.Must(f.researcher.ListAttempts(f.ctx, attempts)))
+	checkError(t, apierror.FromDetail(results[3].GetError()), apierror.InvalidArgument, "none of")
+
+	results = testutil.Must(f.hospital.BatchReads(f.ctx, batch)).Results
+	checkEqual(t, "remaining_units", results[0].GetBudget().GetRemainingUnits(), f.getBudget(0).RemainingUnits)
+	checkError(t, apierror.FromDetail(results[2].GetError()), apierror.PermissionDenied, "ListAttempts")
+
+	results = testutil.Must(f.NewClient("hospital/hospital-1/admin").BatchReads(f.ctx, batch)).Results
+	checkError(t, apierror.FromDetail(results[0].GetError()), apierror.UnknownPatient, "hospital-1")
+	checkError(t, getError(f.hospital.BatchReads(f.ctx, &pomonav1.BatchReadsRequest{})), apierror.InvalidArgument, "calls has length 0")
+}
+
+// The client batches these reads by itself.
+func TestConcurrentReadsSeeTheirOwnCommits(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	var running sync.WaitGroup
+	for position, index := range f.indexes {
+		running.Go(func() {
+			key := fmt.Sprint("caller-", position)
+			testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(index))))
+			mechanism := &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier + float64(position)}
+			testutil.Must(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key, Mechanism: mechanism}))
+			for endTime := time.Now().Add(500 * time.Millisecond); time.Now().Before(endTime); {
+				f.checkBudget(position, computeCostUnits(mechanism.NoiseMultiplier), 0)
+			}
+		})
+	}
+	running.Wait()
+}

@@ -41,6 +41,10 @@ func (group *Group) admit(command *statev1.Admit) *statev1.DecisionResult {
 	if !command.Final {
 		return &statev1.DecisionResult{}
 	}
+	isOfShard := func(answer *statev1.ShardPatients, shard uint32) bool { return answer.Shard == shard }
+	if len(command.AnsweredShards) > 0 && slices.EqualFunc(reservation.Admitted, command.AnsweredShards, isOfShard) {
+		return &statev1.DecisionResult{Outcome: outcome, AdmittedAsAnswered: true}
+	}
 	return describeTransaction(transaction)
 }
 

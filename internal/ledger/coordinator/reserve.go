@@ -64,6 +64,7 @@ func (coordinator *Coordinator) Reserve(ctx context.Context, id route.GroupID, o
 		if described, err = coordinator.admitAnswers(ctx, id, subject, answers, cohort.NamedCount); err != nil && described.Outcome == nil {
 			return nil, err
 		}
+		RestoreReservation(described, opened, answers)
 	}
 	return describeReservation(described, cohort)
 }
@@ -114,7 +115,17 @@ func MakeAdmitCommands(subject *statev1.Subject, answers []*statev1.ShardPatient
 	}
 	final := commands[len(commands)-1].GetAdmit()
 	final.Final, final.NamedCount = true, namedCount
+	for _, answer := range answers {
+		final.AnsweredShards = append(final.AnsweredShards, answer.Shard)
+	}
 	return commands
+}
+
+// RestoreReservation completes the result of a final Admit that did not repeat answers.
+func RestoreReservation(admitted, opened *statev1.DecisionResult, answers []*statev1.ShardPatients) {
+	if reservation := opened.Reservation; admitted.AdmittedAsAnswered {
+		admitted.Reservation = &statev1.Reservation{Sequence: reservation.Sequence, CostUnits: reservation.CostUnits, Shards: reservation.Shards, Admitted: answers}
+	}
 }
 
 // admitAnswers records answers, and fixes the admitted set.

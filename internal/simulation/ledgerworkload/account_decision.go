@@ -23,6 +23,14 @@ func queryMachine(machine statestore.StateMachine, operation proto.Message) *sta
 func (account *account) checkDecisionCommand(groupIndex uint32, encodedCommand, encodedResult []byte, machine statestore.StateMachine) error {
 	command, result := mustUnmarshal(encodedCommand, &statev1.DecisionCommand{}), mustUnmarshal(encodedResult, &statev1.DecisionResult{})
 	group := &account.groups[groupIndex]
+	if result.AdmittedAsAnswered {
+		// The stored sets take the place of those that the result omits.
+		result.Reservation = queryMachine(machine, command.GetAdmit().Subject).Reservation
+		isOfShard := func(answer *statev1.ShardPatients, shard uint32) bool { return answer.Shard == shard }
+		if !slices.EqualFunc(result.Reservation.GetAdmitted(), command.GetAdmit().AnsweredShards, isOfShard) {
+			return fmt.Errorf("{%v} has admitted_as_answered, and the reservation is {%v}", command, result.Reservation)
+		}
+	}
 	if result.Error == nil {
 		if err := account.applyDecisionCommand(groupIndex, command, result); err != nil {
 			return err

@@ -66,6 +66,7 @@ func (workload *workload) reserveCohort(group uint32, opened *statev1.DecisionRe
 		commands := coordinator.MakeAdmitCommands(makeSubject(opened.Outcome), answers, cohort.GetCardinality(), workload.run.Random.IntN(100))
 		workload.proposeAfter(group, commands[:len(commands)-1], commands[len(commands)-1], func(result *statev1.DecisionResult) {
 			if isAccepted(result) {
+				coordinator.RestoreReservation(result, opened, answers)
 				done(result)
 			}
 		})

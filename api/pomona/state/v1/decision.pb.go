@@ -622,8 +622,11 @@ type DecisionResult struct {
 	// For RenewLease: as load and declined in its response.
 	LeaseLoad     uint64 `protobuf:"varint,14,opt,name=lease_load,json=leaseLoad,proto3" json:"lease_load,omitempty"`
 	LeaseDeclined bool   `protobuf:"varint,15,opt,name=lease_declined,json=leaseDeclined,proto3" json:"lease_declined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For the final Admit, in place of reservation: the admitted set is exactly
+	// the answers of answered_shards.
+	AdmittedAsAnswered bool `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
@@ -757,6 +760,13 @@ func (x *DecisionResult) GetLeaseLoad() uint64 {
 func (x *DecisionResult) GetLeaseDeclined() bool {
 	if x != nil {
 		return x.LeaseDeclined
+	}
+	return false
+}
+
+func (x *DecisionResult) GetAdmittedAsAnswered() bool {
+	if x != nil {
+		return x.AdmittedAsAnswered
 	}
 	return false
 }
@@ -1319,9 +1329,11 @@ type Admit struct {
 	Admitted []*ShardPatients       `protobuf:"bytes,2,rep,name=admitted,proto3" json:"admitted,omitempty"`
 	Final    bool                   `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
 	// With final: how many patients the caller named.
-	NamedCount    uint64 `protobuf:"varint,4,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NamedCount uint64 `protobuf:"varint,4,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
+	// With final: the shards whose answers the proposer has, in ascending order.
+	AnsweredShards []uint32 `protobuf:"varint,5,rep,packed,name=answered_shards,json=answeredShards,proto3" json:"answered_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Admit) Reset() {
@@ -1380,6 +1392,13 @@ func (x *Admit) GetNamedCount() uint64 {
 		return x.NamedCount
 	}
 	return 0
+}
+
+func (x *Admit) GetAnsweredShards() []uint32 {
+	if x != nil {
+		return x.AnsweredShards
+	}
+	return nil
 }
 
 type Commit struct {
@@ -3050,7 +3069,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	" \x01(\v2&.pomona.state.v1.GetDecisionStatisticsH\x00R\rgetStatistics\x12R\n" +
 	"\x12list_audit_records\x18\v \x01(\v2\".pomona.v1.ListAuditRecordsRequestH\x00R\x10listAuditRecords\x12L\n" +
 	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecordB\v\n" +
-	"\toperation\"\xe6\x06\n" +
+	"\toperation\"\x98\a\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -3070,7 +3089,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\raudit_records\x18\r \x01(\v2#.pomona.v1.ListAuditRecordsResponseR\fauditRecords\x12\x1d\n" +
 	"\n" +
 	"lease_load\x18\x0e \x01(\x04R\tleaseLoad\x12%\n" +
-	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\"\x81\x01\n" +
+	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x120\n" +
+	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -3115,13 +3135,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12)\n" +
-	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\"\xae\x01\n" +
+	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\"\xd7\x01\n" +
 	"\x05Admit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12:\n" +
 	"\badmitted\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12\x14\n" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12\x1f\n" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
-	"namedCount\"\xc2\x02\n" +
+	"namedCount\x12'\n" +
+	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\"\xc2\x02\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +

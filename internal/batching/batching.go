@@ -36,8 +36,8 @@ const (
 	fullBatchLength    = 128
 	saturatedCallCount = 250
 	shortInterval      = 2 * time.Millisecond
-	// maxRemoteOffset bounds how much earlier a queue with IsRemote sends.
-	maxRemoteOffset = 5 * time.Millisecond
+	// MaxRemoteLead bounds how much earlier a queue with IsRemote sends.
+	MaxRemoteLead = 5 * time.Millisecond
 
 	// A busy queue flushes at most maxSmallFlushCount batches of fewer than
 	// smallBatchLength calls in a rateWindow, so that those of many clients still merge.
@@ -147,12 +147,17 @@ func (queue *Queue[Call]) scheduleBatch(now time.Time) {
 	case queue.currentInterval == 0 || len(queue.calls) >= fullBatchLength:
 		go queue.sendBatch(queue.takeBatch())
 	default:
-		phase := uint64(now.UnixNano())
+		var lead time.Duration
 		if queue.IsRemote {
-			phase += uint64(min(queue.currentInterval/2, maxRemoteOffset))
+			lead = min(queue.currentInterval/2, MaxRemoteLead)
 		}
-		queue.sendWithin(queue.currentInterval-time.Duration(phase%uint64(queue.currentInterval)), now)
+		queue.sendWithin(GetTickDelay(now, queue.currentInterval, lead), now)
 	}
+}
+
+// GetTickDelay returns the time from now until lead before a multiple of interval on the wall clock.
+func GetTickDelay(now time.Time, interval, lead time.Duration) time.Duration {
+	return interval - time.Duration(uint64(now.Add(lead).UnixNano())%uint64(interval))
 }
 
 // sendWithin sets the timer, unless it fires soon enough. The caller holds the mutex.

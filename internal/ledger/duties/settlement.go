@@ -9,13 +9,15 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/batching"
 	"github.com/pomona-consortium/pomona/internal/decision"
 	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/transport"
 )
 
 const (
-	// deliveryInterval lets decisions accumulate into one command for each shard.
+	// deliveryInterval lets decisions accumulate into one command for each shard. All groups deliver
+	// when clients send their reservations, so that these commands share the shard's log entry.
 	deliveryInterval = 100 * time.Millisecond
 	// rejectionDelay follows a rejection, which no quick retry can repair.
 	rejectionDelay = 5 * time.Second
@@ -39,7 +41,7 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 	running.Go(func() { replica.confirmDeliveries(ctx, deliveries) })
 
 	deliveryEnded := make(chan struct{}, 1)
-	for transport.Sleep(ctx, deliveryInterval) == nil {
+	for transport.Sleep(ctx, batching.GetTickDelay(time.Now(), deliveryInterval, batching.MaxRemoteLead)) == nil {
 		applied, err := replica.Host.WatchApplied(uint32(replica.ID))
 		if err != nil {
 			return

@@ -19,6 +19,29 @@ advantage that we could find:
 - A read comes from the node's own file, is verified, and falls back to a peer.
 - Every 5 s a node asks each decision group which hashes it refers to, and deletes the other values that are over 30 s old.
 
+With three stores in one process on 2 cores, 162 simultaneous writes of the sizes in `uneven.json` took a median of 16 syncs
+on a node (4 to 140, in 18 bursts). Sending the large requests over one HTTP/2 connection was no faster than HTTP/1.1.
+
+## End to end
+
+    make build variant VARIANT=blobstore
+    bin/pomona-bench run workloads/ceiling.json
+    bin/blobstore/pomona-bench run workloads/ceiling.json
+
+Reduced copies ran once each for 90 s, on 2 cores of a busy machine, with 100,000 patients and 50 direct transactions a second.
+The models kept their sizes. All four runs passed, and single runs do not resolve these differences.
+
+| Copy of | Design | Service CPU | Disk writes | Overhead: p50, p99 | Direct transaction p99 |
+| --- | --- | --- | --- | --- | --- |
+| `ceiling.json`: 10 studies of 40 clients | Log | 103 s | 436 MiB | 0.25 s, 0.56 s | 71 ms |
+| | Blob store | 102 s | 386 MiB | 0.24 s, 0.51 s | 79 ms |
+| `uneven.json`: 13 studies of 10 to 20 clients | Log | 114 s | 485 MiB | 0.32 s, 1.26 s | 116 ms |
+| | Blob store | 108 s | 456 MiB | 0.28 s, 0.88 s | 132 ms |
+
+Larger copies were too much for those cores. With 23 uneven studies, both designs missed the admission and direct transaction
+criteria (p99: 284 ms for the log; 427 and 936 ms for the blob store). With 30 ceiling studies the blob store missed the latter
+(684 ms), and the log was not run. The checker found no violation in any run.
+
 ## An earlier store, in one process
 
 The first store had a file for each value, and synced the file and its directory. Its benchmark replayed 60 s of a workload's
@@ -54,6 +77,7 @@ At 4 MB the blob store is clearly better: a third of the CPU, a fifth of the dis
 40 MB/s through one group on one disk, where a real cluster of that size spreads the studies over many groups and machines.
 
 The store is also not the whole cost. It would need its own repair after a lost disk, its own move when a group's members
-change, and rejection of a command that arrives after its values were collected. The experiment has none of these. The log gets them
-from staging, recovery and snapshots that the simulation already checks. If decision groups' disks become the limit at 4 MB or more, the
-next step is to send only values of several megabytes to a blob store. The `Blob` references in the commands leave room for it.
+change, and rejection of a command that arrives after its values were collected. The experiment has none of these. The log
+gets them from staging, recovery and snapshots that the simulation already checks. If decision groups' disks become the limit at
+4 MB or more, the next step is to send only values of several megabytes to a blob store. The `Blob` references in the
+commands leave room for it.

@@ -7,16 +7,56 @@ a dropout. The alternative has no graph: a client draws one seed for each set of
 has the same collusion threshold. A seed then masks one client alone and can never be revealed, so the trustees expand the masks
 and return their sum. It promised cheaper clients, at the price of heavier trustees.
 
-## Method
+## The variant
 
-`experiments/replicatedseeds` implements it with the product's kernels. Its benchmark runs one round of each model group of a
-workload in both designs, checks the sums, and scales the time of each party by the group's rounds a second.
+`experiments/replicatedseeds` has the logic, and `experiments/variant/replicatedseeds.go` substitutes it into the product.
+
+    make build variant VARIANT=replicatedseeds
+    bin/pomona-bench run workloads/ceiling.json --trustees 7
+    bin/replicatedseeds/pomona-bench run workloads/ceiling.json --trustees 7
+
+| Step | Difference from the product |
+| --- | --- |
+| Mask | No neighbors and no key fetches. A client adds 4 masks (21 with seven trustees), and seals 3 seeds (15) to each trustee. |
+| Prepare | No connectivity check. The package holds the trustee's seeds of every survivor: 48 bytes each (240). |
+| Reveal | After the same checks of the commit, a trustee returns one vector: the sum of its assigned masks over all survivors. |
+| Unmask | The aggregator divides the seeds among the commit's 2f + 1 signers, and needs every reply. After a failed call or nonzero check coordinates, it divides them again among a subset. |
+
+This is the design's best case, because each mask is expanded once. With 13 trustees the sealed seeds exceed the upload header's limit.
+
+Two conditions of the history checker's check 6 concern the graph, and are replaced. The rest of it and all other checks are unchanged.
+
+| Product | Variant |
+| --- | --- |
+| A reveal has one share for each survivor and each edge to a dropped client | A reveal has the size of one masked vector, in the history's units of 16 bytes |
+| A client whose self mask is revealed keeps a secret edge | Another client is in exactly the same revealed survivor sets, so no combination of mask sums isolates a client |
+
+Three defects were seeded into the variant once. Check 6 caught a seed appended to a reveal, and omitted masks. Check 7 caught a
+mask sum that left out one survivor.
+
+### Small runs
+
+On 2 cores of a saturated 32-core machine, `smoke.json` passes with four and with seven trustees, and with each of four trustees
+killed in turn after a commit. So does this copy of `ceiling.json`, with its criteria unchanged:
+
+    jq '.core_count = 2 | .duration_s = 60 | .patient_count = 875000 | .direct_transactions[0] = 20 |
+        .model_groups[0] += {model_count: 10, cohort_size: 187500, client_count: 125}' workloads/ceiling.json
+
+Its margin is small: the p99 of direct transactions was 98 and 86 ms, against a limit of 100. While the generator still ran them
+in its own process, it failed with 135 and 170 ms, and the product with 1,904 ms. Two studies of 2,000 clients overloaded the
+2 cores in both designs. Every one of these runs released all its rounds with no violation.
+
+## The protocols alone
+
+The first comparison was a benchmark in `experiments/replicatedseeds`, which the variant replaced; commit 62fdee5 has it. It ran
+one round of each model group of a workload in both designs, checked the sums, and scaled the time of each party by the group's
+rounds a second.
 
     GOEXPERIMENT=simd go test ./experiments/replicatedseeds -bench . -benchtime 3x -cpu 1 -workload ../../workloads/ceiling.json
 
-Both run in one process with cached keys, without the network, which carries the same uploads in both. The replicated side has
-its best case: each mask is expanded by exactly one trustee, and the roster checks and signatures, which the pairwise figures
-include, are left out. Three runs, each on its own 4-core AMD EPYC virtual machine; ranges, in cores.
+Both ran in one process with cached keys, without the network, which carries the same uploads in both. The replicated side had
+its best case: each mask was expanded by exactly one trustee, and the roster checks and signatures, which the pairwise figures
+include, were left out. Three runs, each on its own 4-core AMD EPYC virtual machine; ranges, in cores.
 
 | Workload | Trustees | Design | Clients | Trustees | Aggregators | Trustees reveal |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -37,7 +77,12 @@ With four trustees the replicated design is the better one. Its clients are six 
 its service would cost more: the two are about equal. With the seven trustees of a production consortium its clients gain
 almost nothing, and the service costs 3.3 times as much at the ceiling, nearly all of it at the hospitals that run trustees.
 
-It is also worse under faults. A trustee that fails or lies costs a second pass over the survivors' masks, and finding the liar
-needs each mask from several trustees. The pairwise design only tries another subset of 16-byte shares.
+It is also worse under faults. A signer that fails costs a second pass over the survivors' masks, and a slow one delays the round.
+The pairwise design uses the first f + 1 replies, and only tries another subset of 16-byte shares.
+
+The thresholds are equal for secrecy only. A wrong share changes a whole mask, so the check coordinates detect it. A mask sum can
+be wrong in the other coordinates alone, so one trustee can add any vector to the released sum: the aggregator released the third
+seeded defect above. Detecting that needs each mask from f + 1 trustees, which doubles the expansions with four and triples them
+with seven.
 
 A switch for four-trustee pilots would save 0.25 ms of a client's round, and double the code that secrecy depends on.

@@ -18,7 +18,7 @@ func callReplicatedSeeds(path string, replacements ...string) []overlay.Substitu
 var replicatedSeedsSubstitutions = slices.Concat(
 	// The graph has no edges, so a client has no neighbors and the survivors need not be connected.
 	[]overlay.Substitution{
-		{Path: "internal/secagg/graph.go", Old: "minHonestSurvivors int) graph {", New: "minHonestSurvivors int) graph { return make(graph, roster.GetClientCount())"},
+		overlay.InsertAfter("internal/secagg/graph.go", "minHonestSurvivors int) graph {", "return make(graph, roster.GetClientCount())"),
 		{Path: "internal/secagg/survivors.go", Old: "var edges []edge", New: "return honestCount, nil; var edges []edge"},
 		{Path: "internal/secagg/assignment.go", Old: "otherCount := int(assignment.Context.ClientCount) - 1", New: "otherCount := 0"},
 	},
@@ -30,10 +30,10 @@ var replicatedSeedsSubstitutions = slices.Concat(
 	callReplicatedSeeds("internal/secagg/record.go",
 		"getShareSize() + tagSize", "getShareSize()*replicatedseeds.CountHeldSeeds(len(record.Context.TrusteeNonces)) + tagSize"),
 	[]overlay.Substitution{
-		{Path: "internal/secagg/assignment.go", Old: "getSealedSize(", New: "getSealedSize(len(assignment.Context.TrusteeNonces), "},
-		{Path: "internal/secagg/client.go", Old: "getSealedSize(", New: "getSealedSize(client.committee.GetSize(), "},
-		{Path: "internal/secagg/round.go", Old: "getSealedSize(", New: "getSealedSize(len(round.context.TrusteeNonces), "},
-		{Path: "internal/secagg/trustee.go", Old: "getSealedSize(", New: "getSealedSize(trustee.committee.GetSize(), "},
+		overlay.InsertAfter("internal/secagg/assignment.go", "getSealedSize(", "len(assignment.Context.TrusteeNonces), "),
+		overlay.InsertAfter("internal/secagg/client.go", "getSealedSize(", "client.committee.GetSize(), "),
+		overlay.InsertAfter("internal/secagg/round.go", "getSealedSize(", "len(round.context.TrusteeNonces), "),
+		overlay.InsertAfter("internal/secagg/trustee.go", "getSealedSize(", "trustee.committee.GetSize(), "),
 	},
 
 	// A client adds the masks of replicated seeds, and seals those seeds instead of Shamir shares.

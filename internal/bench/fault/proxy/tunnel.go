@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -40,11 +41,12 @@ func (tunnel *tunnel) forwardBothWays(ctx context.Context, sourceConn, destinati
 // forwardBytes copies one direction. The rules apply to its end too, so a crash behind a partition
 // is not observable. A failed write leaves the other direction running, which may yet deliver a reply.
 func (tunnel *tunnel) forwardBytes(ctx context.Context, sender, receiver string, senderConn, receiverConn *net.TCPConn) {
-	queue := delayQueue{conn: receiverConn, capacity: semaphore.NewWeighted(maxDelayedBytes)}
+	reader := transport.NewRawSocket(senderConn)
+	queue := delayQueue{conn: receiverConn, writer: transport.NewRawSocket(receiverConn), capacity: semaphore.NewWeighted(maxDelayedBytes)}
 	buffer := make([]byte, chunkBytes)
 	for {
 		// A TCP read returns either bytes or an error, and an empty chunk stands for the latter.
-		length, _ := senderConn.Read(buffer)
+		length, _ := reader.Read(buffer)
 		delay, err := tunnel.proxy.waitUntilDeliverable(ctx, sender, receiver)
 		if err != nil || queue.sendChunk(ctx, buffer[:length], delay) != nil || length == 0 {
 			_ = queue.waitUntilEmpty()
@@ -55,7 +57,9 @@ func (tunnel *tunnel) forwardBytes(ctx context.Context, sender, receiver string,
 
 // delayQueue writes chunks in order, each no earlier than its delay allows. One goroutine uses it.
 type delayQueue struct {
-	conn     *net.TCPConn
+	conn *net.TCPConn
+	// writer writes to conn.
+	writer   io.Writer
 	capacity *semaphore.Weighted
 	// lastResult receives the result of the last delayed write. It is nil if there is none.
 	lastResult chan error
@@ -97,7 +101,7 @@ func (queue *delayQueue) writeChunk(chunk []byte) error {
 	if len(chunk) == 0 {
 		return queue.conn.CloseWrite()
 	}
-	_, err := queue.conn.Write(chunk)
+	_, err := queue.writer.Write(chunk)
 	return err
 }
 

@@ -351,6 +351,28 @@ func TestRestartPreservesColumnsAroundPageBoundaries(t *testing.T) {
 	}
 }
 
+func TestFlushWithBufferOfAnySizeEqualsFlush(t *testing.T) {
+	const patientCount = 2*pageSlotCount + 7
+	const expectedBytes = patientCount * balanceRecordSize
+	newDirtyShard := func() *testShard {
+		shard := newTestShard(t, patientCount)
+		shard.mustApply(makeReserve(0, 3, makeSet(0, pageSlotCount+1, patientCount-1)))
+		return shard
+	}
+	expected := newDirtyShard()
+	if byteCount := expected.GetFlushBytes(); byteCount != expectedBytes {
+		t.Errorf("GetFlushBytes is %d, expected %d", byteCount, expectedBytes)
+	}
+	expected.Flush()
+	for _, bufferBytes := range []int{1, expectedBytes / 2, expectedBytes - 1, expectedBytes, expectedBytes + 1} {
+		shard := newDirtyShard()
+		shard.FlushWithBuffer(slices.Repeat([]byte{0xff}, bufferBytes))
+		if !reflect.DeepEqual(shard.store, expected.store) || shard.GetFlushBytes() != 0 {
+			t.Errorf("a buffer of %d bytes gives another state than Flush", bufferBytes)
+		}
+	}
+}
+
 func TestOpenRejectsUnknownFormatAndMissingPage(t *testing.T) {
 	shard := newTestShard(t, 2)
 	shard.Flush()

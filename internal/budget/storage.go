@@ -152,7 +152,20 @@ func (shard *Shard) loadColumns(patientCount int) error {
 }
 
 // Flush writes the header, and the rows and pages that changed since the previous flush.
-func (shard *Shard) Flush() {
+func (shard *Shard) Flush() { shard.FlushWithBuffer(nil) }
+
+// GetFlushBytes implements [statestore.BufferedFlusher]. The buffer holds the balance pages.
+func (shard *Shard) GetFlushBytes() (byteCount int) {
+	for firstSlot := 0; firstSlot < len(shard.remainingUnits); firstSlot += pageSlotCount {
+		if shard.dirtyPages[firstSlot/pageSlotCount] {
+			byteCount += min(pageSlotCount, len(shard.remainingUnits)-firstSlot) * balanceRecordSize
+		}
+	}
+	return byteCount
+}
+
+// FlushWithBuffer implements [statestore.BufferedFlusher].
+func (shard *Shard) FlushWithBuffer(buffer []byte) {
 	patientCount := len(shard.remainingUnits)
 	header := &statev1.ShardRecord{
 		FormatVersion:       formatVersion,
@@ -177,7 +190,9 @@ func (shard *Shard) Flush() {
 			shard.store.Set(makePageKey(patientPagePrefix, firstSlot), shard.encodePatientPage(firstSlot, endSlot))
 		}
 		if shard.dirtyPages[firstSlot/pageSlotCount] {
-			shard.store.Set(makePageKey(balancePagePrefix, firstSlot), shard.encodeBalancePage(firstSlot, endSlot))
+			page := shard.encodeBalancePage(buffer, firstSlot, endSlot)
+			buffer = buffer[min(len(page), len(buffer)):]
+			shard.store.Set(makePageKey(balancePagePrefix, firstSlot), page)
 		}
 	}
 	shard.flushedPatientCount = patientCount
@@ -194,8 +209,13 @@ func (shard *Shard) encodePatientPage(firstSlot, endSlot int) []byte {
 	return page
 }
 
-func (shard *Shard) encodeBalancePage(firstSlot, endSlot int) []byte {
-	page := make([]byte, 0, (endSlot-firstSlot)*balanceRecordSize)
+// encodeBalancePage uses the start of buffer if the page fits.
+func (shard *Shard) encodeBalancePage(buffer []byte, firstSlot, endSlot int) []byte {
+	pageBytes := (endSlot - firstSlot) * balanceRecordSize
+	if len(buffer) < pageBytes {
+		buffer = make([]byte, pageBytes)
+	}
+	page := buffer[:0:pageBytes]
 	for _, units := range shard.remainingUnits[firstSlot:endSlot] {
 		page = binary.LittleEndian.AppendUint64(page, units)
 	}

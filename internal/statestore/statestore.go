@@ -48,6 +48,18 @@ type StateMachine interface {
 	Flush()
 }
 
+// BufferedFlusher is a [StateMachine] whose Flush copies many megabytes. The
+// first use of new memory can take ten times as long as the copy, so the caller
+// prepares a buffer while commands are still being applied.
+type BufferedFlusher interface {
+	// GetFlushBytes returns the size of the buffer that a flush would use now.
+	// It runs like Query.
+	GetFlushBytes() int
+	// FlushWithBuffer is like Flush. It takes ownership of buffer, which may
+	// have any size and content.
+	FlushWithBuffer(buffer []byte)
+}
+
 // OpenFunc builds a state machine from its key space, which is empty for a new
 // group. It fails if the stored format is unknown or corrupt.
 type OpenFunc func(store Store) (StateMachine, error)

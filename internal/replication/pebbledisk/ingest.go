@@ -20,6 +20,9 @@ const (
 	// A smaller batch delays the log for less time than an ingestion's own syncs.
 	minIngestedBytes = 2 << 20
 	ingestFilePrefix = "ingest-"
+	// ingestTableFormat is the last with row blocks. The columnar writer allocates a copy of each large
+	// value, so that a checkpoint would often start a garbage collection.
+	ingestTableFormat = sstable.TableFormatPebblev4
 )
 
 // WriteBulk implements [storage.BulkWriter]. It writes a large batch to table files
@@ -63,7 +66,7 @@ func (disk *Disk) writeTable(path string, operations storage.Batch) error {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: disk.options.BytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), disk.options.MakeWriterOptions(0, disk.database.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), disk.options.MakeWriterOptions(0, ingestTableFormat))
 	for _, operation := range operations {
 		if operation.Kind == storage.OperationSet {
 			err = writer.Set(operation.Key, operation.Value)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/statestore"
 )
+
+// A store draws its memtable size from minMemtableBytes up to maxMemtableBytes. Replicas receive the same
+// writes, so with one size a whole quorum would flush at once. The sizes are small because every write
+// waits while Pebble allocates a memtable.
+const minMemtableBytes, maxMemtableBytes = 16 << 20, 24 << 20
 
 var errCorrupt = errors.New("stored data is corrupt")
 
@@ -49,11 +55,11 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 		},
 		// Pebble subtracts its memtables, usually two or three, from the cache. The
 		// rest must hold the bloom filters and the indexes.
-		CacheSize: 384 << 20,
+		CacheSize: 296 << 20,
 		// A write stall delays every group's log, so the limits that cause one
 		// leave room for several checkpoints at once.
-		MemTableSize:                64 << 20,
-		MemTableStopWritesThreshold: 6,
+		MemTableSize:                minMemtableBytes + rand.Uint64N(maxMemtableBytes-minMemtableBytes),
+		MemTableStopWritesThreshold: 20,
 		L0StopWritesThreshold:       200,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },

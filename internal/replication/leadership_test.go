@@ -105,6 +105,22 @@ func TestSlowLeaderHandsOverAndReturnsOnlyWhenHealthy(t *testing.T) {
 	cluster.waitUntil("the preferred leader leads", func() bool { return cluster.waitForLeader() == slowID })
 }
 
+func TestFrequentLeaderChangesDelayThePreferredLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, smallLimits)
+	for _, nodeID := range []uint64{1, 2, 3, 1, 2, 3} {
+		cluster.callLeader(func(ctx context.Context, leader *replication.Host) error {
+			return leader.TransferLeadership(ctx, testGroup, nodeID)
+		})
+	}
+	startTime := time.Now()
+	cluster.preferLeader(1)
+	cluster.waitUntil("the preferred leader leads", func() bool { return cluster.waitForLeader() == 1 })
+	if elapsed, minElapsed := time.Since(startTime), 5*time.Second; elapsed < minElapsed {
+		t.Errorf("the preferred leader took over after %v, expected at least %v", elapsed, minElapsed)
+	}
+}
+
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, smallLimits)

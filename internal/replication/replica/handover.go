@@ -19,6 +19,11 @@ const (
 	// A preferred leader takes over after preferredTicks during which its
 	// latency is at most half of what would make it hand over again.
 	preferredTicks = 3 * ticksPerSecond
+	// A group may change its leader once in leaderChangeTicks, and twice in a row. Each further change
+	// doubles slowTicks and preferredTicks, up to maxBackoffShift times. Under overload a node is slow
+	// because it leads, so leadership would otherwise move every few seconds.
+	leaderChangeTicks = 10 * ticksPerSecond
+	maxBackoffShift   = 3
 	// commitSampleTicks is the interval between samples of the commit index.
 	commitSampleTicks = ticksPerSecond / 2
 )
@@ -31,9 +36,19 @@ type handoverState struct {
 	// slowTickCount and preferredTickCount count the consecutive ticks at which
 	// a transfer was warranted.
 	slowTickCount, preferredTickCount int64
+	// churnTickCount grows by leaderChangeTicks at each change of leader, and falls by one at each tick.
+	churnTickCount int64
 	// A follower is caught up if it has reached olderCommitIndex, the sample
 	// before newerCommitIndex.
 	olderCommitIndex, newerCommitIndex uint64
+}
+
+func (state *handoverState) noteLeaderChange() {
+	state.churnTickCount = min(state.churnTickCount+leaderChangeTicks, (maxBackoffShift+2)*leaderChangeTicks-1)
+}
+
+func (state *handoverState) applyBackoff(tickCount int64) int64 {
+	return tickCount << max(state.churnTickCount/leaderChangeTicks-1, 0)
 }
 
 // SetPreferredLeader makes this replica, when it leads, hand over to nodeID if
@@ -134,10 +149,11 @@ func isMuchSlower(latency, otherLatency time.Duration) bool {
 }
 
 func (replica *Replica) tickHandover() {
+	state := &replica.handover
+	state.churnTickCount = max(state.churnTickCount-1, 0)
 	if !replica.isLeader() {
 		return
 	}
-	state := &replica.handover
 	if replica.tickCount%commitSampleTicks == 0 {
 		state.olderCommitIndex, state.newerCommitIndex = state.newerCommitIndex, replica.hardState.CommitIndex
 	}
@@ -155,11 +171,11 @@ func (replica *Replica) tickHandover() {
 		state.preferredTickCount = 0
 	}
 	switch {
-	case state.slowTickCount >= slowTicks && !replica.isHandingOver():
+	case state.slowTickCount >= state.applyBackoff(slowTicks) && !replica.isHandingOver():
 		replica.logger.Warn("leader is slow and hands over", "latency", state.latency, "successor", successor.nodeID)
 		replica.counters.SlowHandovers++
 		replica.startHandover(successor.nodeID)
-	case state.preferredTickCount >= preferredTicks && !replica.isHandingOver():
+	case state.preferredTickCount >= state.applyBackoff(preferredTicks) && !replica.isHandingOver():
 		replica.counters.PreferredHandovers++
 		replica.startHandover(state.preferredLeader)
 	}

@@ -152,6 +152,7 @@ func (replica *Replica) setSoftState(state raft.SoftState) {
 	wasLeader := replica.isLeader()
 	if state.Lead != replica.softState.Lead && state.Lead != 0 {
 		replica.logger.Info("leader changed", "leader", state.Lead, "term", replica.hardState.Term)
+		replica.handover.noteLeaderChange()
 	}
 	replica.softState = state
 	switch {

@@ -44,6 +44,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/timeslice"
 	"github.com/pomona-consortium/pomona/internal/transport"
 )
 
@@ -91,6 +92,7 @@ func Init(configuration *config.Config) error {
 // if the node's storage fails.
 func Run(ctx context.Context, configuration *config.Config) error {
 	defer runtime.KeepAlive(memory.TuneGarbageCollector(gcPercent, ballastBytes))
+	timeslice.RequestShortSlices()
 	return RunWithLogger(ctx, configuration, slog.Default())
 }
 

@@ -28,10 +28,47 @@ With these and the aggregators' [skipping of slots](../docs/rounds.md), the ceil
   ([requests](request-cost.md), [small calls](small-calls.md), [rounds in the ledger](ledger-round-cost.md), [clients](client-cpu.md)).
   With the machine full, a client's round still cost 2.3 ms in the generator and 1.0 ms in the aggregator.
 
+## With faults
+
+`ceiling_failover.json` went on collapsing after those changes: it released 28 rounds, and the generator grew to 70 GB. We blamed the
+requests that it keeps for replays. A copy with 60 studies on 12 cores collapsed too, and its profile had 9.6 of the 12 CPUs in
+`runtime.adjustsudogs`.
+
+In Go 1.26, shrinking the stack of a goroutine that waits for a mutex walks that mutex's whole queue. So one contended mutex makes a
+collection quadratic in its waiters. Every client read the fault log several times a round, under one mutex, and allocated a copy
+while it held it. Without faults that copy is empty, which would explain why `ceiling.json` was spared.
+
+Three changes went in together, with `AddClippedSumAt`, so we have no figure for each by itself.
+
+- The fault log is read without a lock.
+- A waiting upload or replay is a timer, not a goroutine.
+- Replays take upload slots, and the slots now apply during faults that cannot delay an upload.
+
+| 60 studies on 12 cores, which is an overload | Before | After |
+| --- | --- | --- |
+| Rounds released after 80 s | 46, and no more until we stopped it at 130 s | 120 of 120 |
+| Rounds released in all | | 458 of 600, with no violation of checks 1 to 7 |
+
+`AddClippedSumAt` removes the norm and the addition of 100,000 mostly zero coordinates, which were 0.85 of the generator's 14.7 CPUs.
+
+## What is left
+
+Start times are random, so uploads peak at 12,400 a second in `ceiling.json` and at 14,600 in `ceiling_failover.json`, against a mean
+of 9,750. The lag limit of 250 ms applies to those peaks. After a fault, the replays double a period's requests.
+
+We estimate 40 CPUs at the peak. These options would together save about 10, and so might just fit; none does alone.
+
+| Option | Estimate from the profile | Why not |
+| --- | --- | --- |
+| A TLS record layer with VAES | 3.2 CPUs | We do not want to [own one](request-cost.md) |
+| Replicated seeds | 2.8 CPUs | The gain exists [only with four trustees](pairwise-or-replicated-seeds.md) |
+| About twenty smaller items: allocations, copies of blocks for the checker, patient lookups | 3.6 CPUs | Each is below 2% of the generator |
+
+With 40 studies on 12 cores, one run each, `nice 10` on the generator took `direct_p99_ms` from 113 to 79 and the lag from 788 to 909 ms.
+`SCHED_BATCH` on the generator and the aggregators gave 97 and 1,206 ms. Lag is the limit that binds, so we kept neither.
+
 ## Open
 
-- `ceiling_failover.json` still collapses on this machine. It released 28 rounds, and the generator then grew by about 0.3 GB a second until
-  we stopped it at 70 GB. Unlike `ceiling.json`, it keeps the requests of every round near a fault for a replay. We have no profile of it.
 - This machine's kernel packs waking threads onto busy CPUs. An aggregator's threads waited 1.3 s for each second that they ran, with
   13 CPUs idle, and no saturated run used more than about 85% of the machine. Separate CPU sets for the service and the generator were not tried.
 - A collection in the generator takes 0.3 to 0.7 s, and the transactions share that process. The worst second of a run with 100 studies

@@ -51,5 +51,5 @@ at the same time, and then again on each other's cores. No run had a violation. 
 ## Not covered
 
 With 60 hospitals, 100 clients and a join window of 0.5 s, the model downloads gave out first: 1,208 attempts aborted because
-too few clients had joined, and 58 of 960 slots were released. Those aborts are retried within the slot, and do add load. They do not
+too few clients had joined, and 58 of 960 slots were released. Those aborts are retried within the slot, and each retry downloaded the model again. Agents now keep it for the round; we have not repeated that run. They do not
 count toward the backoff, because a slow link or a hospital's outage causes them in consecutive slots too.

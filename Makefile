@@ -109,6 +109,7 @@ model-check:
 
 generate:
 	buf generate
+	buf generate --template buf.gen.codecs.yaml
 	$(GO) test -count=1 ./internal/reference -update
 
 clean:

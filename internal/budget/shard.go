@@ -23,12 +23,15 @@
 package budget
 
 import (
+	"unicode/utf8"
+
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
@@ -66,10 +69,18 @@ type Shard struct {
 // Apply executes a marshalled ShardCommand and returns a marshalled ShardResult.
 func (shard *Shard) Apply(encodedCommand []byte) []byte {
 	var command statev1.ShardCommand
-	if err := proto.Unmarshal(encodedCommand, &command); err != nil {
-		return statestore.Marshal(reject(apierror.InvalidArgument, "shard command of %d bytes is malformed", len(encodedCommand)))
+	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard command of %d bytes is malformed", len(encodedCommand)))
 	}
-	return statestore.Marshal(shard.execute(&command))
+	return protocodec.MustMarshal(shard.execute(&command))
+}
+
+// isStorable checks what the shard keeps of the frequent commands, Reserve and Settle. It is false for any other.
+func isStorable(command *statev1.ShardCommand) bool {
+	if reserve := command.GetReserve(); reserve != nil {
+		return utf8.ValidString(reserve.Study) && !protocodec.HasUnknownFields(reserve) && !protocodec.HasUnknownFields(reserve.Id)
+	}
+	return command.GetSettle() != nil
 }
 
 func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult {
@@ -91,9 +102,9 @@ func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult 
 func (shard *Shard) Query(encodedQuery []byte) []byte {
 	var query statev1.ShardQuery
 	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
-		return statestore.Marshal(reject(apierror.InvalidArgument, "shard query of %d bytes is malformed", len(encodedQuery)))
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard query of %d bytes is malformed", len(encodedQuery)))
 	}
-	return statestore.Marshal(shard.answer(&query))
+	return protocodec.MustMarshal(shard.answer(&query))
 }
 
 func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
@@ -446,4 +448,12 @@ func BenchmarkRound(b *testing.B) {
 		b.ReportMetric(float64(bytesByPrefix[recentChargePrefix]), "recent-bytes")
 		b.ReportMetric(float64(bytesByPrefix[totalsPrefix]), "total-bytes")
 	})
+}
+
+func TestCommandWithInvalidUTF8IsMalformed(t *testing.T) {
+	command := makeReserve(0, 10, makeSet(0))
+	command.GetReserve().Study = "\xff"
+	if result := newTestShard(t, 1).Apply(protocodec.MustMarshal(command)); !bytes.Contains(result, []byte("malformed")) {
+		t.Errorf("result is %q, expected a rejection as malformed", result)
+	}
 }

@@ -27,12 +27,16 @@
 package decision
 
 import (
+	"slices"
+	"unicode/utf8"
+
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
@@ -64,10 +68,32 @@ type Group struct {
 // Apply executes a marshalled DecisionCommand and returns a marshalled DecisionResult.
 func (group *Group) Apply(encodedCommand []byte) []byte {
 	var command statev1.DecisionCommand
-	if err := proto.Unmarshal(encodedCommand, &command); err != nil {
-		return statestore.Marshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
+	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
 	}
-	return statestore.Marshal(group.execute(&command))
+	return protocodec.MustMarshal(group.execute(&command))
+}
+
+// isStorable checks what the group keeps of the frequent commands. It is false for any other.
+func isStorable(command *statev1.DecisionCommand) bool {
+	switch operation := command.Operation.(type) {
+	case *statev1.DecisionCommand_StageChunk:
+		return !protocodec.HasUnknownFields(operation.StageChunk.Blob)
+	case *statev1.DecisionCommand_OpenTransaction:
+		id := operation.OpenTransaction.Id
+		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id)
+	case *statev1.DecisionCommand_Admit:
+		return hasValidStrings(operation.Admit.Subject) && !slices.ContainsFunc(operation.Admit.Admitted, protocodec.HasUnknownFields)
+	case *statev1.DecisionCommand_Commit:
+		return hasValidStrings(operation.Commit.Subject) && operation.Commit.Round == nil
+	default:
+		return false
+	}
+}
+
+func hasValidStrings(named *statev1.Subject) bool {
+	id := named.GetTransaction()
+	return utf8.ValidString(id.GetHospital()) && utf8.ValidString(id.GetKey()) && utf8.ValidString(named.GetAttempt().GetStudy())
 }
 
 func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionResult {
@@ -109,9 +135,9 @@ func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionR
 func (group *Group) Query(encodedQuery []byte) []byte {
 	var query statev1.DecisionQuery
 	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
-		return statestore.Marshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
 	}
-	return statestore.Marshal(group.answer(&query))
+	return protocodec.MustMarshal(group.answer(&query))
 }
 
 func (group *Group) answer(query *statev1.DecisionQuery) *statev1.DecisionResult {

@@ -11,6 +11,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/statestore"
 	"github.com/pomona-consortium/pomona/internal/statestore/statestoretest"
 )
@@ -163,4 +164,15 @@ func FuzzApply(f *testing.F) {
 			t.Errorf("the latest model is unreadable: %v", result.Error)
 		}
 	})
+}
+
+func TestCommandWithInvalidUTF8IsMalformed(t *testing.T) {
+	for _, id := range []*pomonav1.TransactionID{{Key: "\xff"}, {Hospital: "\xff", Key: "key"}} {
+		open, _ := makeOpenTransaction("key")
+		open.Id = id
+		encoded := protocodec.MustMarshal(&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: open}})
+		if result := newTestGroup(t).Apply(encoded); !bytes.Contains(result, []byte("malformed")) {
+			t.Errorf("result is %q, expected a rejection as malformed", result)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/batching"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/transport"
@@ -36,7 +37,7 @@ type pendingCall struct {
 
 // startCall queues the call as part of member's step, unless member is nil.
 func (router *Router) startCall(ctx context.Context, member *batching.Member, id route.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
-	payload, err := proto.Marshal(request)
+	payload, err := protocodec.Marshal(request)
 	pending := &pendingCall{ctx: ctx, router: router, id: id, call: peerv1.Call{Kind: kind, Payload: payload}, results: make(chan *peerv1.CallResult, 1)}
 	switch group, found := router.groups[id]; {
 	case err != nil:

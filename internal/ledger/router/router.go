@@ -22,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/batching"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
+	"github.com/pomona-consortium/pomona/internal/protocodec"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/route"
 	"github.com/pomona-consortium/pomona/internal/statestore"
@@ -161,7 +162,7 @@ func callGroup[Result machineResult](ctx context.Context, router *Router, id rou
 }
 
 func queryLocalReplica[Result machineResult](router *Router, id route.GroupID, query proto.Message, result Result) (Result, error) {
-	payload := statestore.Marshal(query)
+	payload := protocodec.MustMarshal(query)
 	if err := router.options.Host.ReadLocal(uint32(id), func(machine statestore.StateMachine) { payload = machine.Query(payload) }); err != nil {
 		return result, err
 	}
@@ -169,7 +170,7 @@ func queryLocalReplica[Result machineResult](router *Router, id route.GroupID, q
 }
 
 func decodeResult(id route.GroupID, payload []byte, result machineResult) error {
-	if err := proto.Unmarshal(payload, result); err != nil {
+	if err := protocodec.UnmarshalUnchecked(payload, result); err != nil {
 		return fmt.Errorf("parse a result of %s: %w", id, err)
 	}
 	return apierror.FromDetail(result.GetError())

@@ -59,12 +59,13 @@ func TestFrequentSmallFlushesAreMerged(t *testing.T) {
 			time.Sleep(rateWindow / 100)
 		}
 		queue.checkCounts(t, 100, 100)
-		for range maxSmallFlushCount + smallBatchLength - 1 {
+		const callCount = 100 * smallBatchLength
+		for range callCount {
 			queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		}
-		queue.checkCounts(t, 100+maxSmallFlushCount, 100+maxSmallFlushCount)
-		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
-		queue.checkCounts(t, 101+maxSmallFlushCount, 100+maxSmallFlushCount+smallBatchLength)
+		if synctest.Wait(); queue.batchCount-100 > maxSmallFlushCount+2*callCount/smallBatchLength || queue.callCount-100 <= callCount-smallBatchLength {
+			t.Errorf("%d flushes sent %d calls in %d batches", callCount, queue.callCount-100, queue.batchCount-100)
+		}
 	})
 }
 
@@ -78,7 +79,21 @@ func TestBusyQueueWaitsBrieflyForEachSource(t *testing.T) {
 		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
 		queue.checkCounts(t, 101, 102)
 		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
-		time.Sleep(shortInterval)
+		time.Sleep(sourceTimeout)
 		queue.checkCounts(t, 102, 103)
+	})
+}
+
+func TestSaturatedQueueWaitsForNoSourceAndNoFullBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newRecorder(false)
+		queue.SourceCount = 2
+		queue.addCalls(saturatedCallCount, rateWindow/saturatedCallCount)
+		queue.takeStep(FindMember(WithImmediateFlush(t.Context())))
+		queue.checkCounts(t, saturatedCallCount+1, saturatedCallCount+1)
+		for range saturatedBatchLength {
+			queue.AddCall(time.Now())
+		}
+		queue.checkCounts(t, saturatedCallCount+2, saturatedCallCount+1+saturatedBatchLength)
 	})
 }

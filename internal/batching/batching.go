@@ -30,17 +30,22 @@ const (
 
 	// A queue is busy if it received 1.5 calls for each Interval of its last rateWindow.
 	// It then sends a batch every Interval, or when it has fullBatchLength calls.
-	// From saturatedCallCount calls on, shortInterval already fills a batch well.
-	// journal/ledger-speed.md compares other values.
-	rateWindow         = 100 * time.Millisecond
-	fullBatchLength    = 128
-	saturatedCallCount = 250
-	shortInterval      = 2 * time.Millisecond
+	// From saturatedCallCount calls on, its callers mostly wait for each other. It then sends
+	// saturatedSpeedup times as often, and shorter batches, whose steps overlap.
+	// journal/ledger-speed.md and journal/ledger-batches.md compare other values.
+	rateWindow           = 100 * time.Millisecond
+	fullBatchLength      = 128
+	saturatedCallCount   = 250
+	saturatedSpeedup     = 5
+	saturatedBatchLength = 36
+	// sourceTimeout bounds the wait for the other sources' flushes.
+	sourceTimeout = 2 * time.Millisecond
 	// MaxRemoteLead bounds how much earlier a queue with IsRemote sends.
 	MaxRemoteLead = 5 * time.Millisecond
 
 	// A busy queue flushes at most maxSmallFlushCount batches of fewer than
-	// smallBatchLength calls in a rateWindow, so that those of many clients still merge.
+	// smallBatchLength calls in a rateWindow, and one more for every smallBatchLength calls
+	// that it has received, so that those of many clients still merge.
 	maxSmallFlushCount = 20
 	smallBatchLength   = 16
 )
@@ -54,7 +59,7 @@ type Queue[Call any] struct {
 	// IsRemote is set if the batches go to a queue in another process.
 	IsRemote bool
 	// SourceCount is the number of callers that flush at about the same time, if there are several.
-	// A busy queue waits up to shortInterval for the last of them.
+	// A busy queue waits for the last of them, unless it is saturated.
 	SourceCount int
 
 	mutex             sync.Mutex // guards the fields below
@@ -102,15 +107,16 @@ func (queue *Queue[Call]) Flush() {
 	if !queue.canSend() {
 		return
 	}
-	if queue.flushCount++; queue.flushCount < queue.SourceCount && queue.currentInterval > 0 && len(queue.calls) < fullBatchLength/2 {
-		queue.sendWithin(shortInterval, time.Now())
+	if queue.flushCount++; queue.flushCount < queue.SourceCount && queue.currentInterval == queue.Interval && len(queue.calls) < fullBatchLength/2 {
+		queue.sendWithin(sourceTimeout, time.Now())
 		return
 	}
 	if len(queue.calls) < smallBatchLength {
-		if queue.windowSmallFlushCount++; queue.windowSmallFlushCount > maxSmallFlushCount {
+		if queue.windowSmallFlushCount >= maxSmallFlushCount+queue.windowCallCount/smallBatchLength {
 			queue.scheduleBatch(time.Now())
 			return
 		}
+		queue.windowSmallFlushCount++
 	}
 	go queue.sendBatch(queue.takeBatch())
 }
@@ -127,7 +133,7 @@ func (queue *Queue[Call]) appendCall(call Call, now time.Time) (isQueued bool) {
 		case queue.windowCallCount < saturatedCallCount:
 			queue.currentInterval = queue.Interval
 		default:
-			queue.currentInterval = shortInterval
+			queue.currentInterval = queue.Interval / saturatedSpeedup
 		}
 		queue.windowStartTime, queue.windowCallCount, queue.windowSmallFlushCount = now, 0, 0
 	}
@@ -144,7 +150,8 @@ func (queue *Queue[Call]) canSend() bool {
 func (queue *Queue[Call]) scheduleBatch(now time.Time) {
 	switch {
 	case !queue.canSend():
-	case queue.currentInterval == 0 || len(queue.calls) >= fullBatchLength:
+	case queue.currentInterval == 0 || len(queue.calls) >= fullBatchLength,
+		queue.currentInterval < queue.Interval && len(queue.calls) >= saturatedBatchLength:
 		go queue.sendBatch(queue.takeBatch())
 	default:
 		var lead time.Duration

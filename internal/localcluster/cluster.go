@@ -137,6 +137,12 @@ func (cluster *Cluster) createProcesses() error {
 		if cluster.options.ConfigureProcess != nil {
 			process.options = cluster.options.ConfigureProcess(process)
 		}
+		if process.Principal.Role == identity.RoleLedger && len(process.options.CPUs) == 0 {
+			// Threads beyond a node's share of the machine add only wake-ups; see journal/ledger-batches.md.
+			const minCPUCount = 8
+			cpuCount := min(runtime.GOMAXPROCS(0), max(minCPUCount, runtime.GOMAXPROCS(0)/cluster.Topology.LedgerNodeCount))
+			process.options.Environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", cpuCount)}, process.options.Environment...)
+		}
 		if process.Principal.Role == identity.RoleRelay {
 			// Each relay would otherwise wake threads for every CPU of the machine that they all share.
 			cpuCount := (runtime.GOMAXPROCS(0) + len(cluster.Relays) - 1) / len(cluster.Relays)

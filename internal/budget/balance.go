@@ -29,6 +29,8 @@ func (shard *Shard) debit(patients patient.PackedSet, costUnits []uint64) patien
 		shard.markDirty(batch)
 	}
 	patients = patients.FilterBitmaps(func(firstIndex patient.Index, bitmap *patient.Bitmap) {
+		// Sharing the outer table would move it to the heap for every small set too.
+		costs := makeCostTable(costUnits)
 		remainingUnits, policyIDs := shard.modifyBlock(firstIndex)
 		debitBitmap(remainingUnits, policyIDs, &costs, bitmap)
 	})

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // Bitmap is a dense block of a [PackedSet]: [BlockSlotCount] bits in little-endian order. A loop
@@ -45,30 +46,43 @@ func (set PackedSet) OmitBitmaps() PackedSet {
 	return set
 }
 
-// FilterBitmaps calls clearBits with a copy of each bitmap, and returns the set without the members that it cleared.
+// parallelBlockCount is the blocks that one goroutine filters, in about a millisecond.
+const parallelBlockCount = 16
+
+// FilterBitmaps calls clearBits with a copy of each bitmap, and returns the set without the members that it
+// cleared. Calls for different blocks may be concurrent.
 func (set PackedSet) FilterBitmaps(clearBits func(firstIndex Index, bitmap *Bitmap)) PackedSet {
 	if !slices.ContainsFunc(set.containers, container.isBitmap) {
 		return set
 	}
 	filtered := OpenPackedSet(set.Encode())
+	var running sync.WaitGroup
+	for parts := range slices.Chunk(filtered.containers, parallelBlockCount) {
+		running.Go(func() { PackedSet{filtered.encoded, parts}.filterInPlace(clearBits) })
+	}
+	running.Wait()
+	filtered.containers = slices.DeleteFunc(filtered.containers, func(part container) bool { return part.count == 0 })
+	return filtered
+}
+
+// filterInPlace can leave containers without members.
+func (set PackedSet) filterInPlace(clearBits func(firstIndex Index, bitmap *Bitmap)) {
 	var members []Index
-	for position, part := range filtered.containers {
+	for position, part := range set.containers {
 		if !part.isBitmap() {
 			continue
 		}
-		data := filtered.getData(part)
+		data := set.getData(part)
 		clearBits(Index(part.key)<<keyShift, (*Bitmap)(data))
-		if filtered.containers[position].count = countBits(data); !filtered.containers[position].isBitmap() {
+		if set.containers[position].count = countBits(data); !set.containers[position].isBitmap() {
 			// The format requires an array, which fits where the bitmap was.
-			members = filtered.appendMembers(members[:0], part)
+			members = set.appendMembers(members[:0], part)
 			for offset, index := range members {
 				binary.LittleEndian.PutUint16(data[2*offset:], uint16(index))
 			}
-			filtered.containers[position].end = part.start + 2*uint32(len(members))
+			set.containers[position].end = part.start + 2*uint32(len(members))
 		}
 	}
-	filtered.containers = slices.DeleteFunc(filtered.containers, func(part container) bool { return part.count == 0 })
-	return filtered
 }
 
 func countBits(bitmap []byte) (bitCount uint32) {

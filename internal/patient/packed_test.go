@@ -79,12 +79,12 @@ func TestPackedSetMatchesLibrary(t *testing.T) {
 		if !packed.Subtract(other).Unpack().Equals(difference) {
 			t.Fatal("Subtract differs from AndNot")
 		}
-		cleared := NewSet()
-		filtered := packed.FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) {
-			keptByteCount := []int{0, 100, 4000, len(bitmap)}[random.IntN(4)]
-			clear(bitmap[keptByteCount:])
-			cleared.AddRange(uint64(firstIndex)+uint64(8*keptByteCount), uint64(firstIndex)+BlockSlotCount)
-		})
+		cleared, keptByteCounts := NewSet(), map[Index]int{}
+		for firstIndex := range packed.IterateBitmaps() {
+			keptByteCounts[firstIndex] = []int{0, 100, 4000, bitmapSize}[random.IntN(4)]
+			cleared.AddRange(uint64(firstIndex)+uint64(8*keptByteCounts[firstIndex]), uint64(firstIndex)+BlockSlotCount)
+		}
+		filtered := packed.FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) { clear(bitmap[keptByteCounts[firstIndex]:]) })
 		comparePackedSet(t, filtered, roaring.AndNot(set, cleared))
 		for firstIndex := range packed.IterateBitmaps() {
 			cleared.AddRange(uint64(firstIndex), uint64(firstIndex)+BlockSlotCount)
@@ -167,5 +167,22 @@ func BenchmarkParseRuns(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestFilterBitmapsVisitsEachOfManyBlocksOnce(t *testing.T) {
+	var visitCounts [2*parallelBlockCount + 1]int
+	set, expected := NewSet(), NewSet()
+	for index := Index(0); int(index) < len(visitCounts)*BlockSlotCount; index += 2 {
+		if set.Add(index); index%BlockSlotCount < 800*(index/BlockSlotCount) {
+			expected.Add(index)
+		}
+	}
+	filtered := PackSet(set).FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) {
+		visitCounts[firstIndex/BlockSlotCount]++
+		clear(bitmap[100*(firstIndex/BlockSlotCount):])
+	})
+	if !filtered.Unpack().Equals(expected) || slices.Min(visitCounts[:]) != 1 || slices.Max(visitCounts[:]) != 1 {
+		t.Errorf("%d members remain after visits %v, expected %d after one of each block", filtered.CountMembers(), visitCounts, expected.GetCardinality())
 	}
 }

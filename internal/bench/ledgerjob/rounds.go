@@ -62,6 +62,8 @@ func drawRounds(options Options, ledger *client.Ledger, patients *accounts) *rou
 		})
 	}
 	_ = running.Wait() // No function fails.
+	// The answers then reuse the memory of the draws, and cause no page faults in the timed part.
+	runtime.GC()
 	return load
 }
 

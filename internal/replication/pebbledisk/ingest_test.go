@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -66,11 +67,14 @@ func TestTablesDoNotCrossSpans(t *testing.T) {
 	var ingested, flushed storage.Batch
 	storage.Group(1).SetPairs(&ingested, 0, pairs)
 	storage.Group(2).SetPairs(&flushed, 0, pairs)
+	for group := range storage.Group(2) {
+		group.SetEntries(&flushed, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1))}})
+	}
 	disk.WriteBulk(ingested)
 	disk.Write(flushed, true)
 	flushError := disk.database.Flush()
 	levels, err := disk.database.SSTables()
-	if tableCount := len(slices.Concat(levels...)); flushError != nil || err != nil || tableCount != 6 {
-		t.Errorf("the store has %d tables, with errors %v and %v, expected one for each of 6 spans", tableCount, flushError, err)
+	if tableCount := len(slices.Concat(levels...)); flushError != nil || err != nil || tableCount != 8 {
+		t.Errorf("the store has %d tables, with errors %v and %v, expected one for each of 8 spans", tableCount, flushError, err)
 	}
 }

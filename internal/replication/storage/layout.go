@@ -31,13 +31,15 @@ const (
 	tagState      = 's'
 )
 
-// GetSpanPrefix returns the prefix of the keys that change at the same rate as key: a tag, or
-// one first byte in a key space. A store that keeps spans in separate files does not rewrite
-// a shard's patients along with its balances.
+// GetSpanPrefix returns the prefix of the keys that change at the same rate as key: a tag, one
+// group's log, or one first byte in a key space. A store that keeps spans in separate files does not
+// rewrite a shard's patients along with its balances, or old log entries along with new ones.
 func GetSpanPrefix(key []byte) []byte {
 	length := 1
 	if len(key) > 0 && key[0] == tagState {
 		length += len(Group(0).makeStatePrefix(0))
+	} else if len(key) > 0 && key[0] == tagLog {
+		length = len(Group(0).makeKey(tagLog))
 	}
 	return key[:min(length, len(key))]
 }

@@ -69,7 +69,7 @@ func (dialer *Dialer) dialProtocol(ctx context.Context, address string, expected
 	if err != nil {
 		return nil, err
 	}
-	conn := &peerConn{Conn: NewRawSocket(tcpConn)}
+	conn := &peerConn{Conn: newRawSocket(tcpConn)}
 	tlsConfig := newTLSConfig(dialer.local, []string{protocol}, func(state tls.ConnectionState) error {
 		if err := conn.verifyPeer(dialer.local.ManifestStore, state); err != nil {
 			return err

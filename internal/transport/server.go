@@ -159,7 +159,7 @@ func (listener tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &peerConn{Conn: NewRawSocket(tcpConn)}
+	conn := &peerConn{Conn: newRawSocket(tcpConn)}
 	return tls.Server(conn, newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
 		return conn.verifyPeer(listener.local.ManifestStore, state)
 	})), nil

@@ -4,8 +4,7 @@ package transport
 
 import "net"
 
-// NewRawSocket returns conn itself.
-func NewRawSocket(conn net.Conn) net.Conn { return conn }
+func newRawSocket(conn net.Conn) net.Conn { return conn }
 
 // isSocketIdle cannot tell here. A request on a closed connection fails with a retryable error.
 func isSocketIdle(net.Conn) bool { return true }

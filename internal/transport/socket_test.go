@@ -16,6 +16,6 @@ func TestRawSocketImplementsConn(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		server, err = listener.Accept()
-		return NewRawSocket(client), NewRawSocket(server), func() { _, _ = client.Close(), server.Close() }, err
+		return newRawSocket(client), newRawSocket(server), func() { _, _ = client.Close(), server.Close() }, err
 	})
 }

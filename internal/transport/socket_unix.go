@@ -33,9 +33,8 @@ type rawSocket struct {
 	unread []byte
 }
 
-// NewRawSocket wraps a TCP connection so that its reads and writes cost less CPU time. It returns any
-// other conn itself.
-func NewRawSocket(conn net.Conn) net.Conn {
+// newRawSocket returns conn itself unless it is a TCP connection.
+func newRawSocket(conn net.Conn) net.Conn {
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
 		if raw, err := tcpConn.SyscallConn(); err == nil {
 			return &rawSocket{Conn: tcpConn, raw: raw}

@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -41,12 +40,11 @@ func (tunnel *tunnel) forwardBothWays(ctx context.Context, sourceConn, destinati
 // forwardBytes copies one direction. The rules apply to its end too, so a crash behind a partition
 // is not observable. A failed write leaves the other direction running, which may yet deliver a reply.
 func (tunnel *tunnel) forwardBytes(ctx context.Context, sender, receiver string, senderConn, receiverConn *net.TCPConn) {
-	reader := transport.NewRawSocket(senderConn)
-	queue := delayQueue{conn: receiverConn, writer: transport.NewRawSocket(receiverConn), capacity: semaphore.NewWeighted(maxDelayedBytes)}
+	queue := delayQueue{conn: receiverConn, capacity: semaphore.NewWeighted(maxDelayedBytes)}
 	buffer := make([]byte, chunkBytes)
 	for {
 		// A TCP read returns either bytes or an error, and an empty chunk stands for the latter.
-		length, _ := reader.Read(buffer)
+		length, _ := senderConn.Read(buffer)
 		delay, err := tunnel.proxy.waitUntilDeliverable(ctx, sender, receiver)
 		if err != nil || queue.sendChunk(ctx, buffer[:length], delay) != nil || length == 0 {
 			_ = queue.waitUntilEmpty()
@@ -57,9 +55,7 @@ func (tunnel *tunnel) forwardBytes(ctx context.Context, sender, receiver string,
 
 // delayQueue writes chunks in order, each no earlier than its delay allows. One goroutine uses it.
 type delayQueue struct {
-	conn *net.TCPConn
-	// writer writes to conn.
-	writer   io.Writer
+	conn     *net.TCPConn
 	capacity *semaphore.Weighted
 	// lastResult receives the result of the last delayed write. It is nil if there is none.
 	lastResult chan error
@@ -101,7 +97,7 @@ func (queue *delayQueue) writeChunk(chunk []byte) error {
 	if len(chunk) == 0 {
 		return queue.conn.CloseWrite()
 	}
-	_, err := queue.writer.Write(chunk)
+	_, err := queue.conn.Write(chunk)
 	return err
 }
 

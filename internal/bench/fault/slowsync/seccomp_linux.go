@@ -93,19 +93,17 @@ func (supervisor *service) superviseProcess(conn *net.UnixConn) {
 		return
 	}
 	defer unix.Close(descriptor)
-	// From Linux 6.6 on, the caller and the supervisor then switch on one CPU, without waking another.
-	_ = unix.IoctlSetInt(descriptor, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	var delayedCalls sync.WaitGroup
 	defer delayedCalls.Wait()
 	for {
 		// Only poll reports the process's exit on every kernel.
-		events, errno := pollListener(descriptor)
-		if errno != 0 && errno != unix.EINTR || events&unix.POLLHUP != 0 {
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
+		if _, err := unix.Poll(polled, -1); err != nil && !errors.Is(err, unix.EINTR) || polled[0].Revents&unix.POLLHUP != 0 {
 			return
 		}
 		// Either ioctl fails if a signal has interrupted the call, which then starts again.
 		var call notification
-		if events&unix.POLLIN == 0 || sendControl(descriptor, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) != 0 {
+		if polled[0].Revents&unix.POLLIN == 0 || sendControl(descriptor, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) != 0 {
 			continue
 		}
 		continueCall := func() {
@@ -124,17 +122,9 @@ func (supervisor *service) superviseProcess(conn *net.UnixConn) {
 	}
 }
 
-// pollListener and sendControl bypass the runtime's scheduler, which would wake its monitor thread
-// for every call, and so double the supervisor's CPU time. The timeout lets other goroutines run.
-func pollListener(descriptor int) (events int16, errno unix.Errno) {
-	polled, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, unix.NsecToTimespec(int64(time.Second))
-	_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	return polled.Revents, errno
-}
-
 func sendControl(descriptor int, request uintptr, argument unsafe.Pointer) unix.Errno {
 	for {
-		if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(argument)); errno != unix.EINTR {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(argument)); errno != unix.EINTR {
 			return errno
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxThrottledCount is the number of calls of one queue that run at once.
+	// maxThrottledCount is the number of calls of one queue that run at once while they fail.
 	maxThrottledCount = 16
 	// failurePause is how long a call that failed again delays the next of its queue.
 	failurePause = 150 * time.Millisecond
@@ -20,16 +20,21 @@ const (
 
 // throttle bounds the rate of calls that are likely to fail, however many are
 // pending. With backoff alone that rate grows with their number, and the retries
-// for one lost group overload the nodes that serve the others. Calls that succeed
-// do not pause, so a queue drains quickly once its group is back.
+// for one lost group overload the nodes that serve the others. Each call that succeeds
+// starts an additional one, so a queue drains quickly once its group is back.
 // journal/retry-throttle.md has the measurements. The zero value is ready for use.
 type throttle struct {
 	// downErrors maps a route.GroupID to the error that reported it down, until
 	// some node answers a call for it.
 	downErrors sync.Map
-	// queues maps a queueKey to a semaphore, a chan struct{}.
+	// queues maps a queueKey to a throttleQueue.
 	queues sync.Map
 }
+
+// throttleQueue admits a call when it gets a slot, or when another has succeeded. With slots alone,
+// a backlog may drain more slowly than its deadlines pass. Every call then starts just before its
+// deadline, fails, and leaves a reservation behind.
+type throttleQueue struct{ slots, successes chan struct{} }
 
 // queueKey includes the request's type, so that commits do not wait behind the
 // reservations that need a lost shard.
@@ -56,17 +61,23 @@ func (throttle *throttle) setDownError(group route.GroupID, err error) {
 
 // runInTurn calls run once request's queue has room, in order of arrival.
 func (throttle *throttle) runInTurn(ctx context.Context, group route.GroupID, request any, run func() (any, error)) (any, error) {
-	stored, _ := throttle.queues.LoadOrStore(queueKey{group, reflect.TypeOf(request)}, make(chan struct{}, maxThrottledCount))
-	slots := stored.(chan struct{})
+	stored, _ := throttle.queues.LoadOrStore(queueKey{group, reflect.TypeOf(request)}, throttleQueue{make(chan struct{}, maxThrottledCount), make(chan struct{})})
+	queue := stored.(throttleQueue)
 	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
+	case queue.slots <- struct{}{}:
+		defer func() { <-queue.slots }()
+	case <-queue.successes:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	response, err := run()
 	if apierror.IsRetryable(err) {
 		_ = transport.Sleep(ctx, failurePause)
+	} else if err == nil {
+		select {
+		case queue.successes <- struct{}{}:
+		default:
+		}
 	}
 	return response, err
 }

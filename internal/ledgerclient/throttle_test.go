@@ -9,6 +9,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/transport"
 )
 
 func TestOutageLoadDoesNotGrowWithPendingCalls(t *testing.T) {
@@ -55,4 +56,22 @@ func TestOutageLoadDoesNotGrowWithPendingCalls(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBacklogDrainsBeforeItsDeadlinesOnceCallsSucceed(t *testing.T) {
+	const callCount, callDuration, timeout = 5000, 50 * time.Millisecond, 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		var limiter throttle
+		var running sync.WaitGroup
+		for range callCount {
+			running.Go(func() {
+				_, _ = limiter.runInTurn(ctx, 1, "request", func() (any, error) { return nil, transport.Sleep(ctx, callDuration) })
+			})
+		}
+		if running.Wait(); ctx.Err() != nil {
+			t.Errorf("%d calls of %v each did not finish within %v", callCount, callDuration, timeout)
+		}
+	})
 }

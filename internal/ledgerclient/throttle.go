@@ -16,6 +16,9 @@ const (
 	maxThrottledCount = 16
 	// failurePause is how long a call that failed again delays the next of its queue.
 	failurePause = 150 * time.Millisecond
+	// A queued call is not started in the last quarter of its remaining time, up to maxDeadlineMargin.
+	// The oldest calls of a backlog are always about to expire, and would use its slots in vain.
+	maxDeadlineMargin = time.Second
 )
 
 // throttle bounds the rate of calls that are likely to fail, however many are
@@ -32,8 +35,7 @@ type throttle struct {
 }
 
 // throttleQueue admits a call when it gets a slot, or when another has succeeded. With slots alone,
-// a backlog may drain more slowly than its deadlines pass. Every call then starts just before its
-// deadline, fails, and leaves a reservation behind.
+// a backlog may drain more slowly than its deadlines pass.
 type throttleQueue struct{ slots, successes chan struct{} }
 
 // queueKey includes the request's type, so that commits do not wait behind the
@@ -63,10 +65,18 @@ func (throttle *throttle) setDownError(group route.GroupID, err error) {
 func (throttle *throttle) runInTurn(ctx context.Context, group route.GroupID, request any, run func() (any, error)) (any, error) {
 	stored, _ := throttle.queues.LoadOrStore(queueKey{group, reflect.TypeOf(request)}, throttleQueue{make(chan struct{}, maxThrottledCount), make(chan struct{})})
 	queue := stored.(throttleQueue)
+	var cutoff <-chan time.Time
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline)
+		cutoff = time.After(remaining - min(remaining/4, maxDeadlineMargin))
+	}
 	select {
 	case queue.slots <- struct{}{}:
 		defer func() { <-queue.slots }()
 	case <-queue.successes:
+	case <-cutoff:
+		<-ctx.Done()
+		return nil, ctx.Err()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

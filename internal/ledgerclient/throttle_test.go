@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,20 +59,32 @@ func TestOutageLoadDoesNotGrowWithPendingCalls(t *testing.T) {
 	}
 }
 
-func TestBacklogDrainsBeforeItsDeadlinesOnceCallsSucceed(t *testing.T) {
-	const callCount, callDuration, timeout = 5000, 50 * time.Millisecond, 2 * time.Second
+// A reservation that is interrupted by its deadline holds its allowance until the ledger expires it.
+func TestBacklogDrainsAfterAnOutageWithoutInterruptedCalls(t *testing.T) {
+	const arrivalInterval, callDuration, timeout, outage = 2 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second, 20 * time.Second
+	const minSuccessCount = int64(timeout/arrivalInterval) * 8 / 10
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
 		var limiter throttle
 		var running sync.WaitGroup
-		for range callCount {
+		var successCount, interruptedCount atomic.Int64
+		for recoveryTime := time.Now().Add(outage); time.Now().Before(recoveryTime); time.Sleep(arrivalInterval) {
 			running.Go(func() {
-				_, _ = limiter.runInTurn(ctx, 1, "request", func() (any, error) { return nil, transport.Sleep(ctx, callDuration) })
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, _ = limiter.runInTurn(ctx, 1, "request", func() (any, error) {
+					if time.Now().Before(recoveryTime) {
+						return nil, apierror.New(apierror.Unavailable, "the group has no leader")
+					}
+					if err := transport.Sleep(ctx, callDuration); err != nil {
+						interruptedCount.Add(1)
+						return nil, err
+					}
+					return successCount.Add(1), nil
+				})
 			})
 		}
-		if running.Wait(); ctx.Err() != nil {
-			t.Errorf("%d calls of %v each did not finish within %v", callCount, callDuration, timeout)
+		if running.Wait(); interruptedCount.Load() > 0 || successCount.Load() < minSuccessCount {
+			t.Errorf("%d calls were interrupted and %d succeeded, expected 0 and at least %d", interruptedCount.Load(), successCount.Load(), minSuccessCount)
 		}
 	})
 }

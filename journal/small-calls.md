@@ -68,3 +68,5 @@ no results on followers (1 to 2%), and a hash index over the buffered writes (1 
 
 With cohorts of 3M, on 8 saturated cores, a shard's checkpoint blocked its commands for up to 330 ms while it copied the balances to
 new memory. Nearly every batch of transactions touches every shard, so such stalls set the p99.
+
+[The ledger's batches and codecs](ledger-batches.md) continues from here.

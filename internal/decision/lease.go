@@ -61,6 +61,9 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 	}
 	group.assignStudies()
 
+	if request.AcceptsUnstartedStudy && !isDraining {
+		group.takeUnstartedStudy(group.leases.Get(incarnation))
+	}
 	studies, loads := group.selectLeasedStudies(incarnation), group.sumLoads()
 	if len(studies) == 0 && !group.isNeededAsSpare(group.leases.Get(incarnation), loads) {
 		group.leases.Delete(incarnation)

@@ -17,6 +17,8 @@ type leaseModel struct {
 	groups       []*Group
 	incarnations []uint64
 	random       *rand.Rand
+	// acceptsUnstartedStudies sets accepts_unstarted_study in each renewal that does not defer moves.
+	acceptsUnstartedStudies bool
 }
 
 func newLeaseModel(t *testing.T, groupCount, aggregatorCount, studyCount int) *leaseModel {
@@ -33,7 +35,7 @@ func newLeaseModel(t *testing.T, groupCount, aggregatorCount, studyCount int) *l
 	}
 	model.renewLeases()
 	for index := range studyCount {
-		model.groups[model.random.IntN(groupCount)].saveStudy(&statev1.StudyRecord{State: studyRunning, Models: []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}}, Definition: &statev1.CreateStudy{Name: fmt.Sprint(index), Load: 1}})
+		model.groups[model.random.IntN(groupCount)].saveStudy(&statev1.StudyRecord{State: studyRunning, CurrentRound: 1, Models: []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}}, Definition: &statev1.CreateStudy{Name: fmt.Sprint(index), Load: 1}})
 	}
 	return model
 }
@@ -61,7 +63,12 @@ func (model *leaseModel) renewLeases() (heldCount int) {
 	for _, group := range model.groups {
 		loads := group.sumLoads()
 		for _, incarnation := range model.incarnations {
-			group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{Incarnation: incarnation, OtherLoad: totals[incarnation] - loads[incarnation], DefersMoves: movingGroups[incarnation] != group}})
+			group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{
+				Incarnation:           incarnation,
+				OtherLoad:             totals[incarnation] - loads[incarnation],
+				DefersMoves:           movingGroups[incarnation] != group,
+				AcceptsUnstartedStudy: model.acceptsUnstartedStudies && movingGroups[incarnation] == group,
+			}})
 		}
 		heldCount += group.leases.Len()
 	}

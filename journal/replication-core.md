@@ -52,3 +52,19 @@ checkpoints delete part of the log before Pebble flushes it.
 
 Not tried: a second store for checkpoints, whose large batches now share a write-ahead log with every group's appends, and Pebble's
 value separation.
+
+## A committed removal blocked elections
+
+The ledger simulation found a group that never elected a leader. A leader proposed the removal of a voter and was destroyed. That
+voter won, committed its own removal and stepped down before the others had the commit index. They still needed its vote, which
+it refused because its log was longer.
+
+Pre-vote requests and rejections now carry the sender's committed position. A replica without a leader adopts it through a
+synthetic heartbeat, if its log contains the position and it commits a membership change, so at most once per change.
+
+The first version kept the local term, which was wrong. Raft answers an append below its commit index with that index, without
+comparing entries. A replica in term 2 that adopted a commit of term 4 thus acknowledged a conflicting entry to the leader of
+term 3 (`TestAdoptedCommitIndexIsNotAcknowledgedToStaleLeader`). The replica now adopts the sender's term too. A granted pre-vote
+does not state that term, and a rejection that waited for a sync may state an old one, so those carry no position.
+
+The failing seed passes with the change, as do `Replication` seeds 1 to 3,000 and `Ledger` seeds 1 to 2,200.

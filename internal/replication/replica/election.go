@@ -76,6 +76,50 @@ func (replica *Replica) notePreVote(request *raftpb.Message) {
 	}
 }
 
+// getPreVoteSenderTerm returns the term in which a pre-vote request or rejection
+// was created, and zero for any other message. A grant has only the request's term.
+func getPreVoteSenderTerm(message *raftpb.Message) uint64 {
+	switch {
+	case message.GetType() == raftpb.MsgPreVote && message.GetTerm() > 0:
+		return message.GetTerm() - 1
+	case message.GetType() == raftpb.MsgPreVoteResp && message.GetReject():
+		return message.GetTerm()
+	}
+	return 0
+}
+
+// attachCommitIndex adds the last committed position to a pre-vote request or
+// rejection, in Commit and RejectHint, which Raft leaves unused there. It skips a
+// rejection whose term ended while it waited for a sync.
+func (replica *Replica) attachCommitIndex(message *raftpb.Message) {
+	if senderTerm := getPreVoteSenderTerm(message); senderTerm != 0 && senderTerm == replica.hardState.Term {
+		committed, _ := replica.log.getPosition(replica.hardState.CommitIndex)
+		message.Commit, message.RejectHint = new(committed.Index), new(committed.Term)
+	}
+}
+
+// adoptCommitIndex lets a replica without a leader learn of a committed membership
+// change. A leader can commit its own removal, which its predecessor proposed, and
+// step down before the others receive the commit index. They would then need its
+// vote indefinitely, which it refuses if its log is longer.
+func (replica *Replica) adoptCommitIndex(message *raftpb.Message) {
+	committed := wire.Position{Index: message.GetCommit(), Term: message.GetRejectHint()}
+	if replica.softState.Lead != 0 || !replica.log.contains(committed) ||
+		replica.log.getMembership(committed.Index).Index <= replica.hardState.CommitIndex {
+		return
+	}
+	// Raft acknowledges its commit index to any leader of its term without comparing
+	// entries. Adopting the sender's term excludes the leaders from before the commit.
+	term := max(replica.hardState.Term, getPreVoteSenderTerm(message))
+	// Raft accepts a commit index only from a leader. The heartbeat has no Context,
+	// so its response confirms no ReadIndex request.
+	requireSuccess(replica.node.Step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: new(term), Commit: message.Commit,
+	}))
+	requireSuccess(replica.node.ForgetLeader())
+	replica.processReady()
+}
+
 func (replica *Replica) isYielding() bool { return replica.tickCount < replica.election.yieldEndTick }
 
 func (replica *Replica) tickElection() {

@@ -93,8 +93,10 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 		}
 		return
 	case raftpb.MsgPreVote:
+		replica.adoptCommitIndex(message)
 		replica.notePreVote(message)
 	case raftpb.MsgPreVoteResp:
+		replica.adoptCommitIndex(message)
 		if replica.isYielding() {
 			return
 		}

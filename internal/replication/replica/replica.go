@@ -231,6 +231,9 @@ func (replica *Replica) submit(queue Queue, work, done func()) {
 
 func (replica *Replica) send(to uint64, body any) {
 	recipient := replica.getPeer(to)
+	if message, isRaft := body.(*raftpb.Message); isRaft {
+		replica.attachCommitIndex(message)
+	}
 	replica.environment.Send(&wire.Message{
 		GroupID:      uint32(replica.group),
 		From:         replica.nodeID,

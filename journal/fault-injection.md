@@ -86,3 +86,5 @@ Neither miss was run again. Their histories were compared with the nodes' logs a
   transactions came after 316 s, with 10 to 19% steal.
 - In the last 4 s, about 20 s after the 70 s partition, the medians were still 96 and 179 ms. The generator's polls for the outcomes of the
   failed transactions may be that extra load. It was not profiled.
+
+[tail-latency.md](tail-latency.md) has the causes that we found later.

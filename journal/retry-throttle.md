@@ -33,3 +33,15 @@ behind those would stop the healthy ones. A first try also ends after two refusa
 
 These two runs do not isolate the change. The first shared its cores with other work and the second had its own, and the second also
 bounded the generator's polls. `TestOutageLoadDoesNotGrowWithPendingCalls` checks the bound itself.
+
+## The backlog after a recovery
+
+We were wrong that the queue drains at the service's speed. Sixteen calls of 50 ms are 320 a second, and 500 deadlines passed a
+second. So each call got its slot just before its deadline, was interrupted, and left a reservation until its timeout of 30 s.
+
+Now a queued call is not started in its last second, or the last quarter of a shorter timeout, and each success starts an additional call.
+
+| Transactions that were pending when the partition ended | Before (seed 119) | After (seed 19) |
+| --- | --- | --- |
+| Committed or released | 172 | 4,152 |
+| Expired without an owner | 4,741 | 81 |

@@ -60,7 +60,7 @@ A gain above 2 showed that the smallest size was at a disadvantage: each of five
 - **Eight aggregators failed** at a load per aggregator that four had passed. With 10 ledger nodes instead of 5 it passed, barely.
 - **The 1,000-machine run did not reach a round.** We budgeted 25 s for copying the programs, which took 134 s after 11 minutes of start-up.
   The generators then enrolled 14M patients, but 980 members were each reading 56 MB of indexes from 32 one-core machines when the time was up.
-  One link between two of those was also reported unresponsive. That exchange had been tried with 80 readers at most. The indexes now go down
+  One link between two of those was also reported unresponsive. That exchange had been tried with 80 readers at most. The indexes then went down
   a tree of degree 4. With 1M patients, 380 generators had them and the studies existed 4 s after enrollment. The tree has not been
   run with 14M, so its gain is not separated from that of the smaller population.
 - **The 452-machine run missed its overhead limit**, with a p99 of 9.6 s. We had expected the ledger and the aggregators to be short of CPU, and
@@ -70,6 +70,59 @@ A gain above 2 showed that the smallest size was at a disadvantage: each of five
   trustees sharing a core. The run was not repeated, for its cost. Start-up took 5 minutes, and one 9 MB archive of the programs was copied and
   started in 30 s.
 
+## Verifying keys while the clients train
+
+| Option | Outcome |
+| --- | --- |
+| A `PrepareRound` without a record | Not built. The call that signs would have a second meaning, also for the tap. |
+| The aggregator remembers which keys each trustee has | Not built. That is wrong after a trustee's restart or eviction. |
+| `AddClientKeys` after the reservation, with the exchange of missing keys that `PrepareRound` has (chosen) | 48 more bytes for each client and trustee in a round. Its errors are ignored, so an older trustee still works. |
+
+With seven trustees on one core of a busy machine and 1,000 new clients, alternating, `prepare` took 5.2, 1.5 and 2.3 s with the older
+trustees and 0.10, 0.09 and 0.14 s with the new ones.
+
+## Ten times the consortium
+
+| Run | Result |
+| --- | --- |
+| A tenth, on 5 ledger nodes with 50 shards and 25 decision groups | Collapsed at 150 s. 86% on time, and **checks 2, 3 and 4 failed**. |
+| 1,500 tiny studies, to test the coordinator's polls | Passed, with 1.9 cores at the coordinator |
+| A tenth, on 9 nodes, with empty repeated probes | Passed, with a p99 overhead 0.5 ms below the limit |
+| Full load, on 256 machines with 2,027 cores | No violation. 93.7% on time, and a p99 overhead of 21.8 s. |
+
+**The collapse.** Handovers had moved most leaders to one node, which sent 250 MB/s, the most that it could. After further handovers, decision groups
+committed nothing for minutes, and that node still sent 250 MB/s a minute after the last round had started. One charged round was not released
+before the run ended, and one reservation lasted 65 s. The checker cannot know an unreleased round's patients, so it also reported
+2.8M balances and reads; those that it printed differ by one round's cost.
+
+We first blamed settlements that are proposed again after a timeout, but those are small. While Raft probes a follower, it repeats the whole append at
+every heartbeat response. Here an entry has 6 MB, heartbeats have their own connection, and each batch of reads adds one. A scripted test showed the
+copies. A repeated probe now has no entries. The next run also had more nodes and no handover under load, so it does not prove that this was the only cause.
+
+**The imbalance.** Four aggregators are all spares of every group, so the tenth could not show it. The 1,500 studies were created within seconds, and every group
+filled the aggregators whose reported totals were the oldest. We had rehearsed 1,500 studies with three aggregators. With 42 processes on one machine
+it shows in 30 s, and that rehearsal would have saved the run.
+
+| Option | Most studies on one of 42 aggregators; the mean is 36 |
+| --- | --- |
+| As it was | 115 on the cluster, 121 on one machine, 64 to 78 in a model |
+| Aggregators smooth the load that they report | 50 to 57 in the model |
+| Create the studies over 15 s | 41 to 46 in the model. It would only hide the fault. |
+| A renewal takes one unstarted study (chosen) | 86, 48, 38 and 37 after 0, 5, 10 and 15 s on one machine |
+
+The move needs a new field of the renewal, so that an old log replays as before.
+
+**Ledger indexes.** Each enroller's part now goes down a tree of degree 2 as it arrives. The last of 128 generators had all 140M indexes 35 s after the
+coordinator. We had estimated 80 s for the earlier tree, and did not run it at this size.
+
+## The second attempt at 1,000 machines
+
+It did not reach a round either. Machines cost time from their request on, so we started 420 and added the rest in three steps, expecting
+0.65 s a machine as at a start. The steps took 1.0, 1.0 and 1.35 s a machine, and copying and starting the programs took 108 s, not 45.
+All 1,000 ran their start command, but one ledger machine had no network links, and our script was still waiting for a fully healthy cluster when 33 s
+were left. Starting all at once would have cost about 100,000 core-seconds less, and the script should have waited only for quorums.
+The attempt cost 982,000 core-seconds. One that finishes needs about 1,200,000, and the full `tenfold.json` took 1,350,000.
+
 ## Left open
 
 - A round causes 330 to 400 MiB of disk writes. We did not find out how that splits between the log, checkpoints and compaction.
@@ -77,10 +130,13 @@ A gain above 2 showed that the smallest size was at a disadvantage: each of five
   8,193 clients. Joining now stays open while new keys arrive, which unlike verifying them at connection also covers each day's
   new keys and a takeover. Agents also create their key when they connect. With 6,000 clients, a 1 s window and 6 cores, a first round had 1,805
   clients before and 5,932 after, in one run each. That run hardly used the extension, so the gain was the agents'. 20,000 clients were not run again.
-- A trustee first sees new keys in `PrepareRound`, although the roster is fixed when joining closes, 15 s earlier in these runs. Sending them
-  then would move their verification into the upload window.
+- A slow leader hands all its groups to the one fastest follower. On five nodes, that node then sent 250 MB/s, and the preferred leaders did
+  not get their groups back in two minutes.
+- An overloaded aggregator collects connections until it has no descriptor left. Five logged 78,000 failed accepts.
+- Reserving 3M of 140M patients takes 1.3 s at the median on 78 shards, which is most of a round's overhead. We did not split that time.
 - Balancing studies by upload rate leaves a slow aggregator its share. One machine caused nearly all of the 4 MB ceiling's missed joins.
 - A round's cost for each shard probably limits scaling when shards grow with the nodes. Cohorts of 3M instead of 500,000 should amortize it; they were not run.
 - Under the saturating load, leaders handed over as slow 166 times in all, without any injected fault. 151 of those were in the slowest
   five-node run, 13.3M charges/s. We do not know which caused the other.
-- On five two-core ledger nodes, direct transactions had a p99 of 294 ms, and 343 ms with a doubling. We did not find the cause.
+- On five two-core ledger nodes, direct transactions had a p99 of 294 ms, and 343 ms with a doubling. A later build on six-core nodes had 95 ms
+  with the doubling, so we do not know how much of that was the cores. The power-loss run likewise met its latency limits only on the larger nodes.

@@ -16,7 +16,8 @@ import (
 const (
 	// uploadSlotTimeout is how long an upload without a reply keeps its slot. The wait for a slot counts as lag.
 	uploadSlotTimeout = 250 * time.Millisecond
-	uploadSlotsPerCPU = 3
+	// On a saturated machine a reply takes tens of milliseconds, so fewer slots would limit the upload rate.
+	uploadSlotsPerCPU = 12
 	// unansweredBytesPerSlot, times the number of seal slots, bounds the vectors of the uploads that await
 	// a reply. Past it, an overloaded run lags, and so is invalid, instead of exhausting the memory.
 	unansweredBytesPerSlot = 1 << 30

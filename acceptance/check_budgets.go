@@ -51,17 +51,23 @@ func checkRemaining(analysis *analysis, report reporter) {
 }
 
 // checkCommitted bounds each part of a statement by the commits that were known before the read
-// started, and by those that were possible before it ended.
+// started, and by those that were possible before it ended. Without a statement, it bounds the total.
 func checkCommitted(analysis *analysis, report reporter) {
 	sources := append(slices.Sorted(maps.Keys(analysis.Studies)), directSource)
 	for _, read := range analysis.listBudgetReads() {
+		isKnown := func(candidate charge) bool { return !read.Provisional && candidate.committedBy < read.Start }
+		isPossible := func(candidate charge) bool { return candidate.notBefore < read.End }
+		if read.isBatched() {
+			minUnits, _ := analysis.sumCharges(read.Patient, isKnown)
+			maxUnits, _ := analysis.sumCharges(read.Patient, isPossible)
+			if prior := analysis.Patients[read.Patient].PriorUnits; read.Committed < prior+minUnits || read.Committed > prior+maxUnits {
+				report("%+v: expected %d to %d committed units", read, prior+minUnits, prior+maxUnits)
+			}
+			continue
+		}
 		for _, source := range sources {
-			minUnits, minCount := analysis.sumCharges(read.Patient, func(candidate charge) bool {
-				return !read.Provisional && candidate.committedBy < read.Start && candidate.source == source
-			})
-			maxUnits, maxCount := analysis.sumCharges(read.Patient, func(candidate charge) bool {
-				return candidate.notBefore < read.End && candidate.source == source
-			})
+			minUnits, minCount := analysis.sumCharges(read.Patient, func(candidate charge) bool { return isKnown(candidate) && candidate.source == source })
+			maxUnits, maxCount := analysis.sumCharges(read.Patient, func(candidate charge) bool { return isPossible(candidate) && candidate.source == source })
 			if units := read.Spend[source]; units < minUnits || units > maxUnits {
 				report("%+v: expected %d to %d units for %s", read, minUnits, maxUnits, source)
 			} else if count := read.RoundCounts[source]; source != directSource && (count < minCount || count > maxCount) {
@@ -73,6 +79,9 @@ func checkCommitted(analysis *analysis, report reporter) {
 
 func checkStatements(analysis *analysis, report reporter) {
 	for _, read := range analysis.listBudgetReads() {
+		if read.isBatched() {
+			continue
+		}
 		total := read.Prior
 		for _, units := range read.Spend {
 			total += units

@@ -110,8 +110,10 @@ func countEvents(analysis *analysis) []eventCount {
 		{"patients with less than 0.01 left", countMatches(analysis.FinalBudgets, func(read BudgetRead) bool { return read.Remaining < unitsPerRenyi/100 }), false},
 		{"withdrawals", len(analysis.Withdrawals), true},
 		{"budget reads", len(analysis.BudgetReads), true},
+		{"batched budget reads", countMatches(analysis.BudgetReads, BudgetRead.isBatched), true},
 		{"provisional budget reads", countMatches(analysis.BudgetReads, func(read BudgetRead) bool { return read.Provisional }), false},
 		{"model reads", len(analysis.ModelReads), true},
+		{"batched model reads", countMatches(analysis.ModelReads, func(read ModelRead) bool { return read.Source == batchedSource }), true},
 		{"audit heads", len(analysis.AuditHeads), true},
 	}
 }

@@ -36,6 +36,12 @@ func newBudgetRead(startSecond int, patient uint32, roundCount, directUnits uint
 	}
 }
 
+func newBatchedRead(startSecond int, roundCount uint64) BudgetRead {
+	read := newBudgetRead(startSecond, 1, roundCount, 0)
+	read.Node, read.Prior, read.Spend, read.RoundCounts = batchedSource, 0, nil, nil
+	return read
+}
+
 // addRound adds a released round, from second 10·number on. Client i has patient i.
 func addRound(record *Record, random *rand.Rand, number uint64) {
 	id, startSecond := AttemptID{"study", number, 1}, 10*int(number)
@@ -83,7 +89,7 @@ func newValidRecord() *Record {
 				{Interval: newInterval(6), Kind: callConflict, Error: "conflict", Reason: reasonConflict},
 			},
 		}},
-		BudgetReads:     []BudgetRead{newBudgetRead(15, 0, 1, transactionUnits)},
+		BudgetReads:     []BudgetRead{newBudgetRead(15, 0, 1, transactionUnits), newBatchedRead(15, 1)},
 		AttemptReads:    []AttemptRead{{newInterval(30), Outcome{State: stateReserved}, expiredID}},
 		FinalAttempts:   []AttemptRead{{newInterval(200), Outcome{State: stateExpired}, expiredID}},
 		Versions:        []Version{{Study: "study", Weights: make([]float32, parameterCount)}},
@@ -99,6 +105,7 @@ func newValidRecord() *Record {
 	random := rand.New(rand.NewPCG(1, 1))
 	addRound(record, random, 1)
 	addRound(record, random, 2)
+	record.ModelReads = append(record.ModelReads, ModelRead{newInterval(25), batchedSource, "study", 2, true, record.ModelReads[1].SHA256})
 	linkAuditEntries(record)
 	return record
 }
@@ -140,6 +147,9 @@ var defects = []recordDefect{
 	{"committed", "units for study", func(r *Record) { r.BudgetReads[0].Interval = newInterval(11) }},
 	{"committed", "units for (direct)", func(r *Record) { r.BudgetReads[0] = newBudgetRead(15, 0, 1, 0) }},
 	{"committed", "rounds for study", func(r *Record) { r.BudgetReads[0].RoundCounts["study"]++ }},
+	{"committed", "committed units", func(r *Record) { r.BudgetReads[1] = newBatchedRead(15, 0) }},
+	{"committed", "committed units", func(r *Record) { r.BudgetReads[1] = newBatchedRead(15, 2) }},
+	{"remaining", "shows too much", func(r *Record) { r.BudgetReads[1] = newBatchedRead(25, 1) }},
 	{"statements", "parts add up", func(r *Record) { r.BudgetReads[0].Spend["other"] = 1 }},
 	{"withdrawal", "key admitted", func(r *Record) { r.Withdrawals[0].Patient = 0 }},
 	{"withdrawal", "attempt 1 admitted", func(r *Record) { r.Withdrawals[0].Patient = 2 }},
@@ -202,6 +212,8 @@ var defects = []recordDefect{
 	{"secrecy", "ledger-1.log", func(r *Record) { r.TokenLeaks = []string{"ledger-1.log"} }},
 	{"progress", "exited", func(r *Record) { r.Incidents = []string{"ledger-1 exited"} }},
 	{"coverage", "no budget reads", func(r *Record) { r.BudgetReads = nil }},
+	{"coverage", "no batched budget reads", func(r *Record) { r.BudgetReads = r.BudgetReads[:1] }},
+	{"coverage", "no batched model reads", func(r *Record) { r.ModelReads = r.ModelReads[:2] }},
 	{"coverage", "final budgets", func(r *Record) { r.FinalBudgets = r.FinalBudgets[1:] }},
 }
 

@@ -61,7 +61,7 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 
 func (run *run) readBudget(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, node string, patient uint32) (BudgetRead, error) {
 	token, start := run.population.tokens[patient], run.getTime()
-	response, err := ledger.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:], IncludeStatement: true})
+	response, err := ledger.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:], IncludeStatement: node != batchedSource})
 	if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_UNKNOWN_PATIENT {
 		run.reportIncident("%s does not know the enrolled patient %d", node, patient)
 	}
@@ -94,7 +94,11 @@ func (run *run) readModel(ctx context.Context, ledger pomonav1connect.LedgerServ
 		run.reportIncident("%v", err)
 		return Version{}, err
 	}
-	appendLocked(run, &run.record.ModelReads, ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, hashWords(model.GetWeights())})
+	weightHash := hashWords(model.GetWeights())
+	appendLocked(run, &run.record.ModelReads, ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, weightHash})
+	run.mutex.Lock()
+	run.weightHashes[hex.EncodeToString(response.Model.Sha256)] = weightHash
+	run.mutex.Unlock()
 	return Version{request.Study, response.Model.Version, model.GetWeights(), hex.EncodeToString(response.Model.SumSha256), response.Survivors}, nil
 }
 

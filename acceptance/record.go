@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordFormatVersion = 2
+	recordFormatVersion = 3
 	never               = time.Duration(math.MaxInt64)
 
 	stateOpen      = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
@@ -201,7 +201,7 @@ type Withdrawal struct {
 	Patient uint32
 }
 
-// BudgetRead is one reply to GetBudget, with its statement.
+// BudgetRead is one reply to GetBudget. It has a statement unless Node is batchedSource.
 type BudgetRead struct {
 	Interval
 	Node                           string
@@ -212,6 +212,8 @@ type BudgetRead struct {
 	Spend                          map[string]uint64 // by study name, or directSource
 	RoundCounts                    map[string]uint64
 }
+
+func (read BudgetRead) isBatched() bool { return read.Node == batchedSource }
 
 // directSource is the key of direct transactions in BudgetRead.Spend. No study can have this name.
 const directSource = "(direct)"

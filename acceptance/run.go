@@ -49,6 +49,8 @@ type run struct {
 	record        *Record
 	nextVersions  map[string]uint64 // by study: the first version that is not in record.Versions
 	errorMessages map[string]bool
+	metadataReads []ModelRead       // with the SHA-256 of the model's file
+	weightHashes  map[string]string // by the SHA-256 of the model's file
 }
 
 func newRun(options options, directory string) *run {
@@ -58,7 +60,7 @@ func newRun(options options, directory string) *run {
 		start: time.Now(), monotonicStart: time.Duration(now.Nano()), duration: options.duration,
 		approvals: map[string]client.Approval{}, admissions: make(chan string), uploads: make(chan string),
 		record:       &Record{FormatVersion: recordFormatVersion, Seed: options.seed, Patients: map[uint32]Patient{}, UsedRoundCounts: map[string]int{}},
-		nextVersions: map[string]uint64{}, errorMessages: map[string]bool{},
+		nextVersions: map[string]uint64{}, errorMessages: map[string]bool{}, weightHashes: map[string]string{},
 	}
 	run.cluster = &cluster{binary: options.binary, python: options.python, directory: directory, replicaCount: options.replicaCount, reportIncident: run.reportIncident}
 	return run
@@ -154,6 +156,7 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 	if err := run.readFinalState(ctx, injector); err != nil {
 		return err
 	}
+	run.recordMetadataReads()
 	return run.findTokenLeaks()
 }
 
@@ -200,6 +203,7 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	for name := range run.approvals {
 		workers.Go(func() { run.followStudy(loadCtx, name) })
 	}
+	workers.Go(func() { run.sendBatchedReads(loadCtx) })
 	workers.Go(func() { run.withdrawPatients(loadCtx) })
 
 	if err := injector.injectScenarios(ctx, selected); err != nil {

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +20,7 @@ type network struct {
 	mutex          sync.Mutex
 	namesByAddress map[string]string
 	blockedLinks   map[link]bool
+	proxyCount     atomic.Int32
 }
 
 func (network *network) registerAddress(address, name string) {
@@ -51,7 +54,8 @@ func (network *network) waitUntilUnblocked(ctx context.Context, direction link) 
 
 // startProxy serves the outbound connections of source until ctx ends, and returns the proxy's URL.
 func (network *network) startProxy(ctx context.Context, host, source string) (string, error) {
-	listener, err := net.Listen("tcp", host+":0")
+	// Port 0 could yield the ephemeral port that is configured for a server that is not running.
+	listener, err := net.Listen("tcp", fmt.Sprintf("%s:%d", host, 7600+network.proxyCount.Add(1)))
 	if err != nil {
 		return "", err
 	}

@@ -88,3 +88,10 @@ Neither miss was run again. Their histories were compared with the nodes' logs a
   failed transactions may be that extra load. It was not profiled.
 
 [tail-latency.md](tail-latency.md) has the causes that we found later.
+
+## The miss of commit 012515b
+
+On the same kind of machine, seeds 19, 119 and 219 of `faults_groups.json` gave 102, 273 and 130 ms, with 0.4, 5.0 and 2.9% steal. The miss was not run again.
+Its node had 9 to 13% steal before the first fault, and its rounds' p99 overhead was 1.03 s. Its two handovers by a slow leader were inside a fault window.
+No history was saved, so the slow transactions cannot be located in time, and steal is only a correlation: `faults_aggregators.json` gave 60 ms with 6.9%.
+Commit 8cdedd0 gave 123, 101 and 84 ms on 8 cores of the 32-core machine.

@@ -14,6 +14,7 @@ The check imports no internal package and does not use `pomona-bench`.
 | A read never shows more than the true remainder. | Request | `remaining` |
 | A model is visible only after its charge. A read that is not provisional shows every earlier commit. | Request, ledger | `committed`, `gate` |
 | A version never changes or disappears, and no node serves an older latest version. | Guarantees, replication | `gate` |
+| Each call of a `BatchReads` is linearizable, and gets its own result. | Ledger, API | `remaining`, `committed`, `withdrawal`, `gate`, `progress` |
 | A crashed aggregator's reservation ends within 60 s. | Request | `expiry` |
 | The aggregator receives no unmasked update, and a mask is used once. | Request, secure aggregation | `masking` |
 | A sum has each survivor once, also through a failing relay. An accepted upload is in it. The model moves by the clipped gradients. | Rounds, relays | `sums` |
@@ -39,6 +40,7 @@ These promises are **not checked**:
 - What an aggregator or trustee holds in memory, and everything about dishonest parties. The check sees that uploads are
   masked, and not that trustees withhold their shares until the commit.
 - The permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse` and changes of the manifest.
+- The balance of studies over aggregators, skipped slots under overload, and upgrades between releases.
 - Of the daemon and Python: the masks, secret sampling, linear layers, and stopping at `--rounds`.
 - The 2 s within which a certificate is reloaded. The check looks after 4 s or more.
 - Clock jumps, slow links and disks, and any figure of speed or scale. It has 1,016 patients and 100 parameters.
@@ -53,6 +55,10 @@ proxy through the `proxy` key. It issues the relays' and clients' certificates i
 use relays. Some uploads are dropped, repeated or sent at the deadline. Eight analysts send about 85 transactions a second,
 with duplicates, timeouts of a few milliseconds, commits that race with releases, abandonment and late replays. Readers call
 every node directly, without retries or proxy, so they also reach a leader that is cut off.
+
+**Batched reads.** The library batches only budgets without a statement, models without weights, and attempts. The check asked for neither of the first two, until
+a later model, which had not read the implementation either, compared it with the docs. Now 32 readers start on one client every 100 ms. Each gets a study's latest
+metadata and then a budget, and one in four also lists that round's attempts. The nodes' metrics confirmed `BatchReads` calls.
 
 **Python.** Four `pomona agent` daemons, two of them behind relays, train a sixth study on the same patients. Two programs use
 `open_study` and two `train_model`, with and without `vectorize`. A daemon's vectors cannot be seen, so each program appends the weights' hash and the
@@ -78,7 +84,7 @@ bound every budget read from both sides, and the final balances must match to th
 
 ## Can it fail?
 
-`go test ./acceptance` makes 80 modifications of a valid record, at least one for each message, and requires that message.
+`go test ./acceptance` makes 85 modifications of a valid record, at least one for each message, and requires that message.
 
 A real record with 264 Python rounds was also modified in four ways. One patient fewer in one attempt failed `exactly-once`,
 `committed` and `rounds`. One survivor fewer failed those and `python`. Noise 5% too low failed `python`, and a revocation
@@ -119,8 +125,15 @@ The later runs have the Python clients and renewal, at a load average of up to 1
 | 41 | 6355b39 | 3 | 240 s | 24 | 883 (277) | 15,180 | 30,746 | 5.2 s | 0 |
 | 42 | 6355b39 | 3 | 240 s | 26 | 913 (316) | 14,486 | 31,149 | 5.2 s | 0 |
 | 43 | 6355b39 | 5 | 240 s | 25 | 842 (257) | 15,592 | 28,717 | 5.2 s | 0 |
+| 134043202 | 012515b | 3 | 240 s | 27 | 900 (310) | 18,290 | 106,722 | 5.4 s | 0 |
+| 949217717 | 012515b | 3 | 240 s | 26 | 896 (286) | 17,596 | 104,056 | 5.0 s | 0 |
+| 676190975 | 012515b | 5 | 240 s | 24 | 984 (347) | 19,894 | 110,490 | 5.2 s | 0 |
 
-Seeds 41 to 43 are the final check. They ran side by side, each with all 18 scenarios, except that seed 43 skipped `shard-outage`.
+Seeds 41 to 43 ran side by side, each with all 18 scenarios, except that seed 43 skipped `shard-outage`.
+
+The last three are the final check, with the batched reads, each alone on an 8-core machine. Each drew all 18 scenarios. Seed 676190975 skipped `shard-outage`, and its
+`aggregator-at-commit` saw no round between commit and release. Seed 949217717 first failed in setup: the kernel gave one of the check's proxies the port of a ledger
+node that had not started yet. The proxies now have fixed ports, and the row is the same seed's second start.
 
 Seed 21 ran all 18 scenarios. Seed 22 skipped `shard-outage`. Seed 23 ended before
 `drain-node`, and its `aggregator-at-commit` saw no round between commit and release.

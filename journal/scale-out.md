@@ -99,6 +99,25 @@ We first blamed settlements that are proposed again after a timeout, but those a
 every heartbeat response. Here an entry has 6 MB, heartbeats have their own connection, and each batch of reads adds one. A scripted test showed the
 copies. A repeated probe now has no entries. The next run also had more nodes and no handover under load, so it does not prove that this was the only cause.
 
+**It was not.** Commit 012515b repeated the five-node configuration once, on other machines. It had no violation, and released only 56 of 900 rounds.
+
+| Seconds | Observation |
+| --- | --- |
+| 0 to 10 | The median reservation took 1.5 s. The first run's took 0.9 s. |
+| 10 to 20 | It took 6.0 s, which is above the 3 s hedge delay and the 4 s shard timeout. The first run's peaked at 4.1 s and fell again. The first slow leader handed over at 17 s. |
+| 20 to 40 | Those that succeeded took 19 to 20 s. There were 217 handovers, of 551 in all. |
+| 40 to 180 | No new reservation succeeded, even in 20 s without a handover. Each ledger node received 80 to 150 MB/s, with up to 4 MB queued on a connection to a peer. Its cores were 72% busy, and it had up to 27 of its 31 GiB resident. |
+| After the load | The traffic drained within 70 s, which it had not in the first run. So the probe's fix appears to work. |
+
+The overload sustains itself. `ledgerclient` hedges `ReserveAttempt` to up to three nodes, and retries it until the latest upload deadline. For each copy,
+`reserveOnShards` proposes the set to every shard again, including those that have answered, and a timeout does not withdraw a proposal. The aggregators sent the
+ledger about 17 GB for 491 reservations, or 34 MB for each set of about 6 MB. That is from the machines' byte counters; the copies were not counted. The attempt then aborts, and the next
+slot opens as usual, because only aborts for dropouts skip slots. Lease renewals failed 342 times, and studies moved 292 times.
+
+Nothing was changed, so this diagnosis is untested. The candidates are one proposal in flight for each hold at a shard's leader, no hedge while the first node
+answers heartbeats, and skipping slots after a failed reservation. We also cannot exclude a regression: the ledger nodes had 4.5% steal instead of 1.0%,
+but also used 16 to 19 GB after enrollment, where two nodes of the first run used 13 and 15.
+
 **The imbalance.** Four aggregators are all spares of every group, so the tenth could not show it. The 1,500 studies were created within seconds, and every group
 filled the aggregators whose reported totals were the oldest. We had rehearsed 1,500 studies with three aggregators. With 42 processes on one machine
 it shows in 30 s, and that rehearsal would have saved the run.
@@ -115,6 +134,24 @@ The move needs a new field of the renewal, so that an old log replays as before.
 **Ledger indexes.** Each enroller's part now goes down a tree of degree 2 as it arrives. The last of 128 generators had all 140M indexes 35 s after the
 coordinator. We had estimated 80 s for the earlier tree, and did not run it at this size.
 
+## The ceiling with 400 kB updates
+
+On one machine the clients take the CPUs, so the service's cost at 150 studies had only been extrapolated. Commit 012515b ran `ceiling.json --relays` and then
+`ceiling_failover.json --relays` once each, on the same 22 machines.
+
+| `ceiling.json`, mean of each machine from 30 s on | Process cores | Machine busy | Steal | Receives | Peak resident |
+| --- | --- | --- | --- | --- | --- |
+| 3 ledger nodes | 1.6 | 33% | 5.9% | 27 MB/s | 3.0 GiB |
+| 3 aggregators | 0.8 | 20% | 2.6% | 59 MB/s | 1.7 GiB |
+| The 4 trustees' machine | 0.3 | 19% | 1.5% | 17 MB/s | 0.5 GiB |
+| 14 generators, 7 by 2, with relays | 2.5 | 36% | 2.7% | 10 MB/s | 9.3 GiB |
+
+A round cost 1.56 CPU s, against 3.06 s with 50 studies on one machine, where fewer rounds share the transactions and reads. The only missed criterion was
+`direct_p99_ms`, 168 against 100. We chose three aggregators because a single survivor of two would have had to receive 180 MB/s.
+
+`fleet` only declares faults with the trigger `time`. So a script killed the holder of model 4 at its first `commit` log line after 120 s, which was another
+model's, 55 ms later. The killed ledger node was the leader of shard 0; we did not look up the shard of the workload's patient 3.
+
 ## The second attempt at 1,000 machines
 
 It did not reach a round either. Machines cost time from their request on, so we started 420 and added the rest in three steps, expecting
@@ -125,6 +162,7 @@ The attempt cost 982,000 core-seconds. One that finishes needs about 1,200,000, 
 
 ## Left open
 
+- Repeated reservations keep an overloaded ledger overloaded, as [above](#ten-times-the-consortium).
 - A round causes 330 to 400 MiB of disk writes. We did not find out how that splits between the log, checkpoints and compaction.
 - An aggregator verifies 20,000 new keys, at 236 µs each, inside the join window. That is the likely reason that one such study's first round had
   8,193 clients. Joining now stays open while new keys arrive, which unlike verifying them at connection also covers each day's

@@ -51,6 +51,19 @@ Three changes went in together, with `AddClippedSumAt`, so we have no figure for
 
 `AddClippedSumAt` removes the norm and the addition of 100,000 mostly zero coordinates, which were 0.85 of the generator's 14.7 CPUs.
 
+## The slots were a limit
+
+We had taken the idle CPUs of an overloaded run for the kernel's doing. Part of them came from the three upload slots for each CPU: on a
+saturated machine a reply takes long enough that the slots set the rate. Each row is one run of `ceiling.json` for 60 s.
+
+| Slots for each CPU | Rounds on time | Idle CPUs |
+| --- | --- | --- |
+| 3 | 166 of 300 | 7.1 |
+| 12 (chosen) | 298 of 300 | 4.8 |
+
+About 15% of the machine stayed idle, and loopback traffic did not rise, in each of these short probes: 32 slots, no separate bound on
+sealing, 64 scheduler threads, and each generator thread pinned to a CPU. Separate CPU sets for the generator and the service left 12 to 19% idle.
+
 ## What is left
 
 Start times are random, so uploads peak at 12,400 a second in `ceiling.json` and at 14,600 in `ceiling_failover.json`, against a mean
@@ -67,9 +80,5 @@ We estimate 40 CPUs at the peak. These options would together save about 10, and
 With 40 studies on 12 cores, one run each, `nice 10` on the generator took `direct_p99_ms` from 113 to 79 and the lag from 788 to 909 ms.
 `SCHED_BATCH` on the generator and the aggregators gave 97 and 1,206 ms. Lag is the limit that binds, so we kept neither.
 
-## Open
-
-- This machine's kernel packs waking threads onto busy CPUs. An aggregator's threads waited 1.3 s for each second that they ran, with
-  13 CPUs idle, and no saturated run used more than about 85% of the machine. Separate CPU sets for the service and the generator were not tried.
-- A collection in the generator takes 0.3 to 0.7 s, and the transactions share that process. The worst second of a run with 100 studies
-  coincided with one. A process of their own would take that out of `direct_p99_ms`.
+This machine's kernel also packs waking threads onto busy CPUs. In one run an aggregator's threads waited 1.3 s for each second that they ran, with
+13 CPUs idle.

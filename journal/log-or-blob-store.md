@@ -28,7 +28,20 @@ on a node (4 to 140, in 18 bursts). Sending the large requests over one HTTP/2 c
     bin/pomona-bench run workloads/ceiling.json
     bin/blobstore/pomona-bench run workloads/ceiling.json
 
-Reduced copies ran once each for 90 s, on 2 cores of a busy machine, with 100,000 patients and 50 direct transactions a second.
+These ran alternately on one machine. No run broke checks 1 to 7.
+
+| Workload | Design | Ledger CPU, s | Disk writes, GB | Overhead p99, s | `direct_p99_ms` | Passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uneven.json`, machine A, 819c7bd | Log | 1,758, 1,725, 1,759 | 69, 60, 63 | 1.66, 0.92, 0.98 | 114, 120, 106 | 3 of 3 |
+| | Blob store | 1,785, 1,692, 1,753 | 62, 64, 63 | 0.92, 0.98, 0.91 | 122, 87, 95 | 3 of 3 |
+| 50 of the ceiling's studies, 45 s, 16 cores of a busy machine B, 8cdedd0 | Log | 176, 173, 161 | 6.9, 5.8, 6.5 | 1.04, 1.09, 0.73 | 227, 95, 88 | 1 of 3 |
+| | Blob store | 170, 155, 156 | 6.2, 6.0, 5.9 | 0.97, 1.00, 1.23 | 84, 73, 80 | 1 of 3 |
+| `ceiling.json`, machine B, 24179a7 | Blob store | 725 | 65 | 1.56 | 104 | No |
+
+Every failed run was invalid for its lag. At the full ceiling the variant released all 900 rounds on time, at 2.31 service CPU s each, with a lag
+of 3.1 s. [Performance](../docs/performance.md#training-rounds) has the log's runs.
+
+Smaller copies ran once each for 90 s, on 2 cores of a busy machine, with 100,000 patients and 50 direct transactions a second.
 The models kept their sizes. All four runs passed, and single runs do not resolve these differences.
 
 | Copy of | Design | Service CPU | Disk writes | Overhead: p50, p99 | Direct transaction p99 |
@@ -70,7 +83,10 @@ and fixing that closed the gap.
 
 ## Decision
 
-The log stays. In one process it tied at the ceiling, and was six times faster when 162 studies commit at the same moment, as in
+The log stays. End to end, the blob store saves no CPU on `uneven.json`, and 3 to 10% of the ledger's with 50 ceiling studies. Its transactions
+had the lower p99 in five pairs of six. That is too little for the missing parts below.
+
+In one process the log tied at the ceiling, and was six times faster when 162 studies commit at the same moment, as in
 `uneven.json`. That came from the first store's two syncs for each value, and is no property of blob stores.
 
 At 4 MB the blob store is clearly better: a third of the CPU, a fifth of the disk writes and no long stalls. That case puts

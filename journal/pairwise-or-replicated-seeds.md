@@ -34,6 +34,23 @@ Two conditions of the history checker's check 6 concern the graph, and are repla
 Three defects were seeded into the variant once. Check 6 caught a seed appended to a reveal, and omitted masks. Check 7 caught a
 mask sum that left out one survivor.
 
+### Whole workloads
+
+These ran alternately on one machine, with four trustees unless stated. No run broke checks 1 to 7. CPU times are seconds for the whole run.
+
+| Workload | Design | Generator | Trustees | Aggregators | Overhead p99, s | Passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uneven.json`, machine A, 819c7bd | Pairwise | 921, 925, 925 | 29, 29, 30 | 283, 283, 276 | 1.66, 0.92, 0.98 | 3 of 3 |
+| | Replicated | 817, 813, 811 | 55, 56, 56 | 271, 271, 274 | 0.94, 1.22, 0.94 | 3 of 3 |
+| 50 of the ceiling's studies, 45 s, 16 cores of a busy machine B, 8cdedd0 | Pairwise | 307, 309, 291 | 8, 8, 8 | 144, 142, 135 | 1.04, 1.09, 0.73 | 1 of 3 |
+| | Replicated | 264, 273, 257 | 14, 14, 14 | 135, 139, 131 | 1.23, 0.92, 0.84 | 2 of 3 |
+| The same with seven trustees | Pairwise | 280 | 13 | 131 | 0.79 | Yes |
+| | Replicated | 271 | 47 | 124 | 1.01 | No: `direct_p99_ms` 104 |
+| `ceiling.json`, machine B, 24179a7 | Replicated | 2,606 | 136 | 1,328 | 1.84 | No |
+
+The other failed runs with 50 studies were invalid for their lag. At the full ceiling the variant released all 900 rounds on time, at 2.52 service CPU s
+each, with a lag of 2.9 s and a `direct_p99_ms` of 125. [Performance](../docs/performance.md#training-rounds) has the pairwise runs.
+
 ### Small runs
 
 On 2 cores of a saturated 32-core machine, `smoke.json` passes with four and with seven trustees, and with each of four trustees
@@ -73,9 +90,9 @@ include, were left out. Three runs, each on its own 4-core AMD EPYC virtual mach
 
 Pairwise masks stay. A client has C(3f + 1, f) replicated seeds: 4 with four trustees, 21 with seven and 120 with ten.
 
-With four trustees the replicated design is the better one. Its clients are six times cheaper, and we had guessed wrongly that
+With four trustees the replicated design is the cheaper one. Its whole clients cost 12% less, and we had guessed wrongly that
 its service would cost more: the two are about equal. With the seven trustees of a production consortium its clients gain
-almost nothing, and the service costs 3.3 times as much at the ceiling, nearly all of it at the hospitals that run trustees.
+3%, and the trustees, which hospitals run, cost 3.6 times as much. The whole service then costs 11% more.
 
 It is also worse under faults. A signer that fails costs a second pass over the survivors' masks, and a slow one delays the round.
 The pairwise design uses the first f + 1 replies, and only tries another subset of 16-byte shares.

@@ -69,7 +69,8 @@ sealing, 64 scheduler threads, and each generator thread pinned to a CPU. Separa
 Start times are random, so uploads peak at 12,400 a second in `ceiling.json` and at 14,600 in `ceiling_failover.json`, against a mean
 of 9,750. The lag limit of 250 ms applies to those peaks. After a fault, the replays double a period's requests.
 
-We estimate 40 CPUs at the peak. These options would together save about 10, and so might just fit; none does alone.
+From a profile at two thirds of the load we estimated 40 CPUs at the peak. That was too high: two of three full runs then released all 900
+rounds on 27 CPUs, with lags of 6.4 and 1.5 s, which suggests about 33. These options remain, with savings from that same profile.
 
 | Option | Estimate from the profile | Why not |
 | --- | --- | --- |

@@ -27,9 +27,34 @@ and 100, 19 and 200 s during the "after" runs.
 | Fixed load, ledger CPUs | 2.62, 2.35, 2.68 | 2.42, 1.75, 2.90 |
 | Fixed load, context switches a second | 31,400, 32,200, 32,500 | 28,600, 27,500, 25,300 |
 
-[Performance](../docs/performance.md#ledger) has a repetition on a quiet host: 26,300 hot-key transactions/s at a p99 of 44 ms, and
-57.4M charges/s. Three runs of nearly the same code on another quiet host gave 59.4 to 63.3M. The fixed load here has 200,000 patients,
-cohorts of 5,000 and no abandoned transactions.
+The fixed load here has 200,000 patients, cohorts of 5,000 and no abandoned transactions.
+
+On a quiet host, three runs of 58f592b alternated with PostgreSQL's, after one untimed run. They missed the goal of 60M charges/s,
+and cold keys missed the p99 of 50 ms. Three runs of nearly the same code on another quiet host gave 59.4 to 63.3M.
+
+| 58f592b, median and range | Throughput | p99 ms | CPU ms each |
+| --- | --- | --- | --- |
+| Rounds | 57.4M charges/s (57.3 to 57.6) | 83 (76 to 124) | 230 |
+| Hot keys | 26,300/s (25,000 to 26,500) | 44 (42 to 47) | 0.56 |
+| Cold keys | 23,500/s (23,400 to 24,100) | 51 (49 to 53) | 0.66 |
+
+The last set alternated 62fdee5 with dd23d8e, without a warm-up, and is the source of the [current figures](../docs/performance.md#ledger).
+Every balance was right. The host was busy during the first pair.
+
+| | 62fdee5 | dd23d8e |
+| --- | --- | --- |
+| The CPUs' wait for the host, s | 347, 5, 1 | 99, 2, 2 |
+| Rounds, million charges/s | 31.1, 52.6, 59.3 | 49.0, 65.7, 63.7 |
+| Rounds, p99 ms | 225, 74, 69 | 102, 65, 62 |
+| Rounds, CPU ms each | 347, 219, 203 | 250, 187, 196 |
+| Hot keys, transactions/s | 4,400, 17,400, 19,200 | 18,200, 25,800, 27,000 |
+| Hot keys, p99 ms | 377, 64, 57 | 58, 47, 49 |
+| Hot keys, CPU ms each | 1.14, 0.60, 0.59 | 0.63, 0.55, 0.54 |
+| Cold keys, transactions/s | 5,600, 17,200, 18,100 | 19,900, 25,200, 24,400 |
+| Cold keys, p99 ms | 260, 60, 61 | 50.3, 41, 47 |
+
+In the two quiet pairs, hot keys gained 48 and 41%, and rounds 25 and 7%. The difference between 57.4M and 63.7M is not evidence
+of a gain since 58f592b: those two commits did not alternate on one machine, and the rounds job lasts only about 3 s.
 
 ## Changes
 

@@ -40,10 +40,12 @@ JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
 
 # Cluster tests run a binary that they build themselves, which the test cache does not track.
+# A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time.
 # A simulation runs in one goroutine, so the race detector would only slow it.
 test-go:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
-	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -v '/internal/simulation$$')
+	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/(simulation|bench|bench/fleet)$$')
+	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p 1 -parallel 1 ./internal/bench ./internal/bench/fleet
 	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/simulation
 	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)
 

@@ -10,18 +10,12 @@ export GOEXPERIMENT ?= simd
 # Property tests use this seed; RAPID_SEED=0 draws a new one.
 export RAPID_SEED ?= 1
 
-.PHONY: build variant demo test test-go test-python python-environment lint lint-python simulate acceptance fuzz mutation-test model-check generate clean
+.PHONY: build demo test test-go test-python python-environment lint lint-python simulate acceptance fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
-
-# Builds the same programs with the design of experiments/VARIANT.
-OUTPUT_DIRECTORY ?= bin/$(VARIANT)
-variant:
-	CGO_ENABLED=0 $(GO) run -trimpath ./experiments/variant '$(VARIANT)' '$(OUTPUT_DIRECTORY)/overlay'
-	$(GO_BUILD) -overlay '$(OUTPUT_DIRECTORY)/overlay/overlay.json' -o '$(OUTPUT_DIRECTORY)/' ./cmd/...
 
 demo: build
 	bin/pomona demo

@@ -17,16 +17,6 @@ type Substitution struct {
 	Old, New string
 }
 
-// InsertAfter returns the substitution that inserts text after each occurrence of anchor in the file at path.
-func InsertAfter(path, anchor, text string) Substitution {
-	return Substitution{Path: path, Old: anchor, New: anchor + text}
-}
-
-// AddImport returns the substitution that adds importPath to the import block of the file at path.
-func AddImport(path, importPath string) Substitution {
-	return InsertAfter(path, "\nimport (\n", fmt.Sprintf("%q;", importPath))
-}
-
 // WriteFiles applies substitutions in order, and writes the changed files and
 // overlay.json to outputDirectory. It returns the absolute path of overlay.json.
 func WriteFiles(moduleRoot, outputDirectory string, substitutions []Substitution) (overlayPath string, err error) {

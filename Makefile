@@ -24,7 +24,7 @@ demo: build
 RACE ?= $(if $(shell command -v $(firstword $(shell $(GO) env CC))),-race)
 
 # These hold the kernels and the digests that pin their results, and are also tested without the experiment.
-KERNEL_PACKAGES = ./internal/kernel ./internal/encoding ./internal/noise
+KERNEL_PACKAGES = ./internal/kernel ./internal/privacy/quantization ./internal/privacy/noise
 
 test: test-go test-python
 
@@ -39,8 +39,8 @@ TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
 test-go:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
 	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/(simulation|bench|bench/fleet)$$')
-	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p 1 -parallel 1 ./internal/bench ./internal/bench/fleet
-	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/simulation
+	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
+	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/verify/simulation
 	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)
 
 # Runs SEEDS seeds of each simulation workload that matches WORKLOAD, in JOBS processes.
@@ -48,8 +48,8 @@ FIRST_SEED ?= 1
 SEEDS ?= 1000
 WORKLOAD ?= Ledger|Replication
 simulate:
-	CGO_ENABLED=0 $(GO) test -c -o bin/simulation.test ./internal/simulation
-	internal/simulation/run-seeds bin/simulation.test '$(WORKLOAD)' $(FIRST_SEED) $(SEEDS) $(JOBS)
+	CGO_ENABLED=0 $(GO) test -c -o bin/simulation.test ./internal/verify/simulation
+	internal/verify/simulation/run-seeds bin/simulation.test '$(WORKLOAD)' $(FIRST_SEED) $(SEEDS) $(JOBS)
 
 # Checks the promises on a local cluster, with DURATION of faults that match SCENARIO. SEED=0 draws a seed.
 DURATION ?= 3m
@@ -72,7 +72,7 @@ fuzz:
 # Seeds each defect that matches DEFECT, and requires a check to catch it.
 DEFECT ?= .
 mutation-test:
-	$(GO) test -count=1 -timeout 0 -parallel 2 -v -run 'TestEachDefectIsCaught/($(DEFECT))' ./internal/mutation -mutate
+	$(GO) test -count=1 -timeout 0 -parallel 2 -v -run 'TestEachDefectIsCaught/($(DEFECT))' ./internal/verify/mutation -mutate
 
 PYTHON_MODULES = build hatchling mypy pip pytest ruff safetensors sklearn torch
 CHECK_PYTHON_MODULES = $(PYTHON) -c 'import importlib.util, sys; sys.exit(not all(map(importlib.util.find_spec, sys.argv[1:])))' $(PYTHON_MODULES) 2>/dev/null
@@ -106,7 +106,7 @@ model-check:
 generate:
 	buf generate
 	buf generate --template buf.gen.codecs.yaml
-	$(GO) test -count=1 ./internal/reference -update
+	$(GO) test -count=1 ./internal/verify/reference -update
 
 clean:
 	rm -rf bin

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/agent"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
 )
 
 // ErrStudyEnded means that the study is complete or stopped, and starts no further attempt.

@@ -10,12 +10,12 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/agent"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/rotation"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
 )
 
 // Deployment is a consortium's verified manifest. It is safe for concurrent use.

@@ -8,9 +8,9 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // Ledger has every call of the ledger's API, and adds those that take several requests. It is safe

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/privacy"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 const (
@@ -46,7 +46,7 @@ func DecodePatientSet(encoded []byte) ([]PatientIndex, error) {
 
 // ComputeEpsilon returns the epsilon, rounded up, that a spend amounts to at the policy's delta.
 func ComputeEpsilon(policy *pomonav1.Policy, spentUnits uint64) (float64, error) {
-	return privacy.ComputeEpsilon(privacy.RoundUpToRDP(spentUnits), policy.GetDelta(), int(policy.GetOrder()))
+	return accounting.ComputeEpsilon(accounting.RoundUpToRDP(spentUnits), policy.GetDelta(), int(policy.GetOrder()))
 }
 
 // Enrollment is the argument of [Ledger.EnrollTokens].

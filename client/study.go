@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/model"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // Tensor is a struct with the fields Name string, Shape []int and Values []float32, in row-major

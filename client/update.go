@@ -4,7 +4,7 @@ import (
 	"context"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/agent"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
 )
 
 // Update is one client's contribution to one attempt. It is safe for concurrent use.

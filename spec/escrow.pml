@@ -3,7 +3,7 @@
  *
  * One decision group and SHARD_COUNT shards, with one patient each, run
  * TRANSACTION_COUNT transactions that compete for the allowance. Each Raft group
- * is one process whose log entries are atomic steps; internal/simulation tests
+ * is one process whose log entries are atomic steps; internal/verify/simulation tests
  * that abstraction.
  *
  * The network is the set of all messages ever sent. A message may be delivered

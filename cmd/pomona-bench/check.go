@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench/history"
-	"github.com/pomona-consortium/pomona/internal/bench/report"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench/fleet"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
-	"github.com/pomona-consortium/pomona/internal/config"
-	"github.com/pomona-consortium/pomona/internal/memory"
-	"github.com/pomona-consortium/pomona/internal/provision"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/fleet"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
 const deploymentUsage = "the `DIRECTORY` that pomona init wrote, with its authorities' keys"

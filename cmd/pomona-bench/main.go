@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench"
+	"github.com/pomona-consortium/pomona/internal/verify/bench"
 )
 
 func main() {

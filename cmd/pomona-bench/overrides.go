@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench/fault"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/fault"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
 // workloadOverrides are the flags that replace fields of a workload file.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/bench"
-	"github.com/pomona-consortium/pomona/internal/bench/history"
-	"github.com/pomona-consortium/pomona/internal/bench/workload"
-	"github.com/pomona-consortium/pomona/internal/memory"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/verify/bench"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
 type runFlags struct {

@@ -13,7 +13,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // formatVersion is the version of exported logs and of receipts.

@@ -15,10 +15,10 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
-	"github.com/pomona-consortium/pomona/internal/secagg"
-	"github.com/pomona-consortium/pomona/internal/secagg/secaggtest"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/training/secagg/secaggtest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // fakeLedger serves, two records at a time, whatever outcomes it is given. It

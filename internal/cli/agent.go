@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/approval"
-	"github.com/pomona-consortium/pomona/internal/daemon"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
+	"github.com/pomona-consortium/pomona/internal/training/agent/daemon"
 )
 
 func (app *application) newAgentCommand() *cobra.Command {

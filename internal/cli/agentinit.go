@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 func (app *application) newAgentInitCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/demo"
+	"github.com/pomona-consortium/pomona/internal/ops/demo"
 )
 
 func (app *application) newDemoCommand() *cobra.Command {

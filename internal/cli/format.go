@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/pomona-consortium/pomona/internal/privacy"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // renyiValue is an amount in ledger units. In JSON it is the exact decimal Rényi value, as a number.
@@ -14,17 +14,17 @@ type renyiValue uint64
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (units renyiValue) MarshalJSON() ([]byte, error) {
-	text := fmt.Sprintf("%d.%015d", units/privacy.UnitsPerRDP, units%privacy.UnitsPerRDP)
+	text := fmt.Sprintf("%d.%015d", units/accounting.UnitsPerRDP, units%accounting.UnitsPerRDP)
 	return []byte(strings.TrimSuffix(strings.TrimRight(text, "0"), ".")), nil
 }
 
 // formatAsSpend rounds up, and formatAsAllowance down, so that text never overstates what is left.
 func (units renyiValue) formatAsSpend() string {
-	return formatUpperBound(privacy.RoundUpToRDP(uint64(units)))
+	return formatUpperBound(accounting.RoundUpToRDP(uint64(units)))
 }
 
 func (units renyiValue) formatAsAllowance() string {
-	return formatLowerBound(privacy.RoundDownToRDP(uint64(units)))
+	return formatLowerBound(accounting.RoundDownToRDP(uint64(units)))
 }
 
 // printedDigitCount is the number of significant digits in text. JSON has all of them.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 func (app *application) newManifestCommand() *cobra.Command {

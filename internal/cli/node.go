@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/health"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
 func (app *application) newNodeCommand() *cobra.Command {

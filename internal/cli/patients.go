@@ -13,7 +13,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/tokenfile"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
 
 const (

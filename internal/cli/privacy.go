@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/privacy"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // allowanceFlags are --epsilon, --delta and --order.
@@ -29,10 +29,10 @@ func (allowance *allowanceFlags) addFlags(command *cobra.Command) {
 
 func (allowance *allowanceFlags) computeCapacity() (order int, capacityUnits uint64, err error) {
 	if order = allowance.order; !allowance.flags.Changed("order") {
-		order, err = privacy.ComputeDefaultOrder(allowance.epsilon, allowance.delta)
+		order, err = accounting.ComputeDefaultOrder(allowance.epsilon, allowance.delta)
 	}
 	if err == nil {
-		capacityUnits, err = privacy.ComputeCapacityUnits(allowance.epsilon, allowance.delta, order)
+		capacityUnits, err = accounting.ComputeCapacityUnits(allowance.epsilon, allowance.delta, order)
 	}
 	return order, capacityUnits, newFlagError(err)
 }
@@ -57,7 +57,7 @@ func (mechanism *mechanismFlags) parseMechanism() (*pomonav1.Mechanism, error) {
 		}
 		return nil, nil
 	}
-	if err := cmp.Or(privacy.ValidateNoiseMultiplier(mechanism.noiseMultiplier), privacy.ValidateSamplingRate(mechanism.samplingRate)); err != nil {
+	if err := cmp.Or(accounting.ValidateNoiseMultiplier(mechanism.noiseMultiplier), accounting.ValidateSamplingRate(mechanism.samplingRate)); err != nil {
 		return nil, newFlagError(err)
 	}
 	return &pomonav1.Mechanism{NoiseMultiplier: mechanism.noiseMultiplier, SamplingRate: mechanism.samplingRate}, nil
@@ -76,7 +76,7 @@ func (app *application) newPrivacyCostCommand() *cobra.Command {
 		Example: "  pomona privacy cost --noise-multiplier 2 --sampling-rate 0.01 --order 8",
 		Args:    requireArguments(),
 		RunE: func(*cobra.Command, []string) error {
-			cost, err := privacy.ComputeCost(mechanism.noiseMultiplier, mechanism.samplingRate, order)
+			cost, err := accounting.ComputeCost(mechanism.noiseMultiplier, mechanism.samplingRate, order)
 			if err != nil {
 				return newFlagError(err)
 			}

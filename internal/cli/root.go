@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/config"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 const (

@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/aggregator"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 	"github.com/pomona-consortium/pomona/internal/ledger"
-	"github.com/pomona-consortium/pomona/internal/memory"
-	"github.com/pomona-consortium/pomona/internal/monitoring"
-	"github.com/pomona-consortium/pomona/internal/relay"
-	"github.com/pomona-consortium/pomona/internal/rotation"
-	"github.com/pomona-consortium/pomona/internal/trustee"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
+	"github.com/pomona-consortium/pomona/internal/training/aggregator"
+	"github.com/pomona-consortium/pomona/internal/training/relay"
+	"github.com/pomona-consortium/pomona/internal/training/trustee"
 )
 
 // newServerCommands returns the command group of each server role.

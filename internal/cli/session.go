@@ -13,7 +13,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/rotation"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 )
 
 // session is a user's connection to the ledger, for the duration of one command.

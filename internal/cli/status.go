@@ -13,8 +13,8 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/health"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
 func (app *application) newStatusCommand() *cobra.Command {

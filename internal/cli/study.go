@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/health"
-	"github.com/pomona-consortium/pomona/internal/studyfile"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/study/studyfile"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 func (app *application) newStudyCommand() *cobra.Command {

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/pflag"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/studyfile"
-	"github.com/pomona-consortium/pomona/internal/studyplan"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/study/studyfile"
+	"github.com/pomona-consortium/pomona/internal/study/studyplan"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 type planOptions struct {

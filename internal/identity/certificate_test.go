@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // Every authority signs every principal, as one that ignores IssueCredential's check could.

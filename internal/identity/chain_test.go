@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func signDraft(t testing.TB, draft *Draft, signers ...*TrusteeKeys) *Manifest {

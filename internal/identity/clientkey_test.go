@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func signNewKey(credential *Credential) SignedClientKey {

@@ -3,7 +3,7 @@ package identity
 import (
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func newTestDeployment(t testing.TB) *Deployment {

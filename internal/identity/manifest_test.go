@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func cloneContent(deployment *Deployment) ManifestContent {

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // enrollPopulation enrolls count more patients, four batches at a time.

@@ -11,18 +11,18 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/privacy"
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestPoliciesAreImmutable(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
 	request := &pomonav1.CreatePolicyRequest{Name: "wide", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-6}
-	order := testutil.Must(privacy.ComputeDefaultOrder(8, 1e-6))
-	expected := &pomonav1.Policy{Id: 1, Name: "wide", Epsilon: 8, Delta: 1e-6, Order: uint32(order), CapacityUnits: testutil.Must(privacy.ComputeCapacityUnits(8, 1e-6, order))}
+	order := testutil.Must(accounting.ComputeDefaultOrder(8, 1e-6))
+	expected := &pomonav1.Policy{Id: 1, Name: "wide", Epsilon: 8, Delta: 1e-6, Order: uint32(order), CapacityUnits: testutil.Must(accounting.ComputeCapacityUnits(8, 1e-6, order))}
 	for range 2 {
 		checkEqual(t, "policy", testutil.Must(f.operator.CreatePolicy(f.ctx, request)).Policy, expected)
 	}

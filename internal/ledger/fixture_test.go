@@ -14,23 +14,23 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/localcluster"
-	"github.com/pomona-consortium/pomona/internal/model"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/privacy"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
-	"github.com/pomona-consortium/pomona/internal/testutil"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const (
 	policyOrder = 8
 	// At policyOrder, this noise multiplier costs just over 1, so capacityUnits admits three charges.
 	noiseMultiplier = 2
-	capacityUnits   = 35 * uint64(privacy.UnitsPerRDP) / 10
+	capacityUnits   = 35 * uint64(accounting.UnitsPerRDP) / 10
 	patientCount    = 200
 	incarnation     = 77
 )
@@ -38,7 +38,7 @@ const (
 var costUnits = computeCostUnits(noiseMultiplier)
 
 func computeCostUnits(multiplier float64) uint64 {
-	return testutil.Must(privacy.ComputeCostUnits(multiplier, 1, policyOrder))
+	return testutil.Must(accounting.ComputeCostUnits(multiplier, 1, policyOrder))
 }
 
 // fixture is a cluster with the policy "standard" and patientCount patients of hospital-0.

@@ -21,13 +21,13 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
-	"github.com/pomona-consortium/pomona/internal/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 var goldenName = flag.String("write-golden", "", "write a ledger data directory to the new file testdata/NAME.zip")
@@ -43,29 +43,29 @@ const (
 
 type goldenQuery struct {
 	name          string
-	group         route.GroupID
+	group         sharding.GroupID
 	query, result proto.Message
 }
 
 func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
-	add := func(name string, group route.GroupID, query, result proto.Message, queryJSON string) {
+	add := func(name string, group sharding.GroupID, query, result proto.Message, queryJSON string) {
 		testutil.RequireNoError(t, protojson.Unmarshal([]byte(queryJSON), query))
 		queries = append(queries, goldenQuery{name, group, query, result})
 	}
 	for name, query := range map[string]string{"placement": `{"get_placement": {}}`, "policies": `{"list_policies": {}}`} {
-		add(name, route.Catalog, &statev1.CatalogQuery{}, &statev1.CatalogResult{}, query)
+		add(name, sharding.Catalog, &statev1.CatalogQuery{}, &statev1.CatalogResult{}, query)
 	}
 	for name, query := range map[string]string{
 		"shard":      `{"get_statistics": {}}`,
 		"budgets":    `{"list_budgets": {"slot_count": 1000}}`,
 		"enrollment": `{"get_enrollment": {"hospital": "hospital-0"}}`,
 	} {
-		add(name, route.MakeShardID(0), &statev1.ShardQuery{}, &statev1.ShardResult{}, query)
+		add(name, sharding.MakeShardID(0), &statev1.ShardQuery{}, &statev1.ShardResult{}, query)
 	}
 	for _, position := range []int{0, 1, patientCount - 1, patientCount} {
 		digest := makeTokens(position, 1)[0].GetDigest()
 		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest[:], IncludeStatement: true}}}
-		queries = append(queries, goldenQuery{fmt.Sprint("balance-", position), route.MakeShardID(0), query, &statev1.ShardResult{}})
+		queries = append(queries, goldenQuery{fmt.Sprint("balance-", position), sharding.MakeShardID(0), query, &statev1.ShardResult{}})
 	}
 	for name, query := range map[string]string{
 		"decisions":       `{"get_statistics": {}}`,
@@ -76,7 +76,7 @@ func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
 		"committed-round": fmt.Sprintf(`{"get_committed_round": {"request": {"study": "study", "round": %d}}}`, goldenRoundCount+1),
 		"audit":           `{"list_audit_records": {}}`,
 	} {
-		add(name, route.MakeDecisionGroupID(0), &statev1.DecisionQuery{}, &statev1.DecisionResult{}, query)
+		add(name, sharding.MakeDecisionGroupID(0), &statev1.DecisionQuery{}, &statev1.DecisionResult{}, query)
 	}
 	return queries
 }
@@ -90,7 +90,7 @@ func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64)
 		Logger:        slog.New(slog.DiscardHandler),
 		GetOpenFunc: func(groupID uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
-				return ledger.OpenStateMachine(route.GroupID(groupID), store)
+				return ledger.OpenStateMachine(sharding.GroupID(groupID), store)
 			}
 		},
 		ResolveAddress:   func(uint64) (string, bool) { return "", false },

@@ -29,10 +29,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/budget"
-	"github.com/pomona-consortium/pomona/internal/catalog"
-	"github.com/pomona-consortium/pomona/internal/config"
-	"github.com/pomona-consortium/pomona/internal/decision"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
@@ -40,12 +36,16 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/service"
-	"github.com/pomona-consortium/pomona/internal/memory"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/timeslice"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // handoverTimeout bounds each wait for other nodes to take over the leaderships.
@@ -187,7 +187,7 @@ func openHost(configuration *config.Config, dialer *transport.Dialer, placements
 		StorageConfig: getStorageConfig(configuration),
 		GetOpenFunc: func(groupID uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
-				return openStateMachine(route.GroupID(groupID), store)
+				return openStateMachine(sharding.GroupID(groupID), store)
 			}
 		},
 		ResolveAddress: func(nodeID uint64) (string, bool) {
@@ -209,7 +209,7 @@ func openHost(configuration *config.Config, dialer *transport.Dialer, placements
 	})
 }
 
-func openStateMachine(id route.GroupID, store statestore.Store) (statestore.StateMachine, error) {
+func openStateMachine(id sharding.GroupID, store statestore.Store) (statestore.StateMachine, error) {
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
 		return catalog.Open(store)

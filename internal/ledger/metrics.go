@@ -12,13 +12,13 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/monitoring"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // nodeCollector reads this node's own replicas at each scrape. It makes no call to another node, so
@@ -35,7 +35,7 @@ type nodeCollector struct {
 
 // queueHead is the oldest decision of a group that a shard has not confirmed.
 type queueHead struct {
-	group  route.GroupID
+	group  sharding.GroupID
 	shard  uint32
 	cursor uint64
 }
@@ -54,7 +54,7 @@ func registerMonitoring(ctx context.Context, host *replication.Host, groups *rou
 func (collector *nodeCollector) checkRecovered() error {
 	for _, status := range collector.host.ListStatuses() {
 		if status.Role == replica.RoleRecovering {
-			return fmt.Errorf("the replica of %s is recovering", route.GroupID(status.GroupID))
+			return fmt.Errorf("the replica of %s is recovering", sharding.GroupID(status.GroupID))
 		}
 	}
 	return nil
@@ -87,7 +87,7 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	defer collector.mutex.Unlock()
 	sinceByQueueHead := map[queueHead]time.Time{}
 	for _, status := range collector.host.ListStatuses() {
-		id := route.GroupID(status.GroupID)
+		id := sharding.GroupID(status.GroupID)
 		emit := newEmitter(prometheus.Labels{"group": id.String()})
 		emitReplica(emit, status)
 		if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION {
@@ -118,7 +118,7 @@ func emitReplica(emit emitFunc, status replication.Status) {
 
 // emitDecisionGroup adds the group's queue heads to sinceByQueueHead. It emits nothing for a replica
 // that is recovering.
-func (collector *nodeCollector) emitDecisionGroup(emit emitFunc, id route.GroupID, sinceByQueueHead map[queueHead]time.Time) {
+func (collector *nodeCollector) emitDecisionGroup(emit emitFunc, id sharding.GroupID, sinceByQueueHead map[queueHead]time.Time) {
 	result, err := collector.groups.QueryLocalDecisions(id, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}})
 	var cursorsByShard map[uint32]uint64
 	if err != nil || collector.host.ReadLocal(uint32(id), func(machine statestore.StateMachine) { cursorsByShard = machine.(*decision.Group).GetPendingCursors() }) != nil {

@@ -13,14 +13,14 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/config"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-func getLayout(settings *config.Ledger) route.Layout {
-	return route.Layout{ShardCount: settings.ShardCount, DecisionGroupCount: settings.DecisionGroupCount}
+func getLayout(settings *config.Ledger) sharding.Layout {
+	return sharding.Layout{ShardCount: settings.ShardCount, DecisionGroupCount: settings.DecisionGroupCount}
 }
 
 func openPlacementCache(configuration *config.Config, logger *slog.Logger) *placementcache.Cache {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/testutil"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const slowDelay = 400 * time.Millisecond

@@ -9,12 +9,12 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/budget"
-	"github.com/pomona-consortium/pomona/internal/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/statestore/statestoretest"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 )
 
 // proposeAccepted fails the test if the state machine rejects operation.

@@ -22,8 +22,8 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 // PeerPath is where a node must serve its [Host], over HTTP/1.1.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // transferTimeout exceeds the time after which Raft abandons a transfer.

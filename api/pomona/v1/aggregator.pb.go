@@ -317,7 +317,7 @@ type JoinResponse struct {
 	// with signed_key.
 	NeedsSignedKey bool `protobuf:"varint,1,opt,name=needs_signed_key,json=needsSignedKey,proto3" json:"needs_signed_key,omitempty"`
 	// The context, the caller's roster index and Merkle proof, and its neighbors'
-	// key IDs. internal/secagg documents the layout.
+	// key IDs. internal/training/secagg documents the layout.
 	Assignment []byte `protobuf:"bytes,2,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// One bit for each position of patient_list, lowest bit first, zero-padded.
 	// Only a patient whose bit is set may be used. The others were denied, or

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/decision"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
 
 // maxParallelProposalCount bounds the chunks that one call has in flight.
@@ -26,7 +26,7 @@ func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 }
 
 // ProposeStaged replicates the staged values, and then command.
-func (coordinator *Coordinator) ProposeStaged(ctx context.Context, id route.GroupID, staging *Staging, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
+func (coordinator *Coordinator) ProposeStaged(ctx context.Context, id sharding.GroupID, staging *Staging, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
 	if err := coordinator.proposeAll(ctx, id, staging.chunks); err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (coordinator *Coordinator) ProposeStaged(ctx context.Context, id route.Grou
 }
 
 // proposeAll proposes commands in any order.
-func (coordinator *Coordinator) proposeAll(ctx context.Context, id route.GroupID, commands []*statev1.DecisionCommand) error {
+func (coordinator *Coordinator) proposeAll(ctx context.Context, id sharding.GroupID, commands []*statev1.DecisionCommand) error {
 	if len(commands) == 0 {
 		return nil
 	}

@@ -9,8 +9,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/route"
 )
 
 const (
@@ -48,7 +48,7 @@ func (coordinator *Coordinator) ReadBudget(ctx context.Context, hospital string,
 
 // HoldQuery asks one decision group about consecutive holds of a balance.
 type HoldQuery struct {
-	GroupID        route.GroupID
+	GroupID        sharding.GroupID
 	FirstHoldIndex int
 	Query          *statev1.ResolveHolds
 }
@@ -56,7 +56,7 @@ type HoldQuery struct {
 // ListHoldQueries returns one query for each decision group with a hold in balance.
 func ListHoldQueries(balance *statev1.Balance) (queries []HoldQuery) {
 	for index, hold := range balance.Holds {
-		if id := route.MakeDecisionGroupID(hold.Id.DecisionGroup); index == 0 || queries[len(queries)-1].GroupID != id {
+		if id := sharding.MakeDecisionGroupID(hold.Id.DecisionGroup); index == 0 || queries[len(queries)-1].GroupID != id {
 			queries = append(queries, HoldQuery{id, index, &statev1.ResolveHolds{PatientIndex: balance.PatientIndex, PolicyId: balance.Policy.Id}})
 		}
 		query := queries[len(queries)-1].Query

@@ -7,10 +7,10 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/route"
 )
 
 // Cohort is the patients that a caller named, checked against their enrollment.
@@ -103,7 +103,7 @@ func (cohort *Cohort) CheckMajority(availableCount int) error {
 // to be down, in ascending order.
 func (coordinator *Coordinator) ListReachableShards(cohort *Cohort) []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(cohort.PatientsByShard)), func(shard uint32) bool {
-		return coordinator.router.IsDown(route.MakeShardID(shard))
+		return coordinator.router.IsDown(sharding.MakeShardID(shard))
 	})
 }
 

@@ -13,12 +13,12 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/decision"
-	"github.com/pomona-consortium/pomona/internal/enrollment"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/patient/enrollment"
 )
 
 // Coordinator is safe for concurrent use. Its errors are API errors.
@@ -49,7 +49,7 @@ type Reservation struct {
 // decision group's latest description of it. A shard that is down, or that does
 // not answer within shardTimeout, is left out. If that is most of the cohort's
 // shards, the cause is more likely load or this node, so the error is retryable.
-func (coordinator *Coordinator) Reserve(ctx context.Context, id route.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration) (*Reservation, error) {
+func (coordinator *Coordinator) Reserve(ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration) (*Reservation, error) {
 	described := opened
 	if opened.Outcome.GetState() == pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
 		answers, err := coordinator.reserveOnShards(ctx, id, opened, cohort, shardTimeout)
@@ -70,7 +70,7 @@ func (coordinator *Coordinator) Reserve(ctx context.Context, id route.GroupID, o
 }
 
 // reserveOnShards returns the answers in order of shard.
-func (coordinator *Coordinator) reserveOnShards(ctx context.Context, id route.GroupID, opened *statev1.DecisionResult, cohort *Cohort, timeout time.Duration) ([]*statev1.ShardPatients, error) {
+func (coordinator *Coordinator) reserveOnShards(ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, timeout time.Duration) ([]*statev1.ShardPatients, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	shards := slices.DeleteFunc(slices.Clone(opened.Reservation.GetShards()), func(shard uint32) bool { return cohort.PatientsByShard[shard].IsEmpty() })
@@ -98,7 +98,7 @@ func (coordinator *Coordinator) reserveOnShards(ctx context.Context, id route.Gr
 
 // MakeReserveCommand returns the command that reserves patients, all of one shard,
 // for a transaction that decision group id has opened.
-func MakeReserveCommand(id route.GroupID, opened *statev1.DecisionResult, patients patient.PackedSet) *statev1.ShardCommand {
+func MakeReserveCommand(id sharding.GroupID, opened *statev1.DecisionResult, patients patient.PackedSet) *statev1.ShardCommand {
 	return &statev1.ShardCommand{Operation: &statev1.ShardCommand_Reserve{Reserve: &statev1.Reserve{
 		Id:         &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
 		CostUnits:  opened.Reservation.CostUnits,
@@ -129,7 +129,7 @@ func RestoreReservation(admitted, opened *statev1.DecisionResult, answers []*sta
 }
 
 // admitAnswers records answers, and fixes the admitted set.
-func (coordinator *Coordinator) admitAnswers(ctx context.Context, id route.GroupID, subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64) (*statev1.DecisionResult, error) {
+func (coordinator *Coordinator) admitAnswers(ctx context.Context, id sharding.GroupID, subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64) (*statev1.DecisionResult, error) {
 	commands := MakeAdmitCommands(subject, answers, namedCount, decision.ChunkSize)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
 	// If the transaction has ended, the final command says so too, with the outcome.

@@ -18,15 +18,15 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/rotation"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/secagg"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -60,7 +60,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 func (exchange *Exchange) Run(ctx context.Context) {
 	turn := exchange.nodeID
 	exchange.follower.Run(ctx, func(ctx context.Context) (err error) {
-		voters := placement.FindGroup(exchange.placements.GetPlacement(), uint32(route.Catalog)).GetVoters()
+		voters := placement.FindGroup(exchange.placements.GetPlacement(), uint32(sharding.Catalog)).GetVoters()
 		others := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return voter == exchange.nodeID })
 		if len(others) == 0 {
 			return nil

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/localcluster"
-	"github.com/pomona-consortium/pomona/internal/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/privacy"
-	"github.com/pomona-consortium/pomona/internal/testutil"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const (
@@ -122,7 +122,7 @@ func (f *fixture) checkCharges() {
 	f.t.Helper()
 	f.waitForCommits()
 	f.stopLoad()
-	costUnits := testutil.Must(privacy.ComputeCostUnits(noiseMultiplier, 1, policyOrder))
+	costUnits := testutil.Must(accounting.ComputeCostUnits(noiseMultiplier, 1, policyOrder))
 	for worker := range workerCount {
 		for position, token := range makeTokens(worker) {
 			var budget *pomonav1.GetBudgetResponse

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // warningInterval separates two warnings about one move that does not finish.
 const warningInterval = 30 * time.Second
 
 // runPlanner is the work of the catalog's leader.
-func (manager *Manager) runPlanner(ctx context.Context, _ route.GroupID, _ uint64) {
+func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ uint64) {
 	for isInitialized := false; ctx.Err() == nil; {
 		current, changed := manager.Placements.WatchPlacement()
 		var command *statev1.CatalogCommand
@@ -41,7 +41,7 @@ func (manager *Manager) runPlanner(ctx context.Context, _ route.GroupID, _ uint6
 }
 
 // runMoves is the work of every group's leader.
-func (manager *Manager) runMoves(ctx context.Context, id route.GroupID, term uint64) {
+func (manager *Manager) runMoves(ctx context.Context, id sharding.GroupID, term uint64) {
 	for warningTime := time.Now().Add(warningInterval); ctx.Err() == nil; {
 		current, changed := manager.Placements.WatchPlacement()
 		if !placement.IsMoving(placement.FindGroup(current, uint32(id))) {
@@ -66,7 +66,7 @@ func (manager *Manager) runMoves(ctx context.Context, id route.GroupID, term uin
 // The placement is read linearizably within term, and every change is confirmed
 // within term. No other node changes the members in between, so an outdated
 // target never undoes a newer one that was reported as finished.
-func (manager *Manager) finishMove(ctx context.Context, id route.GroupID, term uint64) error {
+func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, term uint64) error {
 	if err := manager.fetchPlacement(ctx); err != nil {
 		return err
 	}

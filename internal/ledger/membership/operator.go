@@ -12,10 +12,10 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/config"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 const (
@@ -59,7 +59,7 @@ func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode
 	if err != nil {
 		return apierror.New(apierror.Unavailable, "node %d does not answer at %s; start it with 'pomona ledger run' first: %v", node.Id, node.Address, err)
 	}
-	if layout := (route.Layout{ShardCount: int(response.ShardCount), DecisionGroupCount: int(response.DecisionGroupCount)}); layout != manager.Router.GetLayout() {
+	if layout := (sharding.Layout{ShardCount: int(response.ShardCount), DecisionGroupCount: int(response.DecisionGroupCount)}); layout != manager.Router.GetLayout() {
 		return apierror.New(apierror.InvalidArgument, "node %d has layout %+v, expected %+v", node.Id, layout, manager.Router.GetLayout())
 	}
 	return nil

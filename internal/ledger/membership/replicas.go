@@ -9,9 +9,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/duties"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/settlement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 // runReplicas keeps a goroutine for each group that is on disk or placed here.
@@ -22,7 +22,7 @@ func (manager *Manager) runReplicas(ctx context.Context) {
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
-	isRunning, deletedGroups := map[route.GroupID]bool{}, make(chan route.GroupID)
+	isRunning, deletedGroups := map[sharding.GroupID]bool{}, make(chan sharding.GroupID)
 	for {
 		current, changed := manager.Placements.WatchPlacement()
 		for _, id := range manager.Router.ListGroups() {
@@ -50,13 +50,13 @@ func (manager *Manager) runReplicas(ctx context.Context) {
 	}
 }
 
-func (manager *Manager) isPlacedHere(current *statev1.Placement, id route.GroupID) bool {
+func (manager *Manager) isPlacedHere(current *statev1.Placement, id sharding.GroupID) bool {
 	return slices.Contains(placement.ListHosts(placement.FindGroup(current, uint32(id))), manager.NodeID)
 }
 
 // runReplica runs one replica with its background work. It returns nil once it
 // has deleted the replica, and an error if ctx ends or the host stops.
-func (manager *Manager) runReplica(ctx context.Context, id route.GroupID) error {
+func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) error {
 	if err := manager.configureReplica(manager.Placements.GetPlacement(), id); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (manager *Manager) runReplica(ctx context.Context, id route.GroupID) error 
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.runPlanner) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
-			duties.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger}.Run(ctx)
+			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger}.Run(ctx)
 		})
 	}
 
@@ -103,7 +103,7 @@ func (manager *Manager) runReplica(ctx context.Context, id route.GroupID) error 
 
 // configureReplica starts the replica unless it runs, and gives it its peers and
 // its preferred leader.
-func (manager *Manager) configureReplica(current *statev1.Placement, id route.GroupID) error {
+func (manager *Manager) configureReplica(current *statev1.Placement, id sharding.GroupID) error {
 	group := placement.FindGroup(current, uint32(id))
 	if err := manager.Host.StartReplica(uint32(id), placement.ListHosts(group)); err != nil || group == nil {
 		return err
@@ -116,7 +116,7 @@ var errDeposed = errors.New("the replica's leadership has changed")
 
 // runWhileLeading calls work for each term that this node leads, with a context
 // that ends with the term, until ctx ends or the replica stops.
-func (manager *Manager) runWhileLeading(ctx context.Context, id route.GroupID, work func(ctx context.Context, id route.GroupID, term uint64)) {
+func (manager *Manager) runWhileLeading(ctx context.Context, id sharding.GroupID, work func(ctx context.Context, id sharding.GroupID, term uint64)) {
 	for ctx.Err() == nil {
 		leadership, changed, err := manager.Host.WatchLeadership(uint32(id))
 		if err != nil {

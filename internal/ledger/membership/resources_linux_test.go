@@ -18,10 +18,10 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/localcluster"
-	"github.com/pomona-consortium/pomona/internal/localcluster/clustertest"
-	"github.com/pomona-consortium/pomona/internal/testutil"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // checkStorageFailure waits until node exits, and checks its last message.

@@ -9,11 +9,11 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // The catalog's content flows from its replicas down a tree of long polls. Each
@@ -41,7 +41,7 @@ func (manager *Manager) mergeCatalog(candidate *statev1.Placement, policies []*p
 func (manager *Manager) watchLocalCatalog(ctx context.Context) {
 	listPolicies := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}}
 	for ctx.Err() == nil {
-		applied, err := manager.Host.WatchApplied(uint32(route.Catalog))
+		applied, err := manager.Host.WatchApplied(uint32(sharding.Catalog))
 		if err != nil {
 			return
 		}
@@ -59,7 +59,7 @@ func (manager *Manager) watchLocalCatalog(ctx context.Context) {
 // findParent returns the node that nodeID watches in the tree, or zero for a
 // root or an unknown node. The catalog's voters are the roots.
 func findParent(current *statev1.Placement, nodeID uint64) uint64 {
-	roots := placement.FindGroup(current, uint32(route.Catalog)).GetVoters()
+	roots := placement.FindGroup(current, uint32(sharding.Catalog)).GetVoters()
 	order := slices.Clone(roots)
 	for _, node := range current.Nodes {
 		if node.State != placement.Removed && !slices.Contains(roots, node.Id) {

@@ -18,8 +18,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 const formatVersion = 1
@@ -27,7 +27,7 @@ const formatVersion = 1
 // Cache is safe for concurrent use. What it returns must not be modified.
 type Cache struct {
 	path   string
-	layout route.Layout
+	layout sharding.Layout
 	// configuredNodes are in order of ID.
 	configuredNodes []*pomonav1.LedgerNode
 
@@ -46,7 +46,7 @@ type snapshot struct {
 
 // Open reads the file at path. Without a valid one, the placement has version 0,
 // configuredNodes and no groups. configuredNodes must be in order of ID.
-func Open(path string, layout route.Layout, configuredNodes []*pomonav1.LedgerNode, logger *slog.Logger) *Cache {
+func Open(path string, layout sharding.Layout, configuredNodes []*pomonav1.LedgerNode, logger *slog.Logger) *Cache {
 	cache := &Cache{path: path, layout: layout, configuredNodes: configuredNodes}
 	var record statev1.PlacementCacheRecord
 	err := cachefile.Read(path, formatVersion, &record)
@@ -64,7 +64,7 @@ func Open(path string, layout route.Layout, configuredNodes []*pomonav1.LedgerNo
 }
 
 func (cache *Cache) checkLayout(candidate *statev1.Placement) error {
-	if !slices.EqualFunc(candidate.GetGroups(), cache.layout.ListGroups(), func(group *statev1.GroupPlacement, id route.GroupID) bool { return group.GroupId == uint32(id) }) {
+	if !slices.EqualFunc(candidate.GetGroups(), cache.layout.ListGroups(), func(group *statev1.GroupPlacement, id sharding.GroupID) bool { return group.GroupId == uint32(id) }) {
 		return fmt.Errorf("the %d groups of placement version %d do not match ledger.shard_count %d and ledger.decision_group_count %d", len(candidate.GetGroups()), candidate.GetVersion(), cache.layout.ShardCount, cache.layout.DecisionGroupCount)
 	}
 	return nil

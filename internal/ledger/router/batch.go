@@ -6,8 +6,8 @@ import (
 	"time"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
-	"github.com/pomona-consortium/pomona/internal/protocodec"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
 )
 
 const (
@@ -30,13 +30,13 @@ const (
 type pendingCall struct {
 	ctx     context.Context
 	router  *Router
-	id      route.GroupID
+	id      sharding.GroupID
 	call    peerv1.Call
 	results chan *peerv1.CallResult
 }
 
 // startCall queues the call as part of member's step, unless member is nil.
-func (router *Router) startCall(ctx context.Context, member *batching.Member, id route.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
+func (router *Router) startCall(ctx context.Context, member *batching.Member, id sharding.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
 	payload, err := protocodec.Marshal(request)
 	pending := &pendingCall{ctx: ctx, router: router, id: id, call: peerv1.Call{Kind: kind, Payload: payload}, results: make(chan *peerv1.CallResult, 1)}
 	switch group, found := router.groups[id]; {
@@ -124,7 +124,7 @@ func (group *group) callInView(ctx context.Context, member *batching.Member, vie
 }
 
 // callNode returns one result for each call. Calls to this node must be of one kind.
-func (router *Router) callNode(ctx context.Context, nodeID uint64, id route.GroupID, isUrgent bool, calls ...*peerv1.Call) []*peerv1.CallResult {
+func (router *Router) callNode(ctx context.Context, nodeID uint64, id sharding.GroupID, isUrgent bool, calls ...*peerv1.Call) []*peerv1.CallResult {
 	if nodeID == router.options.NodeID {
 		return router.executeBatch(ctx, id, calls)
 	}

@@ -8,10 +8,10 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/batching"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 const (
@@ -37,7 +37,7 @@ type view struct {
 // group tracks the leader and the health of one Raft group.
 type group struct {
 	router *Router
-	id     route.GroupID
+	id     sharding.GroupID
 
 	// mutex serializes the writers of view.
 	mutex     sync.Mutex
@@ -45,7 +45,7 @@ type group struct {
 	isProbing atomic.Bool
 }
 
-func newGroup(router *Router, id route.GroupID) *group {
+func newGroup(router *Router, id sharding.GroupID) *group {
 	group := &group{router: router, id: id}
 	group.view.Store(group.newView(0, false))
 	return group

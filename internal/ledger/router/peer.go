@@ -12,9 +12,9 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // Peer is another ledger node.
@@ -24,7 +24,7 @@ type Peer struct {
 	NodeID     uint64
 	address    string
 	httpClient *http.Client
-	layout     route.Layout
+	layout     sharding.Layout
 }
 
 // NewPeer returns a peer with a connection of its own, which the caller must
@@ -89,7 +89,7 @@ func (router *Router) CallEachPeer(call func(*Peer)) {
 }
 
 // sendBatch returns one result for each call.
-func (peer *Peer) sendBatch(ctx context.Context, id route.GroupID, isUrgent bool, calls []*peerv1.Call) []*peerv1.CallResult {
+func (peer *Peer) sendBatch(ctx context.Context, id sharding.GroupID, isUrgent bool, calls []*peerv1.Call) []*peerv1.CallResult {
 	response, err := peer.ExecuteCalls(ctx, &peerv1.ExecuteCallsRequest{
 		GroupId:            uint32(id),
 		Calls:              calls,

@@ -19,14 +19,14 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
-	"github.com/pomona-consortium/pomona/internal/protocodec"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // Options configure a Router. All fields are required.
@@ -34,7 +34,7 @@ type Options struct {
 	Host       *replication.Host
 	Dialer     *transport.Dialer
 	NodeID     uint64
-	Layout     route.Layout
+	Layout     sharding.Layout
 	Placements *placementcache.Cache
 	Logger     *slog.Logger
 }
@@ -46,7 +46,7 @@ type Router struct {
 	ctx     context.Context
 	options Options
 	// groups is not modified after New.
-	groups map[route.GroupID]*group
+	groups map[sharding.GroupID]*group
 
 	peersMutex sync.RWMutex
 	peers      map[uint64]*Peer
@@ -54,7 +54,7 @@ type Router struct {
 
 // New returns a router that works until ctx ends.
 func New(ctx context.Context, options Options) *Router {
-	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[route.GroupID]*group{}}
+	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[sharding.GroupID]*group{}}
 	for _, id := range options.Layout.ListGroups() {
 		router.groups[id] = newGroup(router, id)
 	}
@@ -63,23 +63,23 @@ func New(ctx context.Context, options Options) *Router {
 
 // FollowLocalReplica adopts each leader that this node's replica of a group
 // learns of, until the replica stops.
-func (router *Router) FollowLocalReplica(id route.GroupID) { router.groups[id].followLocalReplica() }
+func (router *Router) FollowLocalReplica(id sharding.GroupID) { router.groups[id].followLocalReplica() }
 
 // GetLayout returns the cluster's shard and decision group counts.
-func (router *Router) GetLayout() route.Layout { return router.options.Layout }
+func (router *Router) GetLayout() sharding.Layout { return router.options.Layout }
 
 // ListGroups returns every group, in ascending order.
-func (router *Router) ListGroups() []route.GroupID { return router.options.Layout.ListGroups() }
+func (router *Router) ListGroups() []sharding.GroupID { return router.options.Layout.ListGroups() }
 
 // IsDown reports whether calls to a group currently fail at once. id need not be valid.
-func (router *Router) IsDown(id route.GroupID) bool {
+func (router *Router) IsDown(id sharding.GroupID) bool {
 	group, found := router.groups[id]
 	return found && group.view.Load().isDown
 }
 
 // FindLeader returns the node that this router believes to lead a group. id need
 // not be valid.
-func (router *Router) FindLeader(id route.GroupID) (*pomonav1.LedgerNode, bool) {
+func (router *Router) FindLeader(id sharding.GroupID) (*pomonav1.LedgerNode, bool) {
 	if group, found := router.groups[id]; found {
 		return router.options.Placements.FindNode(group.view.Load().leaderID)
 	}
@@ -88,7 +88,7 @@ func (router *Router) FindLeader(id route.GroupID) (*pomonav1.LedgerNode, bool) 
 
 // ProposeToShard replicates and applies a command.
 func (router *Router) ProposeToShard(ctx context.Context, shard uint32, command *statev1.ShardCommand) (*statev1.ShardResult, error) {
-	return callGroup(ctx, router, route.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.ShardResult{})
+	return callGroup(ctx, router, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.ShardResult{})
 }
 
 // ProposeToShards proposes each command to the shard at the same position, in
@@ -97,7 +97,7 @@ func (router *Router) ProposeToShards(ctx context.Context, shards []uint32, comm
 	calls, results, errs := make([]*pendingCall, len(shards)), make([]*statev1.ShardResult, len(shards)), make([]error, len(shards))
 	member := batching.FindMember(ctx)
 	for index, shard := range shards {
-		calls[index] = router.startCall(ctx, member, route.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, commands[index])
+		calls[index] = router.startCall(ctx, member, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, commands[index])
 	}
 	member.EndStep()
 	for index, call := range calls {
@@ -109,43 +109,43 @@ func (router *Router) ProposeToShards(ctx context.Context, shards []uint32, comm
 
 // QueryShard runs a linearizable query.
 func (router *Router) QueryShard(ctx context.Context, shard uint32, query *statev1.ShardQuery) (*statev1.ShardResult, error) {
-	return callGroup(ctx, router, route.MakeShardID(shard), peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.ShardResult{})
+	return callGroup(ctx, router, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.ShardResult{})
 }
 
 // QueryLocalShard queries this node's replica, whose state is committed but may
 // be stale. It fails if the node has no recovered replica.
 func (router *Router) QueryLocalShard(shard uint32, query *statev1.ShardQuery) (*statev1.ShardResult, error) {
-	return queryLocalReplica(router, route.MakeShardID(shard), query, &statev1.ShardResult{})
+	return queryLocalReplica(router, sharding.MakeShardID(shard), query, &statev1.ShardResult{})
 }
 
 // ProposeDecision replicates and applies a command.
-func (router *Router) ProposeDecision(ctx context.Context, id route.GroupID, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
+func (router *Router) ProposeDecision(ctx context.Context, id sharding.GroupID, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.DecisionResult{})
 }
 
 // QueryDecisions runs a linearizable query.
-func (router *Router) QueryDecisions(ctx context.Context, id route.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+func (router *Router) QueryDecisions(ctx context.Context, id sharding.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.DecisionResult{})
 }
 
 // QueryLocalDecisions is like [Router.QueryLocalShard], for a decision group.
-func (router *Router) QueryLocalDecisions(id route.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+func (router *Router) QueryLocalDecisions(id sharding.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
 	return queryLocalReplica(router, id, query, &statev1.DecisionResult{})
 }
 
 // ProposeToCatalog replicates and applies a command.
 func (router *Router) ProposeToCatalog(ctx context.Context, command *statev1.CatalogCommand) (*statev1.CatalogResult, error) {
-	return callGroup(ctx, router, route.Catalog, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.CatalogResult{})
+	return callGroup(ctx, router, sharding.Catalog, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.CatalogResult{})
 }
 
 // QueryCatalog runs a linearizable query.
 func (router *Router) QueryCatalog(ctx context.Context, query *statev1.CatalogQuery) (*statev1.CatalogResult, error) {
-	return callGroup(ctx, router, route.Catalog, peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.CatalogResult{})
+	return callGroup(ctx, router, sharding.Catalog, peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.CatalogResult{})
 }
 
 // QueryLocalCatalog is like [Router.QueryLocalShard], for the catalog.
 func (router *Router) QueryLocalCatalog(query *statev1.CatalogQuery) (*statev1.CatalogResult, error) {
-	return queryLocalReplica(router, route.Catalog, query, &statev1.CatalogResult{})
+	return queryLocalReplica(router, sharding.Catalog, query, &statev1.CatalogResult{})
 }
 
 // machineResult is the result of any state machine.
@@ -154,14 +154,14 @@ type machineResult interface {
 	GetError() *pomonav1.Error
 }
 
-func callGroup[Result machineResult](ctx context.Context, router *Router, id route.GroupID, kind peerv1.CallKind, request proto.Message, result Result) (Result, error) {
+func callGroup[Result machineResult](ctx context.Context, router *Router, id sharding.GroupID, kind peerv1.CallKind, request proto.Message, result Result) (Result, error) {
 	member := batching.FindMember(ctx)
 	call := router.startCall(ctx, member, id, kind, request)
 	member.EndStep()
 	return result, call.waitForResult(result)
 }
 
-func queryLocalReplica[Result machineResult](router *Router, id route.GroupID, query proto.Message, result Result) (Result, error) {
+func queryLocalReplica[Result machineResult](router *Router, id sharding.GroupID, query proto.Message, result Result) (Result, error) {
 	payload := protocodec.MustMarshal(query)
 	if err := router.options.Host.ReadLocal(uint32(id), func(machine statestore.StateMachine) { payload = machine.Query(payload) }); err != nil {
 		return result, err
@@ -169,7 +169,7 @@ func queryLocalReplica[Result machineResult](router *Router, id route.GroupID, q
 	return result, decodeResult(id, payload, result)
 }
 
-func decodeResult(id route.GroupID, payload []byte, result machineResult) error {
+func decodeResult(id sharding.GroupID, payload []byte, result machineResult) error {
 	if err := protocodec.UnmarshalUnchecked(payload, result); err != nil {
 		return fmt.Errorf("parse a result of %s: %w", id, err)
 	}

@@ -8,27 +8,27 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // ExecuteCalls implements PeerService.ExecuteCalls.
 func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteCallsRequest) (*peerv1.ExecuteCallsResponse, error) {
 	// With another shard count, the sender would give a patient a second allowance.
-	if layout := (route.Layout{ShardCount: int(request.ShardCount), DecisionGroupCount: int(request.DecisionGroupCount)}); layout != router.options.Layout {
+	if layout := (sharding.Layout{ShardCount: int(request.ShardCount), DecisionGroupCount: int(request.DecisionGroupCount)}); layout != router.options.Layout {
 		router.options.Logger.Error("refused a ledger node with another layout", "peer", transport.GetPrincipal(ctx), "layout", layout, "expected", router.options.Layout)
 		return nil, apierror.New(apierror.InvalidArgument, "layout is %+v, expected %+v", layout, router.options.Layout)
 	}
 	if len(request.Calls) < 1 || len(request.Calls) > batching.MaxBatchLength {
 		return nil, apierror.New(apierror.InvalidArgument, "calls has %d elements, expected 1 to %d", len(request.Calls), batching.MaxBatchLength)
 	}
-	group, found := router.groups[route.GroupID(request.GroupId)]
+	group, found := router.groups[sharding.GroupID(request.GroupId)]
 	if !found {
-		return nil, apierror.New(apierror.InvalidArgument, "%s does not exist", route.GroupID(request.GroupId))
+		return nil, apierror.New(apierror.InvalidArgument, "%s does not exist", sharding.GroupID(request.GroupId))
 	}
 	results := make([]*peerv1.CallResult, len(request.Calls))
 	var running sync.WaitGroup
@@ -56,7 +56,7 @@ func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteC
 }
 
 // executeBatch runs calls, which are of one kind, on this node's replica.
-func (router *Router) executeBatch(ctx context.Context, id route.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
+func (router *Router) executeBatch(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
 	results := make([]*peerv1.CallResult, len(calls))
 	var err error
 	switch host, kind := router.options.Host, calls[0].GetKind(); kind {
@@ -88,7 +88,7 @@ func (router *Router) executeBatch(ctx context.Context, id route.GroupID, calls 
 	return results
 }
 
-func newCallResult(id route.GroupID, payload []byte, err error) *peerv1.CallResult {
+func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallResult {
 	if err == nil {
 		return &peerv1.CallResult{Payload: payload}
 	}

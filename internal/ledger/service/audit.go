@@ -10,7 +10,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 // ListAuditRecords implements LedgerService.
@@ -19,7 +19,7 @@ func (service *Service) ListAuditRecords(ctx context.Context, request *pomonav1.
 		return nil, err
 	}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAuditRecords{ListAuditRecords: request}}
-	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), route.MakeDecisionGroupID(request.DecisionGroup), query)
+	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), sharding.MakeDecisionGroupID(request.DecisionGroup), query)
 	if err != nil {
 		return nil, err
 	}

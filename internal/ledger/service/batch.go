@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
-	"github.com/pomona-consortium/pomona/internal/memory"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
 // After its first success, a batch with allow_unfinished waits for the others as long again, and at least

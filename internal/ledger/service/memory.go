@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // Limits on the message bytes of the calls in progress. Aggregators and trustees

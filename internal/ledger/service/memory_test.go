@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/transport"
-	"github.com/pomona-consortium/pomona/internal/transport/transporttest"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
 )
 
 func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {

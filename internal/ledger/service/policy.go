@@ -8,10 +8,10 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/privacy"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // CreatePolicy implements LedgerService.
@@ -36,16 +36,16 @@ func derivePolicy(request *pomonav1.CreatePolicyRequest) (*pomonav1.Policy, erro
 	switch request.Allowance.(type) {
 	case *pomonav1.CreatePolicyRequest_Epsilon:
 		if order == 0 {
-			if order, err = privacy.ComputeDefaultOrder(policy.Epsilon, policy.Delta); err != nil {
+			if order, err = accounting.ComputeDefaultOrder(policy.Epsilon, policy.Delta); err != nil {
 				return nil, err
 			}
 		}
-		policy.CapacityUnits, err = privacy.ComputeCapacityUnits(policy.Epsilon, policy.Delta, order)
+		policy.CapacityUnits, err = accounting.ComputeCapacityUnits(policy.Epsilon, policy.Delta, order)
 	case *pomonav1.CreatePolicyRequest_CapacityUnits:
-		if policy.CapacityUnits > privacy.MaxCapacityUnits {
-			return nil, fmt.Errorf("capacity_units is %d, expected at most %d", policy.CapacityUnits, privacy.MaxCapacityUnits)
+		if policy.CapacityUnits > accounting.MaxCapacityUnits {
+			return nil, fmt.Errorf("capacity_units is %d, expected at most %d", policy.CapacityUnits, accounting.MaxCapacityUnits)
 		}
-		policy.Epsilon, err = privacy.ComputeEpsilon(privacy.RoundUpToRDP(policy.CapacityUnits), policy.Delta, order)
+		policy.Epsilon, err = accounting.ComputeEpsilon(accounting.RoundUpToRDP(policy.CapacityUnits), policy.Delta, order)
 	default:
 		err = errors.New("allowance is unset, expected epsilon or capacity_units")
 	}
@@ -66,7 +66,7 @@ func (service *Service) ListPolicies(ctx context.Context, _ *pomonav1.ListPolici
 // computeCosts returns the cost of mechanism by policy ID, and those policies.
 func (service *Service) computeCosts(ctx context.Context, mechanism *pomonav1.Mechanism) ([]uint64, []*pomonav1.Policy, error) {
 	noiseMultiplier, samplingRate := mechanism.GetNoiseMultiplier(), cmp.Or(mechanism.GetSamplingRate(), 1)
-	if err := cmp.Or(privacy.ValidateNoiseMultiplier(noiseMultiplier), privacy.ValidateSamplingRate(samplingRate)); err != nil {
+	if err := cmp.Or(accounting.ValidateNoiseMultiplier(noiseMultiplier), accounting.ValidateSamplingRate(samplingRate)); err != nil {
 		return nil, nil, apierror.New(apierror.InvalidArgument, "mechanism: %v", err)
 	}
 	policies, err := service.policies.ListCachedPolicies(ctx)
@@ -75,7 +75,7 @@ func (service *Service) computeCosts(ctx context.Context, mechanism *pomonav1.Me
 	}
 	costUnits := make([]uint64, len(policies))
 	for id, policy := range policies {
-		if costUnits[id], err = privacy.ComputeCostUnits(noiseMultiplier, samplingRate, int(policy.Order)); err != nil {
+		if costUnits[id], err = accounting.ComputeCostUnits(noiseMultiplier, samplingRate, int(policy.Order)); err != nil {
 			return nil, nil, apierror.New(apierror.InvalidArgument, "mechanism under policy %q: %v", policy.Name, err)
 		}
 	}

@@ -13,17 +13,17 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/monitoring"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 )
 
 // callTimeout bounds a call whose own deadline is later. It is below the time
@@ -34,7 +34,7 @@ const callTimeout = 25 * time.Second
 type Service struct {
 	identity    *identity.Identity
 	router      *router.Router
-	layout      route.Layout
+	layout      sharding.Layout
 	policies    *policycache.Cache
 	members     *membership.Manager
 	manifests   *manifestexchange.Exchange

@@ -9,8 +9,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/placement"
-	"github.com/pomona-consortium/pomona/internal/route"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 // surveyTimeout bounds a call that asks every node or group, and reports those
@@ -41,7 +41,7 @@ func (service *Service) GetStatus(ctx context.Context, _ *pomonav1.GetStatusRequ
 		replicas, isReachable := replicasByNode[node.Id]
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone, Reachable: isReachable})
 		for _, replica := range replicas {
-			if index, found := slices.BinarySearch(ids, route.GroupID(replica.GroupId)); found {
+			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {
 				response.Groups[index].Replicas = append(response.Groups[index].Replicas, replica.Status)
 			}
 		}
@@ -75,7 +75,7 @@ func (service *Service) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 }
 
 // describeGroup returns all of a group's status but its replicas.
-func (service *Service) describeGroup(ctx context.Context, id route.GroupID) *pomonav1.GroupStatus {
+func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) *pomonav1.GroupStatus {
 	status := &pomonav1.GroupStatus{Kind: id.GetKind(), Index: id.GetIndex()}
 	var err error
 	switch status.Kind {

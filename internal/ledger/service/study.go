@@ -11,12 +11,12 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/studyspec"
-	"github.com/pomona-consortium/pomona/internal/transport"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // shortPageLength is the number of attempts that a batched query may return.
@@ -26,7 +26,7 @@ const shortPageLength = 8
 type studyDefinition struct {
 	*studyspec.Spec
 	owner string
-	group route.GroupID
+	group sharding.GroupID
 }
 
 func (service *Service) readStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
@@ -116,7 +116,7 @@ func (service *Service) ListStudies(ctx context.Context, request *pomonav1.ListS
 	var running sync.WaitGroup
 	for index := range results {
 		running.Go(func() {
-			results[index], errs[index] = service.router.QueryDecisions(ctx, route.MakeDecisionGroupID(uint32(index)), query)
+			results[index], errs[index] = service.router.QueryDecisions(ctx, sharding.MakeDecisionGroupID(uint32(index)), query)
 		})
 	}
 	running.Wait()

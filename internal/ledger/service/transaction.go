@@ -12,14 +12,14 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/apierror"
-	"github.com/pomona-consortium/pomona/internal/batching"
-	"github.com/pomona-consortium/pomona/internal/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/route"
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 )
 
 // findTransaction returns the caller's transaction with this key, and its group.
-func (service *Service) findTransaction(ctx context.Context, key string) (*pomonav1.TransactionID, route.GroupID, error) {
+func (service *Service) findTransaction(ctx context.Context, key string) (*pomonav1.TransactionID, sharding.GroupID, error) {
 	if err := checkLength("key", len(key), 1, maxKeyLength); err != nil {
 		return nil, 0, err
 	}
@@ -157,7 +157,7 @@ func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1
 
 // proposeCommit completes and proposes the commit of a round or a direct
 // transaction. A nil mechanism charges the reserved cost.
-func (service *Service) proposeCommit(ctx context.Context, group route.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism, unchargedPatientSet []byte) (*pomonav1.Outcome, error) {
+func (service *Service) proposeCommit(ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism, unchargedPatientSet []byte) (*pomonav1.Outcome, error) {
 	if mechanism != nil {
 		var err error
 		if commit.CostUnits, _, err = service.computeCosts(ctx, mechanism); err != nil {
@@ -195,6 +195,6 @@ func (service *Service) GetTransaction(ctx context.Context, request *pomonav1.Ge
 }
 
 // getOutcome's result includes the admitted set of an undecided transaction.
-func (service *Service) getOutcome(ctx context.Context, group route.GroupID, subject *statev1.Subject) (*statev1.DecisionResult, error) {
+func (service *Service) getOutcome(ctx context.Context, group sharding.GroupID, subject *statev1.Subject) (*statev1.DecisionResult, error) {
 	return service.router.QueryDecisions(router.WithLargeResult(ctx), group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetOutcome{GetOutcome: subject}})
 }

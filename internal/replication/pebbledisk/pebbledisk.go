@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 // A store draws its memtable size from minMemtableBytes up to maxMemtableBytes. Replicas receive the same

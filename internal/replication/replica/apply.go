@@ -7,9 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 // StateHash is the SHA-256 digest of a key space after the entry at Index.

@@ -4,9 +4,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 // TickInterval is how often [Replica.Tick] must be called. A starved process

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // BufferedStore is a [statestore.Store] that keeps writes in memory until a

@@ -6,7 +6,7 @@ package storage
 import (
 	"fmt"
 
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // Disk is a node's key-value store. A replica cannot continue after an I/O

@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 // formatVersion numbers the layout below. In keys, a group is 4 and an index 8

@@ -13,9 +13,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
-	"github.com/pomona-consortium/pomona/internal/statestore"
 )
 
 func openDisk(t testing.TB, fileSystem vfs.FS, directory string) *pebbledisk.Disk {

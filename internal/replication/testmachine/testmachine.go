@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/pomona-consortium/pomona/internal/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 var (

@@ -1,0 +1,194 @@
+package rotation_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+const (
+	studyName        = "heart"
+	machineDirectory = "operator/cluster/machines/127.0.0.1/"
+)
+
+// consortium is the deployment of docs/deployment.md, with one study that never stops training.
+type consortium struct {
+	*pageShell
+	operator *client.Ledger
+	approval client.Approval
+}
+
+func (consortium *consortium) loadConfig(path string) client.Config {
+	loaded := testutil.Must(client.LoadConfig(consortium.getPath(path)))
+	loaded.Logger = slog.New(slog.DiscardHandler)
+	return loaded
+}
+
+func (consortium *consortium) openLedger(configPath string) *client.Ledger {
+	ledger := testutil.Must(client.NewLedger(consortium.loadConfig(configPath)))
+	consortium.t.Cleanup(ledger.Close)
+	return ledger
+}
+
+func (consortium *consortium) submitStudy() {
+	consortium.operator = consortium.openLedger("operator/cluster/admin.toml")
+	consortium.approval = testutil.Must(consortium.openLedger("ada/ada.toml").SubmitStudy(consortium.t.Context(), &pomonav1.StudySpec{
+		Name: studyName, RoundCount: 1000, ClipNorm: 1, NoiseMultiplier: 50, SamplingRate: 1, MaxAllowanceShare: 1, MaxCohortSize: 100, ClientCount: 5,
+		RetainedVersionCount: 1000, JoinTimeout: durationpb.New(500 * time.Millisecond), UploadTimeout: durationpb.New(3 * time.Second),
+		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
+	}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{8}}}))))
+}
+
+// startAgent trains with the files that "pomona agent init" wrote, until the test ends.
+func (consortium *consortium) startAgent(hospital string) {
+	t := consortium.t
+	enrolled := testutil.Must(consortium.openLedger(hospital+"/admin.toml").EnrollTokens(t.Context(), client.Enrollment{Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(hospital))}}))
+	agent := testutil.Must(client.NewAgent(consortium.loadConfig(hospital + "/agent/agent.toml")))
+	var running sync.WaitGroup
+	t.Cleanup(func() {
+		running.Wait()
+		agent.Close()
+	})
+	running.Go(func() {
+		// A revoked agent may end with an error. awaitSurvivors checks the others.
+		_ = agent.Run(t.Context(), consortium.approval, enrolled.Patients, func(ctx context.Context, _ *client.Model, _ *client.Update) error {
+			return transport.Sleep(ctx, 200*time.Millisecond)
+		})
+	})
+}
+
+// awaitRound waits for a round that opens after the call and has exactly these hospitals' agents.
+// It returns the trustees that signed it.
+func (consortium *consortium) awaitRound(hospitals ...string) (signers []string) {
+	t := consortium.t
+	t.Helper()
+	startTime := time.Now()
+	getLatest := func() *pomonav1.GetModelResponse {
+		return testutil.Must(consortium.operator.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: studyName, MetadataOnly: true, IncludeSurvivors: true}))
+	}
+	firstVersion, version := getLatest().Model.Version+2, uint64(0)
+	testutil.WaitUntil(t, fmt.Sprint("a round is released with the agents of ", hospitals), func() bool {
+		latest := getLatest()
+		version = latest.Model.Version
+		return version >= firstVersion && strings.Join(slices.Sorted(slices.Values(latest.Survivors)), " ") == strings.Join(hospitals, "/cardiology ")+"/cardiology"
+	})
+	t.Logf("version %d has %v after %s", version, hospitals, time.Since(startTime).Round(time.Millisecond))
+	for _, signature := range testutil.Must(consortium.operator.GetReceipt(t.Context(), &pomonav1.GetReceiptRequest{Study: studyName, Version: version})).Receipt.Certificate.Signatures {
+		signers = append(signers, signature.Trustee)
+	}
+	return signers
+}
+
+// awaitManifest waits until the processes of the operator and of hospitals have saved a manifest.
+func (consortium *consortium) awaitManifest(sequence uint64, hospitals ...string) {
+	paths := []string{machineDirectory + "manifest.json", "operator/cluster/manifest.json"}
+	for _, hospital := range hospitals {
+		paths = append(paths, hospital+"/manifest.json", hospital+"/agent/agent-manifest.json")
+	}
+	for _, path := range paths {
+		testutil.WaitUntil(consortium.t, fmt.Sprintf("%s has manifest %d", path, sequence), func() bool { return testutil.Must(config.ReadManifest(consortium.getPath(path))).Sequence == sequence })
+	}
+}
+
+// awaitServedCertificate waits until a server presents the certificate that is now in its file.
+func (consortium *consortium) awaitServedCertificate(configPath string) {
+	server, caller := testutil.Must(config.Load(consortium.getPath(configPath))), testutil.Must(config.Load(consortium.getPath("north/admin.toml")))
+	testutil.WaitUntil(consortium.t, configPath+" serves its new certificate", func() bool {
+		conn := testutil.Must(caller.NewDialer().DialTLS(consortium.t.Context(), server.Server.AdvertisedAddress, transport.Peer{Role: server.Identity.GetPrincipal().Role}))
+		defer conn.Close()
+		return bytes.Equal(conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw, server.Identity.GetCredential().ToTLSCertificate().Certificate[0])
+	})
+}
+
+func (consortium *consortium) readCertificates() map[string]string {
+	contentsByPath := map[string]string{}
+	testutil.RequireNoError(consortium.t, filepath.WalkDir(consortium.directory, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && entry.Name() == "data" {
+			return filepath.SkipDir
+		}
+		if filepath.Ext(path) == ".crt" {
+			contentsByPath[path] = string(testutil.Must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return contentsByPath
+}
+
+func TestDeploymentPage(t *testing.T) {
+	t.Parallel()
+	consortium := &consortium{pageShell: startPageShell(t, filepath.Join("..", "..", "..", "docs", "deployment.md"))}
+	for _, heading := range []string{"Create the keys", "Agree on the first manifest", "Start the operator's servers", "Start the hospitals", "Add a researcher"} {
+		consortium.runSection(heading)
+	}
+	consortium.submitStudy()
+	for _, hospital := range []string{"east", "north", "south", "west"} {
+		consortium.startAgent(hospital)
+	}
+	consortium.awaitRound("east", "north", "south", "west")
+	consortium.runScript("pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json")
+
+	consortium.runSection("Add a hospital")
+	consortium.startAgent("lake")
+	everyHospital := []string{"east", "lake", "north", "south", "west"}
+	consortium.awaitManifest(2, everyHospital...)
+	consortium.awaitRound(everyHospital...)
+
+	consortium.runSection("Replace a trustee")
+	consortium.awaitManifest(3, "east", "lake", "north", "south")
+	consortium.awaitRound(everyHospital...)
+	// Without one of the trustees that stayed, a quorum needs the new one.
+	consortium.runScript(`east_trustee=$(jobs -p | sed -n 7p); kill -STOP $east_trustee`)
+	if signers := consortium.awaitRound(everyHospital...); !slices.Contains(signers, "lake-1") || slices.Contains(signers, "west-1") {
+		t.Errorf("the round's signers are %v, expected lake-1 and not west-1", signers)
+	}
+	consortium.runScript(`kill -CONT $east_trustee`)
+
+	oldCertificates := consortium.readCertificates()
+	consortium.runSection("Renew every certificate")
+	for path, content := range consortium.readCertificates() {
+		if content == oldCertificates[path] {
+			t.Errorf("%s was not renewed", path)
+		}
+	}
+	for _, name := range []string{machineDirectory + "ledger-1", machineDirectory + "ledger-3", machineDirectory + "aggregator-0", "south/trustee", "lake/trustee"} {
+		consortium.awaitServedCertificate(name + ".toml")
+	}
+	consortium.awaitRound(everyHospital...)
+
+	consortium.runSection("Revoke a key or a principal")
+	consortium.awaitManifest(4, "north", "south", "lake")
+	consortium.awaitRound("lake", "north", "south", "west")
+	testutil.WaitUntil(t, "the trustee of east has manifest 4", func() bool {
+		return testutil.Must(config.ReadManifest(consortium.getPath("east/manifest.json"))).Sequence == 4
+	})
+
+	consortium.runSection("Remove a hospital")
+	consortium.awaitRound("lake", "north", "south")
+	if len(consortium.sections) > 0 {
+		t.Errorf("the sections %.40q did not run", consortium.sections)
+	}
+
+	consortium.runScript("pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl")
+	consortium.expectRefusal("pomona audit verify last.jsonl --manifest first-manifest.json", "no trustee quorum")
+	consortium.runScript("pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key")
+	consortium.awaitManifest(5)
+	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
+}

@@ -1,0 +1,166 @@
+// Package rotation keeps a running process's manifest and certificate current. It polls in the
+// background, so no call and no round waits for it.
+//
+// A source of manifests is not trusted: the process verifies each chain, and adopts it only if it
+// descends from its own.
+package rotation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+)
+
+const (
+	pollInterval = 2 * time.Second
+	pollsPerNode = 15
+	// fetchTimeout allows for the largest chain on a slow link.
+	fetchTimeout = 20 * time.Second
+)
+
+// ErrUnreachable wraps the failure to ask a source, as opposed to a fault in its answer.
+var ErrUnreachable = errors.New("cannot ask for a new manifest")
+
+// Ledger is the part of the ledger's API that serves manifests.
+type Ledger interface {
+	GetManifest(context.Context, *pomonav1.GetManifestRequest) (*pomonav1.GetManifestResponse, error)
+}
+
+// Follower updates one process's identity. It is safe for concurrent use.
+type Follower struct {
+	Manifests *identity.ManifestStore
+	// Files, unless nil, is the configuration that Manifests was loaded from.
+	Files *config.Config
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// NewFollower returns the follower of a configuration's files.
+func NewFollower(configuration *config.Config, logger *slog.Logger) Follower {
+	return Follower{configuration.Identity.ManifestStore, configuration, logger}
+}
+
+// AdoptManifest verifies a manifest file, and adopts it if it is newer.
+func (follower Follower) AdoptManifest(encoded []byte) error {
+	offered, err := identity.ParseManifest(encoded)
+	if err != nil {
+		return err
+	}
+	if follower.Files != nil {
+		return follower.Files.AdoptManifest(offered)
+	}
+	return follower.Manifests.AdoptManifest(offered)
+}
+
+// FetchManifest asks the ledger once for a newer manifest, and adopts it.
+func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error {
+	response, err := ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: follower.Manifests.GetManifest().Sequence})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	if len(response.GetManifest()) == 0 {
+		return nil
+	}
+	return follower.AdoptManifest(response.GetManifest())
+}
+
+// FollowLedger is Run with the ledger as the source. It changes to another random node every 30 s,
+// because a node that is cut off from its peers still answers, with an old manifest.
+func (follower Follower) FollowLedger(ctx context.Context, dialer *transport.Dialer, addresses []string) {
+	ledger, pollCount := ledgerclient.New(dialer, addresses), 0
+	defer func() { ledger.Close() }()
+	follower.Run(ctx, func(ctx context.Context) error {
+		if pollCount++; pollCount%pollsPerNode == 0 {
+			ledger.Close()
+			ledger = ledgerclient.New(dialer, addresses)
+		}
+		return follower.FetchManifest(ctx, ledger)
+	})
+}
+
+// Run calls fetch and checks the files every two seconds, until ctx ends. The two are independent,
+// because new files are the remedy when the ledger refuses the process.
+func (follower Follower) Run(ctx context.Context, fetch func(context.Context) error) {
+	logger := cmp.Or(follower.Logger, slog.Default())
+	filesDone := make(chan struct{})
+	go func() {
+		defer close(filesDone)
+		if follower.Files != nil {
+			watcher := &fileWatcher{configuration: follower.Files, logger: logger}
+			repeatUpdate(ctx, logger, "cannot reload the identity's files", watcher.reloadChangedFiles)
+		}
+	}()
+	repeatUpdate(ctx, logger, "cannot adopt the ledger's manifest", func() error {
+		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		// An unreachable ledger is reported by the calls that need it.
+		if err := fetch(ctx); !errors.Is(err, ErrUnreachable) {
+			return err
+		}
+		return nil
+	})
+	<-filesDone
+}
+
+// repeatUpdate logs each run of equal errors once.
+func repeatUpdate(ctx context.Context, logger *slog.Logger, message string, update func() error) {
+	var previousText string
+	for transport.Sleep(ctx, pollInterval) == nil {
+		if err := update(); err == nil {
+			previousText = ""
+		} else if err.Error() != previousText {
+			previousText = err.Error()
+			logger.Error(message, "error", err)
+		}
+	}
+}
+
+// fileWatcher reads the files only when one of them or the manifest in memory has changed, or
+// after an error.
+type fileWatcher struct {
+	configuration *config.Config
+	logger        *slog.Logger
+	// infos and manifest are from the start of the last successful reload.
+	infos    [3]os.FileInfo
+	manifest *identity.Manifest
+}
+
+func (watcher *fileWatcher) reloadChangedFiles() error {
+	configuration := watcher.configuration
+	manifest := configuration.Identity.GetManifest()
+	isChanged := manifest != watcher.manifest
+	var infos [3]os.FileInfo
+	for index, path := range []string{configuration.ManifestPath, configuration.CertificatePath, configuration.PrivateKeyPath} {
+		// The reload reports a file that cannot be read.
+		info, err := os.Stat(path)
+		previous := watcher.infos[index]
+		isChanged = isChanged || err != nil || previous == nil || !os.SameFile(info, previous) || !info.ModTime().Equal(previous.ModTime()) || info.Size() != previous.Size()
+		infos[index] = info
+	}
+	if !isChanged {
+		return nil
+	}
+	manifestErr := configuration.AdoptManifest(manifest)
+	isRenewed, credentialErr := configuration.ReloadCredential()
+	if isRenewed {
+		watcher.logger.Info("certificate reloaded", "path", configuration.CertificatePath)
+	}
+	if err := errors.Join(manifestErr, credentialErr); err != nil {
+		return err
+	}
+	if watcher.manifest != nil && watcher.manifest != manifest {
+		watcher.logger.Info("manifest adopted", "sequence", manifest.Sequence, "digest", manifest.GetDigest().String())
+	}
+	watcher.infos, watcher.manifest = infos, manifest
+	return nil
+}

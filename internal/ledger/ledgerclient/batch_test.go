@@ -1,0 +1,61 @@
+package ledgerclient
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+)
+
+// slowShardLedger takes a second for the keys that start with "slow".
+type slowShardLedger struct {
+	pomonav1connect.UnimplementedLedgerServiceHandler
+	batchLengths []int
+}
+
+func (ledger *slowShardLedger) BatchTransactions(_ context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
+	ledger.batchLengths = append(ledger.batchLengths, len(request.Calls))
+	isFast := func(call *pomonav1.TransactionCall) bool { return !strings.HasPrefix(call.GetReserve().Key, "slow") }
+	isPartial := request.AllowUnfinished && slices.ContainsFunc(request.Calls, isFast)
+	if !isPartial {
+		time.Sleep(time.Second)
+	}
+	response := &pomonav1.BatchTransactionsResponse{}
+	for _, call := range request.Calls {
+		response.Results = append(response.Results, &pomonav1.TransactionResult{Unfinished: isPartial && !isFast(call)})
+	}
+	return response, nil
+}
+
+func (ledger *slowShardLedger) RoundTrip(request *http.Request) (*http.Response, error) {
+	return serveRequest(ledger, request), nil
+}
+
+func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := &slowShardLedger{}
+		client := &Client{httpClient: &http.Client{Transport: ledger}, nodes: newNodeSelector([]string{"a"})}
+		var batch []batchedCall
+		for _, key := range []string{"fast", "slow-1", "slow-2"} {
+			call := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Key: key}}}
+			batch = append(batch, batchedCall{t.Context(), call, make(chan *pomonav1.TransactionResult, 1)})
+		}
+		startTime := time.Now()
+		go client.sendBatch(sharding.MakeDecisionGroupID(0), slices.Clone(batch))
+		for index, expectedDelay := range []time.Duration{0, time.Second, time.Second} {
+			if result := <-batch[index].results; result == nil || result.Unfinished || time.Since(startTime) != expectedDelay {
+				t.Errorf("call %d has result %v after %v, expected a finished one after %v", index, result, time.Since(startTime), expectedDelay)
+			}
+		}
+		if !slices.Equal(ledger.batchLengths, []int{3, 2}) {
+			t.Errorf("batch lengths are %v, expected [3 2]", ledger.batchLengths)
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+// behavior is how a fake node treats a call. A nil behavior answers at once.
+type behavior func(context.Context) error
+
+var errConnectionRefused = errors.New("connection refused")
+
+func refuseConnection(context.Context) error { return errConnectionRefused }
+
+func staySilent(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func failWith(reason pomonav1.ErrorReason) behavior {
+	return func(context.Context) error { return apierror.New(reason, "shard 1 failed") }
+}
+
+// fakeNodes is an in-memory transport to the nodes "a", "b" and "c".
+type fakeNodes struct {
+	behaviors map[string]behavior
+	leader    string
+
+	mutex       sync.Mutex // guards calledNodes
+	calledNodes []string
+}
+
+func (nodes *fakeNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	nodes.mutex.Lock()
+	nodes.calledNodes = append(nodes.calledNodes, request.URL.Host)
+	nodes.mutex.Unlock()
+	recorder := httptest.NewRecorder()
+	if behave := nodes.behaviors[request.URL.Host]; behave != nil {
+		if err := behave(request.Context()); apierror.GetDetail(err) != nil {
+			transport.WriteError(recorder, request, err)
+			return recorder.Result(), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	recorder.Header().Set("Content-Type", "application/proto")
+	Hint{Layout: sharding.Layout{ShardCount: 1, DecisionGroupCount: 2}, LeaderAddress: nodes.leader}.WriteHeader(recorder.Header())
+	return recorder.Result(), nil
+}
+
+func (nodes *fakeNodes) newClient() *Client {
+	client := &Client{httpClient: &http.Client{Transport: nodes}, nodes: newNodeSelector([]string{"a", "b", "c"})}
+	client.nodes.defaultNode = 0
+	return client
+}
+
+// checkRenewal renews a lease, and checks which nodes were called and the time taken.
+func (nodes *fakeNodes) checkRenewal(t *testing.T, client *Client, group uint32, expectedNodes string, expectedDuration time.Duration) {
+	t.Helper()
+	nodes.calledNodes = nil
+	startTime := time.Now()
+	_, err := client.RenewLease(t.Context(), &pomonav1.RenewLeaseRequest{DecisionGroup: group})
+	synctest.Wait()
+	if calledNodes, duration := strings.Join(nodes.calledNodes, ""), time.Since(startTime); err != nil || calledNodes != expectedNodes || duration != expectedDuration {
+		t.Errorf("called %q in %v with error %v, expected %q in %v", calledNodes, duration, err, expectedNodes, expectedDuration)
+	}
+}
+
+func TestClientFailsOverAndRemembers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		behaviors        map[string]behavior
+		expectedNodes    string
+		expectedDuration time.Duration
+	}{
+		"dead":           {map[string]behavior{"a": refuseConnection}, "ab", 0},
+		"without quorum": {map[string]behavior{"a": failWith(apierror.Unavailable)}, "ab", 0},
+		"silent":         {map[string]behavior{"a": staySilent}, "ab", leaseHedgeDelay},
+		"two silent":     {map[string]behavior{"a": staySilent, "b": staySilent}, "abc", 2 * leaseHedgeDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				// The answering node's hint is stale.
+				nodes := &fakeNodes{behaviors: testCase.behaviors, leader: "a"}
+				client := nodes.newClient()
+				nodes.checkRenewal(t, client, 0, testCase.expectedNodes, testCase.expectedDuration)
+				nodes.checkRenewal(t, client, 0, testCase.expectedNodes[len(testCase.expectedNodes)-1:], 0)
+				time.Sleep(minSuspicion)
+				nodes.behaviors = nil
+				nodes.checkRenewal(t, client, 0, "a", 0)
+			})
+		})
+	}
+}
+
+func TestClientPrefersEachGroupsLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &fakeNodes{leader: "c"}
+		client := nodes.newClient()
+		nodes.checkRenewal(t, client, 0, "a", 0)
+		nodes.checkRenewal(t, client, 0, "c", 0)
+		nodes.checkRenewal(t, client, 1, "a", 0)
+	})
+}
+
+func TestClientRetriesAFailedNodeWhileAnotherIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		electionEndTime := time.Now().Add(leaseHedgeDelay)
+		awaitElection := func(ctx context.Context) error {
+			if time.Now().Before(electionEndTime) {
+				return failWith(apierror.Unavailable)(ctx)
+			}
+			return nil
+		}
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": awaitElection, "b": awaitElection, "c": staySilent}}
+		nodes.checkRenewal(t, nodes.newClient(), 0, "abca", leaseHedgeDelay)
+	})
+}
+
+func TestClientRetriesOnlyRetryableErrors(t *testing.T) {
+	for reason, expectedDuration := range map[pomonav1.ErrorReason]time.Duration{apierror.Stale: 0, apierror.Unavailable: DefaultTimeout, apierror.Overloaded: DefaultTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &fakeNodes{behaviors: map[string]behavior{"a": failWith(reason), "b": failWith(reason), "c": refuseConnection}}
+			startTime := time.Now()
+			_, err := nodes.newClient().GetLayout(t.Context(), &pomonav1.GetLayoutRequest{})
+			if duration := time.Since(startTime); apierror.GetReason(err) != reason || duration != expectedDuration {
+				t.Errorf("error is %v after %v, expected reason %v after %v", err, duration, reason, expectedDuration)
+			}
+			if isSpread := slices.Contains(nodes.calledNodes, "b"); isSpread != (reason == apierror.Unavailable) {
+				t.Errorf("reason %v: another node was called: %t", reason, isSpread)
+			}
+		})
+	}
+}
+
+func TestClientStopsWhenCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": staySilent, "b": staySilent, "c": staySilent}}
+		client := nodes.newClient()
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(10*time.Second, cancel)
+		if _, err := client.GetLayout(ctx, &pomonav1.GetLayoutRequest{}); connect.CodeOf(err) != connect.CodeCanceled || client.hedgeCount.Load() != 0 {
+			t.Errorf("error is %v and hedgeCount %d, expected a cancellation and 0", err, client.hedgeCount.Load())
+		}
+	})
+}
+
+func BenchmarkNew(b *testing.B) {
+	dialer := transport.NewDialer(identitytest.IssueIdentity(b, identitytest.NewDeployment(b, identity.DeploymentOptions{}), "operator/admin"), nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		New(dialer, []string{"a:1", "b:1", "c:1"})
+	}
+}

@@ -1,0 +1,53 @@
+package ledgerclient
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+)
+
+// hintHeader holds "SHARD_COUNT DECISION_GROUP_COUNT HOST:PORT".
+const hintHeader = "Pomona-Leader"
+
+// Hint tells a client where to send its next call for the same group.
+type Hint struct {
+	Layout sharding.Layout
+	// LeaderAddress is the leader of the request's group, as the ledger nodes dial it.
+	LeaderAddress string
+}
+
+// WriteHeader adds the hint to a response's header.
+func (hint Hint) WriteHeader(header http.Header) {
+	header.Set(hintHeader, fmt.Sprintf("%d %d %s", hint.Layout.ShardCount, hint.Layout.DecisionGroupCount, hint.LeaderAddress))
+}
+
+// readHint is the inverse of [Hint.WriteHeader].
+func readHint(header http.Header) (hint Hint, found bool) {
+	_, err := fmt.Sscan(header.Get(hintHeader), &hint.Layout.ShardCount, &hint.Layout.DecisionGroupCount, &hint.LeaderAddress)
+	return hint, err == nil
+}
+
+const groupDownHeader = "Pomona-Group-Down"
+
+// MarkGroupDown returns an error like err, which tells the client that the
+// request's own group has no reachable leader, so that its other calls would fail too.
+func MarkGroupDown(err error) error {
+	original, found := errors.AsType[*connect.Error](err)
+	if !found {
+		return err
+	}
+	// Concurrent calls can share err, so it is not modified.
+	marked := connect.NewError(original.Code(), original.Unwrap())
+	for _, detail := range original.Details() {
+		marked.AddDetail(detail)
+	}
+	marked.Meta().Set(groupDownHeader, "true")
+	return marked
+}
+
+// isGroupDown reports whether header is of a response with an error from [MarkGroupDown].
+func isGroupDown(header http.Header) bool { return header.Get(groupDownHeader) != "" }

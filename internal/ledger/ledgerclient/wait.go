@@ -1,0 +1,81 @@
+package ledgerclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+// statusInterval is the least pause between two polls. A poll asks every node,
+// so the pause is longer in a large cluster.
+const (
+	statusInterval        = 200 * time.Millisecond
+	statusIntervalPerNode = 10 * time.Millisecond
+)
+
+// WaitForStatus polls the status until check returns nil. When ctx ends first, it
+// returns the last status, which may be nil, and the last error of check or of the call.
+func WaitForStatus(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, check func(*pomonav1.GetStatusResponse) error) (status *pomonav1.GetStatusResponse, err error) {
+	for {
+		response, callErr := ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{})
+		switch {
+		case callErr == nil:
+			if status, err = response, check(response); err == nil {
+				return status, nil
+			}
+		case status == nil:
+			err = callErr
+		}
+		if callErr != nil && ctx.Err() == nil && !apierror.IsRetryable(callErr) {
+			return status, callErr
+		}
+		if transport.Sleep(ctx, statusInterval+time.Duration(len(status.GetNodes()))*statusIntervalPerNode) != nil {
+			return status, err
+		}
+	}
+}
+
+// CheckRecovered returns nil if every group has a leader and all of its replicas
+// answer and have recovered, so that one more node may stop.
+func CheckRecovered(status *pomonav1.GetStatusResponse) error {
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			if replica.Recovering {
+				return fmt.Errorf("the replica of %s on node %d is recovering, and awaits nodes %v", sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId, replica.AwaitedNodeIds)
+			}
+		}
+	}
+	for _, group := range status.Groups {
+		if group.LeaderNodeId == 0 {
+			return fmt.Errorf("%s has no leader", sharding.MakeGroupID(group.Kind, group.Index))
+		}
+		for _, replica := range group.Replicas {
+			if !replica.Reachable {
+				return fmt.Errorf("the replica of %s on node %d does not answer", sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckRebalanced returns nil if the placement has at least minVersion, and no
+// replica is left to move.
+func CheckRebalanced(status *pomonav1.GetStatusResponse, minVersion uint64) error {
+	if status.PlacementVersion >= minVersion && !status.Rebalancing {
+		return nil
+	}
+	var moving []sharding.GroupID
+	for _, group := range status.Groups {
+		if slices.ContainsFunc(group.Replicas, (*pomonav1.ReplicaStatus).GetLeaving) {
+			moving = append(moving, sharding.MakeGroupID(group.Kind, group.Index))
+		}
+	}
+	return fmt.Errorf("placement version %d is rebalancing, and the moving groups are %q", status.PlacementVersion, moving)
+}

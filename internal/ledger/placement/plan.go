@@ -1,0 +1,203 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+)
+
+// MaxMovesPerNode bounds the groups that one node copies at a time.
+const MaxMovesPerNode = 4
+
+// nodeLoad counts one node's replicas, or its leaderships.
+type nodeLoad struct {
+	total  int
+	byKind [4]int
+}
+
+func (load *nodeLoad) add(kind pomonav1.GroupKind, count int) {
+	load.total += count
+	load.byKind[kind] += count
+}
+
+// computeBalanceGain returns half the decrease, for one unit that moves from
+// source to destination, of the sum over all nodes of total² + 2 Σ byKind².
+// The kinds count separately because their loads differ.
+func computeBalanceGain(source, destination *nodeLoad, kind pomonav1.GroupKind) int {
+	return source.total - destination.total - 1 + 2*(source.byKind[kind]-destination.byKind[kind]-1)
+}
+
+// gain ranks a move by three terms, in order: replicas taken off inactive
+// nodes, pairs of the group's replicas that no longer share a zone, and balance.
+// Each is the decrease of a non-negative sum, and only moves with a positive gain
+// are made, so rebalancing ends.
+type gain [3]int
+
+func (left gain) compare(right gain) int { return slices.Compare(left[:], right[:]) }
+
+type plannedNode struct {
+	*pomonav1.LedgerNode
+	zoneIndex         int
+	replicas, leaders nodeLoad
+	// moveCount is the number of moving groups that are being copied to this node.
+	moveCount int
+}
+
+// move replaces a group's voter at index by destination.
+type move struct {
+	index       int
+	destination *plannedNode
+	gain        gain
+}
+
+type planner struct {
+	nodesByID   map[uint64]*plannedNode
+	activeNodes []*plannedNode
+	// zoneCounts is scratch space, which is all zero between calls.
+	zoneCounts []int
+}
+
+func getKind(group *statev1.GroupPlacement) pomonav1.GroupKind {
+	return sharding.GroupID(group.GroupId).GetKind()
+}
+
+// PlanMoves returns new voters for the groups that should change next, one
+// replica of each. When no replica is left to start moving, it balances the
+// preferred leaders. The caller repeats it after each change of the placement.
+func PlanMoves(current *statev1.Placement) []*statev1.GroupPlacement {
+	planner := newPlanner(current)
+	if plan := planner.planReplicas(current.Groups); len(plan) > 0 {
+		return plan
+	}
+	return planner.planLeaders(current.Groups)
+}
+
+func newPlanner(current *statev1.Placement) *planner {
+	planner := &planner{nodesByID: map[uint64]*plannedNode{}}
+	indexesByZone := map[string]int{}
+	for _, node := range current.Nodes {
+		if _, found := indexesByZone[node.Zone]; !found {
+			indexesByZone[node.Zone] = len(indexesByZone)
+		}
+		planned := &plannedNode{LedgerNode: node, zoneIndex: indexesByZone[node.Zone]}
+		planner.nodesByID[node.Id] = planned
+		if node.State == Active {
+			planner.activeNodes = append(planner.activeNodes, planned)
+		}
+	}
+	planner.zoneCounts = make([]int, len(indexesByZone))
+	for _, group := range current.Groups {
+		planner.nodesByID[group.Voters[0]].leaders.add(getKind(group), 1)
+		for _, nodeID := range group.Voters {
+			planner.nodesByID[nodeID].replicas.add(getKind(group), 1)
+		}
+		if IsMoving(group) {
+			planner.nodesByID[group.Incoming].moveCount++
+		}
+	}
+	return planner
+}
+
+// planReplicas makes the moves with the highest gain first, which keeps a node
+// from giving up a replica and then taking another.
+func (planner *planner) planReplicas(groups []*statev1.GroupPlacement) (plan []*statev1.GroupPlacement) {
+	for groups = slices.Clone(groups); len(groups) > 0; {
+		var bestGain gain
+		groups = slices.DeleteFunc(groups, func(group *statev1.GroupPlacement) bool {
+			best := planner.findBestMove(group)
+			if best.gain.compare(bestGain) > 0 {
+				bestGain = best.gain
+			}
+			return best.destination == nil
+		})
+		var isBlocked bool
+		plannedCount := len(plan)
+		groups = slices.DeleteFunc(groups, func(group *statev1.GroupPlacement) bool {
+			best := planner.findBestMove(group)
+			if best.gain.compare(bestGain) < 0 {
+				return false
+			}
+			if best.destination.moveCount >= MaxMovesPerNode {
+				isBlocked = true
+				return false
+			}
+			plan = append(plan, planner.makeMove(group, best))
+			return true
+		})
+		// A lesser move now might have to be undone after the blocked one.
+		if isBlocked && len(plan) == plannedCount {
+			break
+		}
+	}
+	return plan
+}
+
+// findBestMove returns the zero move if none has a positive gain. A group that
+// is moving changes again only if its incoming node is no longer active.
+func (planner *planner) findBestMove(group *statev1.GroupPlacement) (best move) {
+	if IsMoving(group) && planner.nodesByID[group.Incoming].State == Active {
+		return best
+	}
+	for _, nodeID := range group.Voters {
+		planner.zoneCounts[planner.nodesByID[nodeID].zoneIndex]++
+	}
+	defer clear(planner.zoneCounts)
+	for index, nodeID := range group.Voters {
+		if IsMoving(group) && nodeID != group.Incoming {
+			continue
+		}
+		source := planner.nodesByID[nodeID]
+		planner.zoneCounts[source.zoneIndex]--
+		for _, destination := range planner.activeNodes {
+			candidate := gain{0, planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex], computeBalanceGain(&source.replicas, &destination.replicas, getKind(group))}
+			if source.State != Active {
+				candidate[0] = 1
+			}
+			order := candidate.compare(best.gain)
+			if best.destination != nil {
+				order = cmp.Or(order, best.destination.moveCount-destination.moveCount)
+			}
+			if order > 0 && !slices.Contains(group.Voters, destination.Id) {
+				best = move{index, destination, candidate}
+			}
+		}
+		planner.zoneCounts[source.zoneIndex]++
+	}
+	return best
+}
+
+func (planner *planner) makeMove(group *statev1.GroupPlacement, move move) *statev1.GroupPlacement {
+	planner.nodesByID[group.Voters[move.index]].replicas.add(getKind(group), -1)
+	move.destination.replicas.add(getKind(group), 1)
+	move.destination.moveCount++
+	voters := slices.Clone(group.Voters)
+	voters[move.index] = move.destination.Id
+	return &statev1.GroupPlacement{GroupId: group.GroupId, Voters: voters}
+}
+
+func (planner *planner) planLeaders(groups []*statev1.GroupPlacement) (plan []*statev1.GroupPlacement) {
+	// Each change interrupts a group briefly, so they wait for the final replicas.
+	if slices.ContainsFunc(groups, IsMoving) {
+		return nil
+	}
+	for _, group := range groups {
+		kind, leader := getKind(group), planner.nodesByID[group.Voters[0]]
+		var bestIndex, bestGain int
+		for index, nodeID := range group.Voters {
+			if gain := computeBalanceGain(&leader.leaders, &planner.nodesByID[nodeID].leaders, kind); gain > bestGain {
+				bestIndex, bestGain = index, gain
+			}
+		}
+		if bestIndex != 0 {
+			voters := slices.Clone(group.Voters)
+			voters[0], voters[bestIndex] = voters[bestIndex], voters[0]
+			leader.leaders.add(kind, -1)
+			planner.nodesByID[voters[0]].leaders.add(kind, 1)
+			plan = append(plan, &statev1.GroupPlacement{GroupId: group.GroupId, Voters: voters})
+		}
+	}
+	return plan
+}

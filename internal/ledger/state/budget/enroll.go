@@ -1,0 +1,173 @@
+package budget
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// maxRecentEnrollmentCount covers the retries of every import that can run at once.
+const maxRecentEnrollmentCount = 4096
+
+// hospital is the patients that one hospital enrolled on the shard.
+type hospital struct {
+	name     string
+	patients *patient.Set
+}
+
+// enroll adds the patients that are new, and adds the hospital to all of them.
+// A patient's first enrollment fixes the policy and the prior spend.
+func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
+	digests, err := splitDigests(command.TokenDigests)
+	if err == nil {
+		err = shard.validateEnrollment(command, digests)
+	}
+	if err != nil {
+		return reject(apierror.InvalidArgument, "%v", err)
+	}
+
+	policy := command.Policy
+	shard.policies[policy.Id] = policy
+	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(digests))}
+	hasPriorSpend := len(command.PriorSpendUnits) > 0
+	for position, digest := range digests {
+		var priorSpendUnits uint64
+		if hasPriorSpend {
+			priorSpendUnits = command.PriorSpendUnits[position]
+		}
+		slot, found := shard.directory.findSlot(digest)
+		switch {
+		case !found:
+			slot = shard.directory.add(digest)
+			shard.policyIDs = append(shard.policyIDs, uint8(policy.Id))
+			shard.priorSpendUnits = append(shard.priorSpendUnits, priorSpendUnits)
+			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
+			shard.dirtyPages[slot/pageSlotCount] = true
+			response.EnrolledCount++
+		case shard.policyIDs[slot] != uint8(policy.Id), hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits:
+			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
+		}
+		response.PatientIndexes[position] = patient.MakeIndex(shard.id, slot)
+	}
+
+	if command.Hospital != "" {
+		enrolling := shard.hospitals.Get(command.Hospital)
+		if enrolling == nil {
+			enrolling = &hospital{name: command.Hospital, patients: patient.NewSet()}
+		}
+		enrolling.patients.AddMany(response.PatientIndexes)
+		shard.hospitals.Set(enrolling.name, enrolling)
+	}
+	response.EnrolledCount = shard.recordEnrolledCount(command.RequestId, response.EnrolledCount)
+	return &statev1.ShardResult{Enrollment: response}
+}
+
+// recordEnrolledCount returns how many patients the request added: now, or when
+// it was first applied. The rest of a repeated enrollment's answer is the same
+// without any record.
+func (shard *Shard) recordEnrolledCount(requestID uint64, enrolledCount uint32) uint32 {
+	if requestID == 0 {
+		return enrolledCount
+	}
+	if enrolledCount > 0 {
+		kept := shard.recentEnrollments[max(0, len(shard.recentEnrollments)+1-maxRecentEnrollmentCount):]
+		shard.recentEnrollments = append(kept, &statev1.RecentEnrollment{RequestId: requestID, EnrolledCount: enrolledCount})
+		return enrolledCount
+	}
+	for _, recent := range shard.recentEnrollments {
+		if recent.RequestId == requestID {
+			return recent.EnrolledCount
+		}
+	}
+	return 0
+}
+
+func (shard *Shard) validateEnrollment(command *statev1.Enroll, digests []patient.Digest) error {
+	policy := command.Policy
+	if policy == nil || policy.Id >= MaxPolicyCount {
+		return fmt.Errorf("policy is missing or its id %d is not below %d", policy.GetId(), MaxPolicyCount)
+	}
+	if known := shard.policies[policy.Id]; known != nil && !proto.Equal(known, policy) {
+		return fmt.Errorf("policy %q has id %d, which belongs to a different policy named %q", policy.Name, policy.Id, known.Name)
+	}
+	if count := len(command.PriorSpendUnits); count != 0 && count != len(digests) {
+		return fmt.Errorf("prior_spend_units has %d values for %d tokens", count, len(digests))
+	}
+	for _, units := range command.PriorSpendUnits {
+		if units > policy.CapacityUnits {
+			return fmt.Errorf("prior_spend_units %d exceeds capacity_units %d of policy %q", units, policy.CapacityUnits, policy.Name)
+		}
+	}
+	if freeSlotCount := patient.MaxSlotCount - len(shard.remainingUnits); len(digests) > freeSlotCount {
+		newCount := 0
+		for _, digest := range digests {
+			if _, found := shard.directory.findSlot(digest); !found {
+				newCount++
+			}
+		}
+		if newCount > freeSlotCount {
+			return fmt.Errorf("tokens has %d new patients for shard %d, which has %d free slots", newCount, shard.id, freeSlotCount)
+		}
+	}
+	return nil
+}
+
+// withdrawConsent denies the patient in later reservations. Existing holds
+// end as their decision groups decide.
+func (shard *Shard) withdrawConsent(command *statev1.WithdrawConsent) *statev1.ShardResult {
+	index, rejection := shard.findOnePatient(command.TokenDigest, command.Hospital)
+	if rejection != nil {
+		return rejection
+	}
+	shard.withdrawn.Add(index)
+	return &statev1.ShardResult{}
+}
+
+// findPatient returns the index of a patient whom hospitalName may name. An
+// empty hospitalName may name every patient.
+func (shard *Shard) findPatient(digest patient.Digest, hospitalName string) (index patient.Index, found bool) {
+	slot, found := shard.directory.findSlot(digest)
+	if !found {
+		return 0, false
+	}
+	index = patient.MakeIndex(shard.id, slot)
+	if hospitalName != "" {
+		if caller := shard.hospitals.Get(hospitalName); caller == nil || !caller.patients.Contains(index) {
+			return 0, false
+		}
+	}
+	return index, true
+}
+
+// findOnePatient rejects another hospital's patient exactly as it rejects an
+// unknown one, so that a hospital cannot probe for patients.
+func (shard *Shard) findOnePatient(digest []byte, hospitalName string) (patient.Index, *statev1.ShardResult) {
+	if len(digest) != patient.DigestSize {
+		return 0, reject(apierror.InvalidArgument, "token_digest has %d bytes, expected %d", len(digest), patient.DigestSize)
+	}
+	index, found := shard.findPatient(patient.Digest(digest), hospitalName)
+	switch {
+	case found:
+		return index, nil
+	case hospitalName == "":
+		return 0, reject(apierror.UnknownPatient, "token names no enrolled patient")
+	default:
+		return 0, reject(apierror.UnknownPatient, "token names no patient enrolled by hospital %q", hospitalName)
+	}
+}
+
+func splitDigests(concatenated []byte) ([]patient.Digest, error) {
+	if len(concatenated)%patient.DigestSize != 0 {
+		return nil, fmt.Errorf("token_digests has %d bytes, expected a multiple of %d", len(concatenated), patient.DigestSize)
+	}
+	digests := make([]patient.Digest, len(concatenated)/patient.DigestSize)
+	for position := range digests {
+		digests[position] = patient.Digest(concatenated[position*patient.DigestSize:])
+	}
+	return digests, nil
+}

@@ -1,0 +1,93 @@
+package budget
+
+import (
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// maxListedSlotCount bounds one answer to ListBudgets to about 3 MB.
+const maxListedSlotCount = 1 << 18
+
+func (shard *Shard) resolve(query *statev1.Resolve) *statev1.ShardResult {
+	digests, err := splitDigests(query.TokenDigests)
+	if err != nil {
+		return reject(apierror.InvalidArgument, "%v", err)
+	}
+	response := &pomonav1.ResolvePatientsResponse{PatientIndexes: make([]patient.Index, len(digests))}
+	for position, digest := range digests {
+		var found bool
+		if response.PatientIndexes[position], found = shard.findPatient(digest, query.Hospital); !found {
+			response.UnknownPositions = append(response.UnknownPositions, uint32(position))
+		}
+	}
+	return &statev1.ShardResult{Resolution: response}
+}
+
+func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
+	index, rejection := shard.findOnePatient(query.TokenDigest, query.Hospital)
+	if rejection != nil {
+		return rejection
+	}
+	slot := patient.GetSlot(index)
+	policyID := shard.policyIDs[slot]
+	balance := &statev1.Balance{
+		PatientIndex:     index,
+		Policy:           shard.policies[policyID],
+		RemainingUnits:   shard.remainingUnits[slot],
+		ConsentWithdrawn: shard.withdrawn.Contains(index),
+	}
+	for _, held := range shard.holds.Select(func(candidate *hold) bool { return candidate.containsPatient(index) }) {
+		balance.Holds = append(balance.Holds, &statev1.PatientHold{Id: held.record.Id, HeldUnits: held.record.CostUnits[policyID], Study: held.record.Study})
+	}
+	if query.IncludeStatement {
+		balance.Statement = shard.readStatement(index)
+	}
+	return &statev1.ShardResult{Balance: balance}
+}
+
+func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.ShardResult {
+	patientCount := uint32(len(shard.remainingUnits))
+	slotCount := query.SlotCount
+	if slotCount == 0 || slotCount > maxListedSlotCount {
+		slotCount = maxListedSlotCount
+	}
+	firstSlot := min(query.FirstSlot, patientCount)
+	endSlot := min(firstSlot+slotCount, patientCount)
+
+	heldUnits := make([]uint64, endSlot-firstSlot)
+	for held := range shard.holds.IterateUnordered() {
+		iterator := held.admitted.Unpack().Iterator()
+		iterator.AdvanceIfNeeded(patient.MakeIndex(shard.id, min(firstSlot, patient.MaxSlotCount-1)))
+		for iterator.HasNext() {
+			slot := patient.GetSlot(iterator.Next())
+			if slot < firstSlot || slot >= endSlot {
+				break
+			}
+			heldUnits[slot-firstSlot] += held.record.CostUnits[shard.policyIDs[slot]]
+		}
+	}
+	return &statev1.ShardResult{Budgets: &pomonav1.ListBudgetsResponse{
+		PolicyIds:      shard.policyIDs[firstSlot:endSlot],
+		RemainingUnits: shard.remainingUnits[firstSlot:endSlot],
+		HeldUnits:      heldUnits,
+		PatientCount:   patientCount,
+		HoldCount:      uint32(shard.holds.Len()),
+	}}
+}
+
+func (shard *Shard) getEnrollment(query *pomonav1.GetEnrollmentRequest) *statev1.ShardResult {
+	patients := patient.NewSet()
+	if query.Hospital == "" {
+		firstIndex := uint64(patient.MakeIndex(shard.id, 0))
+		patients.AddRange(firstIndex, firstIndex+uint64(len(shard.remainingUnits)))
+	} else if enrolling := shard.hospitals.Get(query.Hospital); enrolling != nil {
+		patients = enrolling.patients
+	}
+	response := &pomonav1.GetEnrollmentResponse{PatientCount: patients.GetCardinality()}
+	if response.PatientCount != query.KnownPatientCount {
+		response.PatientSet = patient.EncodeSet(patients)
+	}
+	return &statev1.ShardResult{EnrolledPatients: response}
+}

@@ -1,0 +1,134 @@
+// Package budget is the state machine of a budget shard: the balances of the
+// patients whose token digests map to the shard, and the holds on them.
+//
+// # Escrow invariant
+//
+// A patient's balance is one unsigned integer, the remaining allowance:
+//
+//	remaining = capacity - committed - held
+//
+// Reserve is the only operation that lowers it, and never below zero, so
+// committed + held <= capacity after every command. A hold is one set of
+// patients with one cost per policy. No per-patient lock or record exists, and
+// a patient in every study costs no more than any other.
+//
+// # Ending a hold
+//
+// A shard has no clock and never ends a hold by itself. It follows one queue
+// of decisions from each decision group, with a cursor that makes each
+// decision take effect exactly once. See settle.go.
+//
+// api/pomona/state/v1/shard.proto defines the commands and queries, and
+// storage.go the stored format.
+package budget
+
+import (
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// MaxPolicyCount is the number of policies that a patient's policy byte can name.
+const MaxPolicyCount = 256
+
+// Shard implements [statestore.StateMachine].
+type Shard struct {
+	id    uint32
+	store statestore.Store
+
+	// The columns are indexed by slot, and have the directory's length.
+	directory       directory
+	policyIDs       []uint8
+	priorSpendUnits []uint64
+	remainingUnits  []uint64
+
+	policies          [MaxPolicyCount]*pomonav1.Policy
+	withdrawn         *patient.Set
+	recentEnrollments []*statev1.RecentEnrollment
+	hospitals         *statestore.Table[string, *hospital]
+	holds             *statestore.Table[uint64, *hold]
+	studies           *statestore.Table[string, *statev1.ChargingStudyRecord]
+	cursors           *statestore.Table[uint64, *decisionCursor]
+
+	// flushedPatientCount and dirtyPages locate the column pages that differ
+	// from the store.
+	flushedPatientCount int
+	dirtyPages          [patient.MaxSlotCount / pageSlotCount]bool
+
+	// Commands reuse these buffers.
+	batchBuffer, deniedBuffer []patient.Index
+}
+
+// Apply executes a marshalled ShardCommand and returns a marshalled ShardResult.
+func (shard *Shard) Apply(encodedCommand []byte) []byte {
+	var command statev1.ShardCommand
+	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard command of %d bytes is malformed", len(encodedCommand)))
+	}
+	return protocodec.MustMarshal(shard.execute(&command))
+}
+
+// isStorable checks what the shard keeps of the frequent commands, Reserve and Settle. It is false for any other.
+func isStorable(command *statev1.ShardCommand) bool {
+	if reserve := command.GetReserve(); reserve != nil {
+		return utf8.ValidString(reserve.Study) && !protocodec.HasUnknownFields(reserve) && !protocodec.HasUnknownFields(reserve.Id)
+	}
+	return command.GetSettle() != nil
+}
+
+func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult {
+	switch operation := command.Operation.(type) {
+	case *statev1.ShardCommand_Enroll:
+		return shard.enroll(operation.Enroll)
+	case *statev1.ShardCommand_WithdrawConsent:
+		return shard.withdrawConsent(operation.WithdrawConsent)
+	case *statev1.ShardCommand_Reserve:
+		return shard.reserve(operation.Reserve)
+	case *statev1.ShardCommand_Settle:
+		return shard.settle(operation.Settle)
+	default:
+		return reject(apierror.InvalidArgument, "shard command has no known operation")
+	}
+}
+
+// Query answers a marshalled ShardQuery with a marshalled ShardResult.
+func (shard *Shard) Query(encodedQuery []byte) []byte {
+	var query statev1.ShardQuery
+	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard query of %d bytes is malformed", len(encodedQuery)))
+	}
+	return protocodec.MustMarshal(shard.answer(&query))
+}
+
+func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
+	switch operation := query.Operation.(type) {
+	case *statev1.ShardQuery_Resolve:
+		return shard.resolve(operation.Resolve)
+	case *statev1.ShardQuery_GetBalance:
+		return shard.getBalance(operation.GetBalance)
+	case *statev1.ShardQuery_ListBudgets:
+		return shard.listBudgets(operation.ListBudgets)
+	case *statev1.ShardQuery_GetAllowanceHistogram:
+		return shard.getAllowanceHistogram(operation.GetAllowanceHistogram)
+	case *statev1.ShardQuery_GetEnrollment:
+		return shard.getEnrollment(operation.GetEnrollment)
+	case *statev1.ShardQuery_GetStatistics:
+		return &statev1.ShardResult{Statistics: &statev1.ShardStatistics{
+			PatientCount: uint64(len(shard.remainingUnits)),
+			HoldCount:    uint64(shard.holds.Len()),
+		}}
+	default:
+		return reject(apierror.InvalidArgument, "shard query has no known operation")
+	}
+}
+
+func reject(reason pomonav1.ErrorReason, format string, arguments ...any) *statev1.ShardResult {
+	return &statev1.ShardResult{Error: apierror.NewDetail(reason, format, arguments...)}
+}

@@ -1,0 +1,188 @@
+package budget
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// A statement needs each patient's spend in each study, which is too much for
+// memory and too costly to rewrite at every round. So it lives in the store, in
+// two levels. A round only appends its charged set, cut into blocks of slots.
+// Every foldInterval rounds of a study, a block's recent charges are folded into
+// its totals. Each round folds different blocks, so none takes long.
+//
+//	"r" study number:4 block:2 round number:8   RecentChargeRecord
+//	"t" study number:4 segment:2                for each slot with a charge, as varints:
+//	                                            slots skipped, units, round count
+const (
+	recentChargePrefix = 'r'
+	totalsPrefix       = 't'
+
+	blockSlotCount   = patient.BlockSlotCount
+	segmentSlotCount = 1 << 12
+	foldInterval     = 32
+)
+
+// studyTotal is one patient's spend in one study.
+type studyTotal struct{ units, roundCount uint64 }
+
+func makeStudyKey(prefix byte, study *statev1.ChargingStudyRecord, part uint32) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32([]byte{prefix}, study.Number), uint16(part))
+}
+
+// recordStudyCharge attributes a settled round's charge to its study.
+func (shard *Shard) recordStudyCharge(studyName string, admitted patient.PackedSet, decision *statev1.ShardDecision) {
+	uncharged, err := patient.DecodeSet(decision.UnchargedPatientSet)
+	if err != nil {
+		panic(fmt.Sprintf("a validated patient set is corrupt: %v", err))
+	}
+	study := shard.studies.Get(studyName)
+	if study == nil {
+		study = &statev1.ChargingStudyRecord{Study: studyName, Number: uint32(shard.studies.Len())}
+	}
+	study.RoundCount++
+	shard.studies.Set(studyName, study)
+
+	for firstIndex, members := range admitted.Subtract(uncharged).SplitByBlock() {
+		key := statestore.AppendIntegerKey(makeStudyKey(recentChargePrefix, study, patient.GetSlot(firstIndex)/blockSlotCount), study.RoundCount)
+		shard.store.Set(key, statestore.Marshal(&statev1.RecentChargeRecord{CostUnits: decision.CostUnits, PatientSet: members.Encode()}))
+	}
+	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
+		if study.RoundCount >= foldInterval && (study.RoundCount+uint64(block))%foldInterval == 0 {
+			shard.foldBlock(study, block)
+		}
+	}
+}
+
+// recentCharge is one round's charge on one block.
+type recentCharge struct {
+	key       []byte
+	charged   *patient.Bitmap
+	costUnits []uint64
+}
+
+// foldBlock moves a block's recent charges into the totals of its segments. It
+// finishes one segment at a time, so that the totals stay in the cache.
+func (shard *Shard) foldBlock(study *statev1.ChargingStudyRecord, block uint32) {
+	var charges []recentCharge
+	firstSlot := block * blockSlotCount
+	shard.visitRecentCharges(study, block, func(key []byte, charged patient.PackedSet, costUnits []uint64) {
+		charges = append(charges, recentCharge{key, charged.GetBitmap(patient.MakeIndex(shard.id, firstSlot)), costUnits})
+	})
+	for _, charge := range charges {
+		shard.store.Delete(charge.key)
+	}
+	totals := new([segmentSlotCount]studyTotal)
+	var encoded []byte
+	for slot := firstSlot; slot < min(firstSlot+blockSlotCount, uint32(len(shard.policyIDs))); slot += segmentSlotCount {
+		hasCharge := false
+		for _, charge := range charges {
+			hasCharge = addCharge(totals, charge.charged[(slot-firstSlot)/8:], shard.policyIDs[slot:], charge.costUnits) || hasCharge
+		}
+		if segment := slot / segmentSlotCount; hasCharge {
+			shard.addStoredTotals(study, segment, totals)
+			encoded = appendTotals(encoded[:0], totals)
+			shard.store.Set(makeStudyKey(totalsPrefix, study, segment), slices.Clone(encoded))
+			clear(totals[:])
+		}
+	}
+}
+
+// addCharge adds one round to a segment's totals, and reports whether it charged any
+// slot. bitmap and policyIDs start at the segment's first slot.
+func addCharge(totals *[segmentSlotCount]studyTotal, bitmap []byte, policyIDs []uint8, costUnits []uint64) (hasCharge bool) {
+	for firstOffset := 0; firstOffset < segmentSlotCount; firstOffset += 64 {
+		for word := binary.LittleEndian.Uint64(bitmap[firstOffset/8:]); word != 0; word &= word - 1 {
+			offset := firstOffset + bits.TrailingZeros64(word)
+			totals[offset].units += costUnits[policyIDs[offset]]
+			totals[offset].roundCount++
+			hasCharge = true
+		}
+	}
+	return hasCharge
+}
+
+func (shard *Shard) visitRecentCharges(study *statev1.ChargingStudyRecord, block uint32, visit func(key []byte, charged patient.PackedSet, costUnits []uint64)) {
+	prefix := makeStudyKey(recentChargePrefix, study, block)
+	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, encoded []byte) bool {
+		var record statev1.RecentChargeRecord
+		err := proto.Unmarshal(encoded, &record)
+		charged, setError := patient.ParsePackedSet(record.PatientSet)
+		if err != nil || setError != nil {
+			panic(fmt.Sprintf("budget shard %d: the charge at key %q is corrupt", shard.id, key))
+		}
+		visit(key, charged, record.CostUnits)
+		return true
+	})
+}
+
+func appendTotals(encoded []byte, totals *[segmentSlotCount]studyTotal) []byte {
+	var skippedCount uint64
+	for _, total := range totals {
+		if total.roundCount == 0 {
+			skippedCount++
+			continue
+		}
+		encoded = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(encoded, skippedCount), total.units), total.roundCount)
+		skippedCount = 0
+	}
+	return encoded
+}
+
+func (shard *Shard) addStoredTotals(study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal) {
+	encoded, _ := shard.store.Get(makeStudyKey(totalsPrefix, study, segment))
+	if !addEncodedTotals(totals, encoded) {
+		panic(fmt.Sprintf("budget shard %d: the totals of study %q in segment %d are corrupt", shard.id, study.Study, segment))
+	}
+}
+
+// addEncodedTotals adds an appendTotals result to totals, and reports whether it was well formed.
+func addEncodedTotals(totals *[segmentSlotCount]studyTotal, encoded []byte) bool {
+	for offset := uint64(0); len(encoded) > 0; offset++ {
+		var values [3]uint64
+		for position := range values {
+			var length int
+			if values[position], length = binary.Uvarint(encoded); length <= 0 {
+				return false
+			}
+			encoded = encoded[length:]
+		}
+		if values[0] >= segmentSlotCount-offset {
+			return false
+		}
+		offset += values[0]
+		totals[offset].units += values[1]
+		totals[offset].roundCount += values[2]
+	}
+	return true
+}
+
+// readStatement returns a patient's prior spend and settled spend by study.
+func (shard *Shard) readStatement(index patient.Index) *pomonav1.Statement {
+	slot := patient.GetSlot(index)
+	statement := &pomonav1.Statement{PriorSpendUnits: shard.priorSpendUnits[slot]}
+	for _, study := range shard.studies.SelectAll() {
+		var totals [segmentSlotCount]studyTotal
+		shard.addStoredTotals(study, slot/segmentSlotCount, &totals)
+		total := totals[slot%segmentSlotCount]
+		shard.visitRecentCharges(study, slot/blockSlotCount, func(_ []byte, charged patient.PackedSet, costUnits []uint64) {
+			if charged.Contains(index) {
+				total.units += costUnits[shard.policyIDs[slot]]
+				total.roundCount++
+			}
+		})
+		if total.roundCount > 0 {
+			statement.Studies = append(statement.Studies, &pomonav1.StudySpend{Study: study.Study, CommittedUnits: total.units, RoundCount: total.roundCount})
+		}
+	}
+	return statement
+}

@@ -1,0 +1,137 @@
+// Package catalog is the state machine of the catalog group, which holds what
+// all ledger nodes share: the immutable policies, the placement of replicas on
+// nodes, and the order of manifests. Every node caches it, so no round waits for this group.
+//
+// api/pomona/state/v1/catalog.proto defines the commands and queries. The stored
+// format is one CatalogRecord under the key "catalog".
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+const (
+	formatVersion = 1
+	recordKey     = "catalog"
+)
+
+// Catalog implements [statestore.StateMachine].
+type Catalog struct {
+	store  statestore.Store
+	record *statev1.CatalogRecord
+}
+
+// Open reads the catalog from store, which is empty for a new group.
+func Open(store statestore.Store) (*Catalog, error) {
+	record := &statev1.CatalogRecord{FormatVersion: formatVersion}
+	if encoded, found := store.Get([]byte(recordKey)); found {
+		if err := proto.Unmarshal(encoded, record); err != nil {
+			return nil, fmt.Errorf("catalog record is corrupt: %w", err)
+		}
+		if record.FormatVersion != formatVersion {
+			return nil, fmt.Errorf("catalog format_version is %d, expected %d", record.FormatVersion, formatVersion)
+		}
+	}
+	return &Catalog{store, record}, nil
+}
+
+// Apply executes a marshalled CatalogCommand and returns a marshalled CatalogResult.
+func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
+	var command statev1.CatalogCommand
+	if proto.Unmarshal(encodedCommand, &command) != nil || command.Operation == nil {
+		return reject(apierror.InvalidArgument, "catalog command of %d bytes is malformed or has no known operation", len(encodedCommand))
+	}
+	if command.GetCreatePolicy() != nil {
+		return catalog.createPolicy(command.GetCreatePolicy())
+	}
+	if command.GetRecordManifest() != nil {
+		return catalog.recordManifest(command.GetRecordManifest().Digests)
+	}
+	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
+	if err != nil {
+		return statestore.Marshal(&statev1.CatalogResult{Error: err})
+	}
+	if next != catalog.record.Placement {
+		catalog.record.Placement = next
+		catalog.saveRecord()
+	}
+	return statestore.Marshal(&statev1.CatalogResult{Placement: next})
+}
+
+// Query answers a marshalled CatalogQuery with a marshalled CatalogResult.
+func (catalog *Catalog) Query(encodedQuery []byte) []byte {
+	var query statev1.CatalogQuery
+	if proto.Unmarshal(encodedQuery, &query) != nil || query.Operation == nil {
+		return reject(apierror.InvalidArgument, "catalog query of %d bytes is malformed or has no known operation", len(encodedQuery))
+	}
+	if query.GetGetPlacement() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{Placement: catalog.record.Placement})
+	}
+	return catalog.listPolicies()
+}
+
+// Flush does nothing, because Apply writes to the store.
+func (catalog *Catalog) Flush() {}
+
+func (catalog *Catalog) saveRecord() {
+	catalog.store.Set([]byte(recordKey), statestore.Marshal(catalog.record))
+}
+
+func (catalog *Catalog) createPolicy(command *statev1.CreatePolicy) []byte {
+	policy := command.GetPolicy()
+	if policy.GetName() == "" {
+		return reject(apierror.InvalidArgument, "policy name is empty")
+	}
+	for _, existing := range catalog.record.Policies {
+		if existing.Policy.GetName() != policy.Name {
+			continue
+		}
+		if !proto.Equal(existing.Request, command.Request) {
+			return reject(apierror.Conflict, "policy %q already exists, with epsilon %v, delta %v and order %d", policy.Name, existing.Policy.Epsilon, existing.Policy.Delta, existing.Policy.Order)
+		}
+		return catalog.listPolicies()
+	}
+	if len(catalog.record.Policies) == budget.MaxPolicyCount {
+		return reject(apierror.InvalidArgument, "policy %q would exceed the limit of %d policies", policy.Name, budget.MaxPolicyCount)
+	}
+	policy.Id = uint32(len(catalog.record.Policies))
+	catalog.record.Policies = append(catalog.record.Policies, command)
+	catalog.saveRecord()
+	return catalog.listPolicies()
+}
+
+func (catalog *Catalog) recordManifest(digests [][]byte) []byte {
+	recorded := catalog.record.ManifestDigests
+	for index := range min(len(recorded), len(digests)) {
+		if !bytes.Equal(recorded[index], digests[index]) {
+			return reject(apierror.Conflict, "manifest %d is already published with digest %x, not %.32x: draft the change again", index+1, recorded[index], digests[index])
+		}
+	}
+	if len(digests) > len(recorded) {
+		catalog.record.ManifestDigests = digests
+		catalog.saveRecord()
+	}
+	return statestore.Marshal(&statev1.CatalogResult{})
+}
+
+func (catalog *Catalog) listPolicies() []byte {
+	result := &statev1.CatalogResult{}
+	for _, created := range catalog.record.Policies {
+		result.Policies = append(result.Policies, created.Policy)
+	}
+	return statestore.Marshal(result)
+}
+
+func reject(reason pomonav1.ErrorReason, format string, arguments ...any) []byte {
+	return statestore.Marshal(&statev1.CatalogResult{Error: apierror.NewDetail(reason, format, arguments...)})
+}

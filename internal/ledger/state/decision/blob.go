@@ -1,0 +1,138 @@
+package decision
+
+import (
+	"encoding/binary"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// A blob is a value too large for one log entry. Its chunks are staged first;
+// the command that refers to it then claims it, or it expires. The log orders
+// the chunks before the command, so they are durable on a majority before it is.
+const (
+	// ChunkSize is the length of every chunk of a blob but the last.
+	ChunkSize = 1 << 20
+	// MaxBlobSize is the longest blob.
+	MaxBlobSize = 1 << 28
+
+	maxStagedBytes   = 1 << 31
+	maxStagedCount   = 1 << 14
+	stagingTimeoutMs = 30_000
+)
+
+// SplitBlob returns the commands that stage value, in any order, and the
+// reference to it. id must be random and nonzero.
+func SplitBlob(id uint64, value []byte) (*statev1.Blob, []*statev1.DecisionCommand) {
+	if len(value) == 0 {
+		return nil, nil
+	}
+	blob := &statev1.Blob{Id: id, SizeBytes: uint64(len(value))}
+	var commands []*statev1.DecisionCommand
+	for data := range slices.Chunk(value, ChunkSize) {
+		chunk := &statev1.StageChunk{Blob: blob, ChunkIndex: uint32(len(commands)), Data: data}
+		commands = append(commands, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_StageChunk{StageChunk: chunk}})
+	}
+	return blob, commands
+}
+
+func isEmptyBlob(blob *statev1.Blob) bool { return blob.GetSizeBytes() == 0 }
+
+func countChunks(blob *statev1.Blob) uint32 {
+	return uint32((blob.GetSizeBytes() + ChunkSize - 1) / ChunkSize)
+}
+
+func makeChunkKey(blob *statev1.Blob, chunkIndex uint32) []byte {
+	return binary.BigEndian.AppendUint32(statestore.AppendIntegerKey([]byte{chunkPrefix}, blob.Id), chunkIndex)
+}
+
+func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionResult {
+	blob := command.Blob
+	if blob.GetSizeBytes() > MaxBlobSize || command.ChunkIndex >= countChunks(blob) {
+		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range; the limit is %d bytes", command.ChunkIndex, blob.GetSizeBytes(), MaxBlobSize)
+	}
+	if expectedLength := min(blob.SizeBytes-uint64(command.ChunkIndex)*ChunkSize, ChunkSize); uint64(len(command.Data)) != expectedLength {
+		return reject(apierror.InvalidArgument, "chunk %d has %d bytes, expected %d", command.ChunkIndex, len(command.Data), expectedLength)
+	}
+	staged := group.stagedBlobs.Get(blob.Id)
+	if staged == nil {
+		// A delayed duplicate must not stage a claimed blob again: its expiry would delete it.
+		if _, isClaimed := group.store.Get(makeChunkKey(blob, 0)); isClaimed {
+			return &statev1.DecisionResult{}
+		}
+		if stagedBytes := group.countStagedBytes(); stagedBytes+blob.SizeBytes > maxStagedBytes || group.stagedBlobs.Len() >= maxStagedCount {
+			return reject(apierror.Overloaded, "decision group %d has %d bytes staged in %d blobs", group.id, stagedBytes, group.stagedBlobs.Len())
+		}
+		staged = &statev1.StagedBlobRecord{Blob: blob, DeadlineMs: group.nowMs + stagingTimeoutMs, Received: make([]bool, countChunks(blob))}
+	}
+	if staged.Blob.SizeBytes != blob.SizeBytes {
+		return reject(apierror.Conflict, "blob %#x has %d bytes, not %d", blob.Id, staged.Blob.SizeBytes, blob.SizeBytes)
+	}
+	staged.Received[command.ChunkIndex] = true
+	group.stagedBlobs.Set(blob.Id, staged)
+	group.store.Set(makeChunkKey(blob, command.ChunkIndex), command.Data)
+	return &statev1.DecisionResult{}
+}
+
+func (group *Group) countStagedBytes() (stagedBytes uint64) {
+	for staged := range group.stagedBlobs.IterateUnordered() {
+		stagedBytes += staged.Blob.SizeBytes
+	}
+	return stagedBytes
+}
+
+// checkStaged verifies that the nonempty blobs are distinct and completely staged.
+func (group *Group) checkStaged(blobs ...*statev1.Blob) *statev1.DecisionResult {
+	var checkedIDs []uint64
+	for _, blob := range blobs {
+		if isEmptyBlob(blob) {
+			continue
+		}
+		if slices.Contains(checkedIDs, blob.Id) {
+			return reject(apierror.InvalidArgument, "blob %#x is used twice", blob.Id)
+		}
+		checkedIDs = append(checkedIDs, blob.Id)
+		if staged := group.stagedBlobs.Get(blob.Id); staged.GetBlob().GetSizeBytes() != blob.SizeBytes || slices.Contains(staged.Received, false) {
+			return reject(apierror.Unavailable, "blob %#x of %d bytes is not staged, or has expired", blob.Id, blob.SizeBytes)
+		}
+	}
+	return nil
+}
+
+// claimBlobs keeps blobs that passed checkStaged until deleteBlobs is called.
+func (group *Group) claimBlobs(blobs ...*statev1.Blob) {
+	for _, blob := range blobs {
+		if !isEmptyBlob(blob) {
+			group.stagedBlobs.Delete(blob.Id)
+		}
+	}
+}
+
+func (group *Group) deleteBlobs(blobs ...*statev1.Blob) {
+	for _, blob := range blobs {
+		for chunkIndex := range countChunks(blob) {
+			group.store.Delete(makeChunkKey(blob, chunkIndex))
+		}
+	}
+}
+
+// readBlob returns the value of a complete blob. The caller must not modify it.
+func (group *Group) readBlob(blob *statev1.Blob) []byte {
+	if countChunks(blob) == 1 {
+		return group.mustGet(makeChunkKey(blob, 0))
+	}
+	value := make([]byte, 0, blob.GetSizeBytes())
+	for chunkIndex := range countChunks(blob) {
+		value = append(value, group.mustGet(makeChunkKey(blob, chunkIndex))...)
+	}
+	return value
+}
+
+func (group *Group) expireStagedBlobs() {
+	for _, staged := range group.stagedBlobs.Select(func(staged *statev1.StagedBlobRecord) bool { return staged.DeadlineMs <= group.nowMs }) {
+		group.stagedBlobs.Delete(staged.Blob.Id)
+		group.deleteBlobs(staged.Blob)
+	}
+}

@@ -1,0 +1,203 @@
+// Package decision is the state machine of a decision group: the single place
+// where each of its rounds and direct transactions commits or aborts.
+//
+// # A transaction
+//
+// Rounds and direct transactions take the same steps. A coordinator, which is
+// any ledger node, drives them and keeps no state of its own.
+//
+//  1. Open gives the transaction a sequence number, its reserved costs, its
+//     shards and a deadline.
+//  2. The coordinator reserves on the shards, outside this group.
+//  3. Admit records the patients that the shards hold, before the caller sees them.
+//  4. Commit, Abort or expiry decides it. All three are entries of this group's
+//     log, so exactly one wins.
+//  5. The decision joins the permanent history, and one queue per shard. It
+//     leaves a queue when the shard has confirmed that it settled the hold.
+//
+// A commit is therefore complete once this group has it: a shard that is down
+// keeps the allowance held, and can neither block nor split the charge.
+//
+// A round's commit also stores the masked sum, so that any aggregator can
+// release the model. The group owns its studies' model versions, and the leases
+// that say which aggregator runs which study.
+//
+// api/pomona/state/v1/decision.proto defines the commands and queries, and
+// storage.go the stored format.
+package decision
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// Group implements [statestore.StateMachine].
+type Group struct {
+	id    uint32
+	store statestore.Store
+	// nowMs is the logical clock.
+	nowMs uint64
+
+	// transactions holds the undecided transactions by subject key, and
+	// undecided holds their sequence numbers. floorSequence is the lowest of
+	// those, or nextSequence if there is none.
+	transactions  *statestore.Table[string, *statev1.TransactionRecord]
+	undecided     map[uint64]struct{}
+	floorSequence uint64
+	nextSequence  uint64
+
+	queues [patient.MaxShardCount]shardQueue
+
+	historyLength     uint64
+	historyHeadSHA256 []byte
+
+	studies     *statestore.Table[string, *statev1.StudyRecord]
+	leases      *statestore.Table[uint64, *statev1.LeaseRecord]
+	stagedBlobs *statestore.Table[uint64, *statev1.StagedBlobRecord]
+}
+
+// Apply executes a marshalled DecisionCommand and returns a marshalled DecisionResult.
+func (group *Group) Apply(encodedCommand []byte) []byte {
+	var command statev1.DecisionCommand
+	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
+	}
+	return protocodec.MustMarshal(group.execute(&command))
+}
+
+// isStorable checks what the group keeps of the frequent commands. It is false for any other.
+func isStorable(command *statev1.DecisionCommand) bool {
+	switch operation := command.Operation.(type) {
+	case *statev1.DecisionCommand_StageChunk:
+		return !protocodec.HasUnknownFields(operation.StageChunk.Blob)
+	case *statev1.DecisionCommand_OpenTransaction:
+		id := operation.OpenTransaction.Id
+		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id)
+	case *statev1.DecisionCommand_Admit:
+		return hasValidStrings(operation.Admit.Subject) && !slices.ContainsFunc(operation.Admit.Admitted, protocodec.HasUnknownFields)
+	case *statev1.DecisionCommand_Commit:
+		return hasValidStrings(operation.Commit.Subject) && operation.Commit.Round == nil
+	default:
+		return false
+	}
+}
+
+func hasValidStrings(named *statev1.Subject) bool {
+	id := named.GetTransaction()
+	return utf8.ValidString(id.GetHospital()) && utf8.ValidString(id.GetKey()) && utf8.ValidString(named.GetAttempt().GetStudy())
+}
+
+func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionResult {
+	switch operation := command.Operation.(type) {
+	case *statev1.DecisionCommand_AdvanceClock:
+		return group.advanceClock(operation.AdvanceClock)
+	case *statev1.DecisionCommand_StageChunk:
+		return group.stageChunk(operation.StageChunk)
+	case *statev1.DecisionCommand_OpenTransaction:
+		return group.openTransaction(operation.OpenTransaction)
+	case *statev1.DecisionCommand_OpenAttempt:
+		return group.openAttempt(operation.OpenAttempt)
+	case *statev1.DecisionCommand_Admit:
+		return group.admit(operation.Admit)
+	case *statev1.DecisionCommand_Commit:
+		return group.commit(operation.Commit)
+	case *statev1.DecisionCommand_Abort:
+		return group.abort(operation.Abort)
+	case *statev1.DecisionCommand_ConfirmSettlement:
+		return group.confirmSettlement(operation.ConfirmSettlement)
+	case *statev1.DecisionCommand_RenewLease:
+		return group.renewLease(operation.RenewLease)
+	case *statev1.DecisionCommand_CreateStudy:
+		return group.createStudy(operation.CreateStudy)
+	case *statev1.DecisionCommand_SetStudyState:
+		return group.setStudyState(operation.SetStudyState)
+	case *statev1.DecisionCommand_ReleaseModel:
+		return group.releaseModel(operation.ReleaseModel)
+	case *statev1.DecisionCommand_FailRound:
+		return group.failRound(operation.FailRound)
+	case *statev1.DecisionCommand_PinModel:
+		return group.pinModel(operation.PinModel)
+	default:
+		return reject(apierror.InvalidArgument, "decision command has no known operation")
+	}
+}
+
+// Query answers a marshalled DecisionQuery with a marshalled DecisionResult.
+func (group *Group) Query(encodedQuery []byte) []byte {
+	var query statev1.DecisionQuery
+	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
+		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
+	}
+	return protocodec.MustMarshal(group.answer(&query))
+}
+
+func (group *Group) answer(query *statev1.DecisionQuery) *statev1.DecisionResult {
+	switch operation := query.Operation.(type) {
+	case *statev1.DecisionQuery_GetOutcome:
+		return group.getOutcome(operation.GetOutcome)
+	case *statev1.DecisionQuery_ResolveHolds:
+		return group.resolveHolds(operation.ResolveHolds)
+	case *statev1.DecisionQuery_GetSettlements:
+		return group.getSettlements(operation.GetSettlements)
+	case *statev1.DecisionQuery_GetStudy:
+		return group.getStudy(operation.GetStudy)
+	case *statev1.DecisionQuery_ListStudies:
+		return group.describeStudies(group.studies.SelectAll()...)
+	case *statev1.DecisionQuery_ListAttempts:
+		return group.listAttempts(operation.ListAttempts)
+	case *statev1.DecisionQuery_GetModel:
+		return group.getModel(operation.GetModel)
+	case *statev1.DecisionQuery_ListModels:
+		return group.listModels(operation.ListModels)
+	case *statev1.DecisionQuery_GetCommittedRound:
+		return group.getCommittedRound(operation.GetCommittedRound)
+	case *statev1.DecisionQuery_ListAuditRecords:
+		return group.listAuditRecords(operation.ListAuditRecords)
+	case *statev1.DecisionQuery_GetReleaseRecord:
+		return group.getReleaseRecord(operation.GetReleaseRecord)
+	case *statev1.DecisionQuery_GetStatistics:
+		return group.getStatistics()
+	default:
+		return reject(apierror.InvalidArgument, "decision query has no known operation")
+	}
+}
+
+// advanceClock is the only cause of expiry, which makes expiry an ordinary
+// entry of the log, ordered against every commit.
+func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.DecisionResult {
+	group.nowMs = max(group.nowMs, command.NowMs)
+	group.expireLeases()
+	group.expireTransactions()
+	group.expireStagedBlobs()
+	return &statev1.DecisionResult{}
+}
+
+func (group *Group) getStatistics() *statev1.DecisionResult {
+	statistics := &statev1.DecisionStatistics{NowMs: group.nowMs, UndecidedCount: uint64(group.transactions.Len())}
+	for shard := range group.queues {
+		statistics.UnsettledDecisionCount += uint64(len(group.queues[shard].decisions))
+	}
+	for transaction := range group.transactions.IterateUnordered() {
+		statistics.OldestUndecidedAgeMs = max(statistics.OldestUndecidedAgeMs, group.nowMs-transaction.OpenMs)
+	}
+	for _, lease := range group.leases.SelectAll() {
+		statistics.Aggregators = append(statistics.Aggregators, lease.AggregatorName)
+	}
+	return &statev1.DecisionResult{Statistics: statistics}
+}
+
+// GetNowMs returns the logical clock, from which a new leader continues.
+func (group *Group) GetNowMs() uint64 { return group.nowMs }
+
+func reject(reason pomonav1.ErrorReason, format string, arguments ...any) *statev1.DecisionResult {
+	return &statev1.DecisionResult{Error: apierror.NewDetail(reason, format, arguments...)}
+}

@@ -1,0 +1,197 @@
+package decision
+
+import (
+	"cmp"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// A lease belongs to one incarnation of an aggregator, and covers all the
+// studies that the group has assigned to it. Safety does not depend on the
+// aggregator's clock: ending a lease aborts its undecided attempts in the same
+// log entry, and a commit of an aborted attempt is rejected.
+const (
+	// LeaseDurationMs is how long a lease lasts after its last renewal.
+	LeaseDurationMs = 5_000
+
+	maxLeaseCount = 4096
+	// maxSpareLeaseCount bounds the leases that cover no study, so that renewals
+	// do not grow with aggregators times groups.
+	maxSpareLeaseCount = 8
+	// maxOtherLoad keeps sums of loads from overflowing.
+	maxOtherLoad = 1 << 56
+)
+
+func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionResult {
+	request := command.Request
+	incarnation := request.GetIncarnation()
+	lease := group.leases.Get(incarnation)
+	switch {
+	case incarnation == 0:
+		return reject(apierror.InvalidArgument, "incarnation is 0, expected a random nonzero value")
+	case lease != nil && lease.AggregatorName != command.AggregatorName:
+		return reject(apierror.Conflict, "incarnation %#x belongs to aggregator %q", incarnation, lease.AggregatorName)
+	case lease == nil && group.leases.Len() >= maxLeaseCount:
+		return reject(apierror.Overloaded, "decision group %d has %d leases", group.id, group.leases.Len())
+	case request.Mode == pomonav1.LeaseMode_LEASE_MODE_ENDED:
+		group.endLease(incarnation, stateAborted, "the aggregator shut down")
+		group.assignStudies()
+		return &statev1.DecisionResult{}
+	}
+
+	isDraining := request.Mode == pomonav1.LeaseMode_LEASE_MODE_DRAINING
+	group.leases.Set(incarnation, &statev1.LeaseRecord{
+		Incarnation:    incarnation,
+		AggregatorName: command.AggregatorName,
+		Address:        request.Address,
+		DeadlineMs:     group.nowMs + LeaseDurationMs,
+		Draining:       isDraining,
+		OtherLoad:      min(request.OtherLoad, maxOtherLoad),
+		DefersMoves:    request.DefersMoves,
+	})
+	if isDraining {
+		for _, study := range group.selectLeasedStudies(incarnation) {
+			if study.CommittedRound == nil && group.findUndecidedAttempt(study) == nil {
+				group.moveStudy(study, 0)
+			}
+		}
+	}
+	group.assignStudies()
+
+	if request.AcceptsUnstartedStudy && !isDraining {
+		group.takeUnstartedStudy(group.leases.Get(incarnation))
+	}
+	studies, loads := group.selectLeasedStudies(incarnation), group.sumLoads()
+	if len(studies) == 0 && !group.isNeededAsSpare(group.leases.Get(incarnation), loads) {
+		group.leases.Delete(incarnation)
+		return &statev1.DecisionResult{LeaseDeclined: true}
+	}
+	result := group.describeStudies(studies...)
+	result.LeaseLoad = loads[incarnation]
+	for _, study := range result.Studies {
+		study.Spec, study.SpentUnits = nil, nil
+	}
+	return result
+}
+
+// isNeededAsSpare reports whether lease is among the least loaded of those that
+// cover no study. Each group breaks ties in a different order.
+func (group *Group) isNeededAsSpare(lease *statev1.LeaseRecord, loads map[uint64]uint64) bool {
+	const multiplier = 0x9e3779b97f4a7c15
+	getRank := func(lease *statev1.LeaseRecord) uint64 {
+		return (lease.Incarnation ^ uint64(group.id)*multiplier) * multiplier
+	}
+	better := group.leases.Select(func(other *statev1.LeaseRecord) bool {
+		_, hasStudies := loads[other.Incarnation]
+		return !hasStudies && !other.Draining && cmp.Or(cmp.Compare(other.OtherLoad, lease.OtherLoad), cmp.Compare(getRank(other), getRank(lease))) < 0
+	})
+	return len(better) < maxSpareLeaseCount
+}
+
+func (group *Group) expireLeases() {
+	expired := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return lease.DeadlineMs <= group.nowMs })
+	for _, lease := range expired {
+		group.endLease(lease.Incarnation, stateExpired, "the aggregator's lease expired")
+	}
+	if len(expired) > 0 {
+		group.assignStudies()
+	}
+}
+
+func (group *Group) endLease(incarnation uint64, attemptState pomonav1.OutcomeState, reason string) {
+	group.leases.Delete(incarnation)
+	for _, study := range group.selectLeasedStudies(incarnation) {
+		group.abortUndecidedAttempt(study, attemptState, reason)
+		group.moveStudy(study, 0)
+	}
+}
+
+func (group *Group) selectLeasedStudies(incarnation uint64) []*statev1.StudyRecord {
+	return group.studies.Select(func(study *statev1.StudyRecord) bool { return study.Incarnation == incarnation })
+}
+
+func (group *Group) moveStudy(study *statev1.StudyRecord, incarnation uint64) {
+	study.Incarnation = incarnation
+	group.saveStudy(study)
+}
+
+func needsAggregator(study *statev1.StudyRecord) bool {
+	return study.State == studyRunning || study.CommittedRound != nil
+}
+
+// assignStudies gives each study that needs an aggregator to a lightly loaded one.
+func (group *Group) assignStudies() {
+	unassigned := group.studies.Select(func(study *statev1.StudyRecord) bool { return study.Incarnation == 0 && needsAggregator(study) })
+	if len(unassigned) == 0 {
+		return
+	}
+	loads := group.sumLoads()
+	for _, study := range unassigned {
+		if incarnation := group.selectAggregator(loads, study.Definition.Load); incarnation != 0 {
+			group.moveStudy(study, incarnation)
+			loads[incarnation] += study.Definition.Load
+		}
+	}
+}
+
+// rebalanceStudy moves a study if that strictly evens the load. It runs at a
+// release, when the new aggregator has the most time before the next round.
+func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
+	if study.Incarnation == 0 {
+		return
+	}
+	loads := group.sumLoads()
+	candidates := slices.DeleteFunc(group.listCandidates(), (*statev1.LeaseRecord).GetDefersMoves)
+	if len(candidates) == 0 {
+		return
+	}
+	if lease := findLeastLoaded(candidates, loads); getTotalLoad(lease, loads)+study.Definition.Load < getTotalLoad(group.leases.Get(study.Incarnation), loads) {
+		group.moveStudy(study, lease.Incarnation)
+	}
+}
+
+// sumLoads returns the load of this group's studies on each incarnation.
+func (group *Group) sumLoads() map[uint64]uint64 {
+	loads := map[uint64]uint64{}
+	for study := range group.studies.IterateUnordered() {
+		loads[study.Incarnation] += study.Definition.Load
+	}
+	return loads
+}
+
+// getTotalLoad returns an aggregator's load in all decision groups.
+func getTotalLoad(lease *statev1.LeaseRecord, loads map[uint64]uint64) uint64 {
+	return lease.OtherLoad + loads[lease.Incarnation]
+}
+
+// listCandidates returns the leases that accept studies. Each group starts from
+// a different offset, so that their choices among equals do not coincide.
+func (group *Group) listCandidates() []*statev1.LeaseRecord {
+	candidates := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return !lease.Draining })
+	offset := int(group.id) % max(len(candidates), 1)
+	return slices.Concat(candidates[offset:], candidates[:offset])
+}
+
+func findLeastLoaded(candidates []*statev1.LeaseRecord, loads map[uint64]uint64) *statev1.LeaseRecord {
+	return slices.MinFunc(candidates, func(left, right *statev1.LeaseRecord) int {
+		return cmp.Compare(getTotalLoad(left, loads), getTotalLoad(right, loads))
+	})
+}
+
+// selectAggregator returns the incarnation for an unassigned study, or 0. Totals
+// within studyLoad of the least count as equal: after a crash all groups choose at
+// once, and would otherwise choose the same aggregator.
+func (group *Group) selectAggregator(loads map[uint64]uint64, studyLoad uint64) uint64 {
+	candidates := group.listCandidates()
+	if len(candidates) == 0 {
+		return 0
+	}
+	maxLoad := getTotalLoad(findLeastLoaded(candidates, loads), loads) + studyLoad
+	candidates = slices.DeleteFunc(candidates, func(lease *statev1.LeaseRecord) bool { return getTotalLoad(lease, loads) > maxLoad })
+	return slices.MinFunc(candidates, func(left, right *statev1.LeaseRecord) int {
+		return cmp.Compare(loads[left.Incarnation], loads[right.Incarnation])
+	}).Incarnation
+}

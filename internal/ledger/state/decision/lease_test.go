@@ -1,0 +1,126 @@
+package decision
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// leaseModel renews leases as aggregators do, over groups whose studies all have load 1.
+type leaseModel struct {
+	groups       []*Group
+	incarnations []uint64
+	random       *rand.Rand
+	// acceptsUnstartedStudies sets accepts_unstarted_study in each renewal that does not defer moves.
+	acceptsUnstartedStudies bool
+}
+
+func newLeaseModel(t *testing.T, groupCount, aggregatorCount, studyCount int) *leaseModel {
+	model := &leaseModel{random: rand.New(rand.NewPCG(1, 2))}
+	for id := range groupCount {
+		group, err := Open(uint32(id), statestore.MemoryStore{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		model.groups = append(model.groups, group)
+	}
+	for range aggregatorCount {
+		model.incarnations = append(model.incarnations, model.random.Uint64())
+	}
+	model.renewLeases()
+	for index := range studyCount {
+		model.groups[model.random.IntN(groupCount)].saveStudy(&statev1.StudyRecord{State: studyRunning, CurrentRound: 1, Models: []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}}, Definition: &statev1.CreateStudy{Name: fmt.Sprint(index), Load: 1}})
+	}
+	return model
+}
+
+func (model *leaseModel) sumTotalLoads() map[uint64]uint64 {
+	totals := map[uint64]uint64{}
+	for _, group := range model.groups {
+		loads := group.sumLoads()
+		for _, incarnation := range model.incarnations {
+			totals[incarnation] += loads[incarnation]
+		}
+	}
+	return totals
+}
+
+// renewLeases gives every group the loads of one earlier moment, and returns the leases held.
+func (model *leaseModel) renewLeases() (heldCount int) {
+	totals, movingGroups := model.sumTotalLoads(), map[uint64]*Group{}
+	for _, incarnation := range model.incarnations {
+		held := slices.DeleteFunc(slices.Clone(model.groups), func(group *Group) bool { return group.leases.Get(incarnation) == nil })
+		if len(held) > 0 {
+			movingGroups[incarnation] = held[model.random.IntN(len(held))]
+		}
+	}
+	for _, group := range model.groups {
+		loads := group.sumLoads()
+		for _, incarnation := range model.incarnations {
+			group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{
+				Incarnation:           incarnation,
+				OtherLoad:             totals[incarnation] - loads[incarnation],
+				DefersMoves:           movingGroups[incarnation] != group,
+				AcceptsUnstartedStudy: model.acceptsUnstartedStudies && movingGroups[incarnation] == group,
+			}})
+		}
+		heldCount += group.leases.Len()
+	}
+	return heldCount
+}
+
+// releaseRounds releases a round of every study at the same moment.
+func (model *leaseModel) releaseRounds() {
+	for _, group := range model.groups {
+		for _, study := range group.studies.SelectAll() {
+			group.rebalanceStudy(study)
+		}
+	}
+}
+
+func (model *leaseModel) getMaxLoad() uint64 {
+	return slices.Max(slices.Collect(maps.Values(model.sumTotalLoads())))
+}
+
+func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
+	const groupCount, aggregatorCount, studyCount = 16, 30, 120
+	model := newLeaseModel(t, groupCount, aggregatorCount, studyCount)
+	convergeTo := func(event string, expectedMaxLoad uint64) {
+		model.renewLeases()
+		maxLoads := []uint64{model.getMaxLoad()}
+		for maxLoads[len(maxLoads)-1] > expectedMaxLoad {
+			model.renewLeases()
+			model.releaseRounds()
+			if maxLoads = append(maxLoads, model.getMaxLoad()); len(maxLoads) > 60 || maxLoads[len(maxLoads)-1] > maxLoads[len(maxLoads)-2] {
+				t.Fatalf("%s: the highest load by round is %v, expected it to fall to %d and never rise", event, maxLoads, expectedMaxLoad)
+			}
+		}
+		model.renewLeases()
+		heldCount := model.renewLeases()
+		t.Logf("%s: the highest load by round is %v, with %d leases", event, maxLoads, heldCount)
+		if maxHeldCount := studyCount + groupCount*maxSpareLeaseCount; heldCount > maxHeldCount {
+			t.Errorf("%s: %d leases are held, expected at most %d", event, heldCount, maxHeldCount)
+		}
+	}
+	convergeTo("start", 5)
+
+	for _, group := range model.groups {
+		group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{Incarnation: model.incarnations[0], Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED}})
+		if unassignedLoad := group.sumLoads()[0]; unassignedLoad > 0 {
+			t.Errorf("group %d has %d studies without an aggregator, expected 0", group.id, unassignedLoad)
+		}
+	}
+	model.incarnations = model.incarnations[1:]
+	convergeTo("one leaves", 5)
+
+	for range aggregatorCount + 1 {
+		model.incarnations = append(model.incarnations, model.random.Uint64())
+	}
+	convergeTo("doubled", 3)
+}

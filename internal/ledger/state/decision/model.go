@@ -1,0 +1,105 @@
+package decision
+
+import (
+	"slices"
+	"strings"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// MaxPinnedVersionCount bounds the versions that a study keeps beyond its retention rule.
+const MaxPinnedVersionCount = 1000
+
+func getLatestModel(study *statev1.StudyRecord) *statev1.ModelRecord {
+	return study.Models[len(study.Models)-1]
+}
+
+// findModel returns a retained version, or the latest if version is nil.
+func (group *Group) findModel(studyName string, version *uint64) (*statev1.StudyRecord, *statev1.ModelRecord, *statev1.DecisionResult) {
+	study, rejection := group.findStudy(studyName)
+	if rejection != nil {
+		return nil, nil, rejection
+	}
+	latest := getLatestModel(study)
+	if version == nil {
+		return study, latest, nil
+	}
+	position := slices.IndexFunc(study.Models, func(model *statev1.ModelRecord) bool { return model.Metadata.Version == *version })
+	if position < 0 {
+		return nil, nil, reject(apierror.NotFound, "version %d of study %q was not released or is no longer retained; the latest is %d", *version, studyName, latest.Metadata.Version)
+	}
+	return study, study.Models[position], nil
+}
+
+// deleteUnretainedModels keeps the latest RetainedVersionCount versions and the pinned ones.
+func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
+	firstRetainedPosition := len(study.Models) - int(study.Definition.RetainedVersionCount)
+	var retained []*statev1.ModelRecord
+	for position, model := range study.Models {
+		if position >= firstRetainedPosition || model.Metadata.Pinned {
+			retained = append(retained, model)
+		} else {
+			group.deleteBlobs(model.Weights, model.Survivors)
+		}
+	}
+	study.Models = retained
+}
+
+func (group *Group) pinModel(command *pomonav1.PinModelRequest) *statev1.DecisionResult {
+	study, model, rejection := group.findModel(command.Study, &command.Version)
+	if rejection != nil {
+		return rejection
+	}
+	if slices.Contains(study.RecentControlRequestIds, command.RequestId) {
+		return &statev1.DecisionResult{}
+	}
+	otherPinnedCount := 0
+	for _, other := range study.Models {
+		if other != model && other.Metadata.Pinned {
+			otherPinnedCount++
+		}
+	}
+	if command.Pinned && otherPinnedCount >= MaxPinnedVersionCount {
+		return reject(apierror.InvalidArgument, "study %q has its limit of %d pinned versions", command.Study, MaxPinnedVersionCount)
+	}
+	model.Metadata.Pinned = command.Pinned
+	study.RecentControlRequestIds = appendRequestID(study.RecentControlRequestIds, command.RequestId)
+	group.deleteUnretainedModels(study)
+	group.saveStudy(study)
+	return &statev1.DecisionResult{}
+}
+
+func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionResult {
+	study, model, rejection := group.findModel(query.Study, query.Version)
+	if rejection != nil {
+		return rejection
+	}
+	response := &pomonav1.GetModelResponse{Model: model.Metadata}
+	if query.IncludeOptimizerState {
+		if model != getLatestModel(study) {
+			return reject(apierror.Stale, "version %d of study %q is not the latest, so its optimizer state is deleted", model.Metadata.Version, query.Study)
+		}
+		response.OptimizerState = group.readBlob(study.OptimizerState)
+	}
+	if !query.MetadataOnly {
+		response.Weights = group.readBlob(model.Weights)
+	}
+	if query.IncludeSurvivors && !isEmptyBlob(model.Survivors) {
+		response.Survivors = strings.Split(strings.ToValidUTF8(string(group.readBlob(model.Survivors)), ""), "\n")
+	}
+	return &statev1.DecisionResult{Model: response}
+}
+
+func (group *Group) listModels(query *pomonav1.ListModelsRequest) *statev1.DecisionResult {
+	study, rejection := group.findStudy(query.Study)
+	if rejection != nil {
+		return rejection
+	}
+	response := &pomonav1.ListModelsResponse{}
+	for _, model := range study.Models {
+		response.Models = append(response.Models, model.Metadata)
+	}
+	return &statev1.DecisionResult{Models: response}
+}

@@ -1,0 +1,155 @@
+package decision
+
+import (
+	"bytes"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+const (
+	// MaxTransactionTimeoutMs is the longest that a direct transaction holds allowance.
+	MaxTransactionTimeoutMs = 30_000
+	// MaxUndecidedCount bounds the memory of abandoned direct transactions.
+	MaxUndecidedCount = 100_000
+)
+
+func (group *Group) openTransaction(command *statev1.OpenTransaction) *statev1.DecisionResult {
+	named := MakeTransactionSubject(command.Id)
+	if command.Id.GetKey() == "" {
+		return reject(apierror.InvalidArgument, "key is empty")
+	}
+	if existing, found := group.findTransaction(named); found {
+		if !bytes.Equal(existing.RequestDigest, command.RequestDigest) {
+			return reject(apierror.Conflict, "key %q was already used with a different request", command.Id.Key)
+		}
+		return describeTransaction(existing)
+	}
+	if command.TimeoutMs == 0 || command.TimeoutMs > MaxTransactionTimeoutMs {
+		return reject(apierror.InvalidArgument, "timeout is %d ms, expected 1 to %d", command.TimeoutMs, MaxTransactionTimeoutMs)
+	}
+	if rejection := validateShards(command.Shards); rejection != nil {
+		return rejection
+	}
+	if group.transactions.Len() >= MaxUndecidedCount {
+		return reject(apierror.Overloaded, "decision group %d has %d undecided transactions", group.id, group.transactions.Len())
+	}
+	return describeTransaction(group.addTransaction(&pomonav1.Outcome{
+		Subject:        &pomonav1.Outcome_Transaction{Transaction: command.Id},
+		OpenTimeUnixMs: command.WallTimeUnixMs,
+		CostUnits:      command.CostUnits,
+	}, command.RequestDigest, command.Shards, command.TimeoutMs))
+}
+
+// openAttempt starts the next attempt of a study's current round, and aborts
+// the previous one if it is undecided. So at most one attempt of a study is
+// undecided at any time, and at most one attempt of a round commits.
+func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionResult {
+	request := command.Request
+	study, rejection := group.findStudy(request.GetStudy())
+	if rejection == nil {
+		rejection = validateShards(command.Shards)
+	}
+	switch {
+	case rejection != nil:
+		return rejection
+	case study.State != studyRunning:
+		return rejectNotRunning(study)
+	case study.Incarnation == 0 || study.Incarnation != request.GetIncarnation():
+		return reject(apierror.NotLeaseHolder, "incarnation %#x does not hold the lease of study %q", request.GetIncarnation(), request.GetStudy())
+	case study.CommittedRound != nil:
+		return reject(apierror.Stale, "round %d of study %q is charged and must be released first", study.CurrentRound, request.Study)
+	case request.Slot != 0 && request.Slot == study.ChargedSlot:
+		return reject(apierror.Stale, "slot %d of study %q already has a charged round", request.Slot, request.Study)
+	}
+
+	transaction := group.findUndecidedAttempt(study)
+	if transaction == nil || study.OpenRequestId != request.RequestId {
+		if slices.Contains(study.RecentOpenRequestIds, request.RequestId) {
+			return reject(apierror.Stale, "the attempt that request_id %#x opened has ended", request.RequestId)
+		}
+		group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")
+		costUnits, isExhausted := applySpendLimits(command.CostUnits, study.SpentUnits, command.SpendLimitUnits)
+		if isExhausted {
+			group.changeStudyState(study, studyPaused, "another round would exceed max_allowance_share under every policy")
+			return rejectNotRunning(study)
+		}
+		study.LatestAttempt++
+		study.OpenRequestId, study.Epoch, study.Slot = request.RequestId, command.Epoch, request.Slot
+		study.RecentOpenRequestIds = appendRequestID(study.RecentOpenRequestIds, request.RequestId)
+		group.saveStudy(study)
+		transaction = group.addTransaction(&pomonav1.Outcome{
+			Subject:        &pomonav1.Outcome_Attempt{Attempt: getLatestAttemptID(study)},
+			OpenTimeUnixMs: command.WallTimeUnixMs,
+			CostUnits:      costUnits,
+		}, nil, command.Shards, command.TimeoutMs)
+	}
+	result := describeTransaction(transaction)
+	result.OpenedAttempt = &pomonav1.OpenAttemptResponse{
+		Attempt: transaction.Outcome.GetAttempt(),
+		Epoch:   study.Epoch,
+		Model:   getLatestModel(study).Metadata,
+	}
+	return result
+}
+
+// applySpendLimits zeroes the cost, which denies the patients, of each policy
+// under which the study would pass its limit. isExhausted reports that the
+// limits deny every policy.
+func applySpendLimits(costUnits, spentUnits, limitUnits []uint64) (limitedUnits []uint64, isExhausted bool) {
+	if len(limitUnits) == 0 {
+		return costUnits, false
+	}
+	limitedUnits = make([]uint64, len(costUnits))
+	isExhausted = true
+	for policyID, cost := range costUnits {
+		limit, spent := getUnits(limitUnits, policyID), getUnits(spentUnits, policyID)
+		if spent <= limit && cost <= limit-spent {
+			limitedUnits[policyID] = cost
+			isExhausted = false
+		}
+	}
+	return limitedUnits, isExhausted
+}
+
+// getUnits reads a list by policy ID. Policies created after the list have zero.
+func getUnits(unitsByPolicy []uint64, policyID int) uint64 {
+	if policyID >= len(unitsByPolicy) {
+		return 0
+	}
+	return unitsByPolicy[policyID]
+}
+
+func validateShards(shards []uint32) *statev1.DecisionResult {
+	for position, shard := range shards {
+		if shard >= patient.MaxShardCount || position > 0 && shard <= shards[position-1] {
+			return reject(apierror.InvalidArgument, "shards[%d] is %d, expected ascending values below %d", position, shard, patient.MaxShardCount)
+		}
+	}
+	return nil
+}
+
+// addTransaction opens a transaction on those of shards whose queue has room.
+// Leaving a shard out bounds its queue however long it is down.
+func (group *Group) addTransaction(outcome *pomonav1.Outcome, requestDigest []byte, shards []uint32, timeoutMs uint64) *statev1.TransactionRecord {
+	outcome.State = stateOpen
+	transaction := &statev1.TransactionRecord{
+		Outcome:       outcome,
+		Reservation:   &statev1.Reservation{Sequence: group.nextSequence, CostUnits: outcome.CostUnits},
+		RequestDigest: requestDigest,
+		OpenMs:        group.nowMs,
+		DeadlineMs:    group.nowMs + timeoutMs,
+	}
+	for _, shard := range shards {
+		if !group.queues[shard].isFull() {
+			transaction.Reservation.Shards = append(transaction.Reservation.Shards, shard)
+		}
+	}
+	group.undecided[group.nextSequence] = struct{}{}
+	group.nextSequence++
+	group.transactions.Set(makeSubjectKey(outcome), transaction)
+	return transaction
+}

@@ -1,0 +1,132 @@
+package decision
+
+import (
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+const (
+	// MaxQueueLength is how many unconfirmed decisions a shard may have before
+	// new transactions leave it out.
+	MaxQueueLength = 200_000
+	// maxSettlementLength and maxSettlementBytes keep a Settle command near 1 MB.
+	maxSettlementLength = 4096
+	maxSettlementBytes  = 1 << 20
+)
+
+// shardQueue holds one shard's unconfirmed decisions, of which the first has position cursor.
+type shardQueue struct {
+	cursor              uint64
+	decisions           []*statev1.ShardDecision
+	decisionsBySequence map[uint64]*statev1.ShardDecision
+	// The store has the positions from storedCursor up to, and not including, storedEnd.
+	storedCursor, storedEnd uint64
+}
+
+// getEnd returns the position of the next decision.
+func (queue *shardQueue) getEnd() uint64 { return queue.cursor + uint64(len(queue.decisions)) }
+
+func (queue *shardQueue) isFull() bool { return len(queue.decisions) >= MaxQueueLength }
+
+// addDecision does not modify decision, which other queues may share.
+func (queue *shardQueue) addDecision(decision *statev1.ShardDecision) {
+	if queue.decisionsBySequence == nil {
+		queue.decisionsBySequence = map[uint64]*statev1.ShardDecision{}
+	}
+	queue.decisionsBySequence[decision.Sequence] = decision
+	queue.decisions = append(queue.decisions, decision)
+}
+
+// advanceCursor discards the decisions before cursor, which must not be past the end.
+func (queue *shardQueue) advanceCursor(cursor uint64) {
+	for ; queue.cursor < cursor; queue.cursor++ {
+		delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
+		queue.decisions[0] = nil
+		queue.decisions = queue.decisions[1:]
+	}
+}
+
+// GetPendingCursors maps each shard that has unconfirmed decisions to its cursor.
+func (group *Group) GetPendingCursors() map[uint32]uint64 {
+	cursorsByShard := map[uint32]uint64{}
+	for shard := range group.queues {
+		if queue := &group.queues[shard]; len(queue.decisions) > 0 {
+			cursorsByShard[uint32(shard)] = queue.cursor
+		}
+	}
+	return cursorsByShard
+}
+
+// confirmSettlement discards the decisions that shards have durably applied.
+func (group *Group) confirmSettlement(command *statev1.ConfirmSettlement) *statev1.DecisionResult {
+	if rejection := group.validateCursors(command.Cursors); rejection != nil {
+		return rejection
+	}
+	for _, confirmed := range command.Cursors {
+		group.queues[confirmed.Shard].advanceCursor(confirmed.Cursor)
+	}
+	return &statev1.DecisionResult{}
+}
+
+func (group *Group) validateCursors(cursors []*statev1.ShardCursor) *statev1.DecisionResult {
+	for _, cursor := range cursors {
+		if cursor.Shard >= patient.MaxShardCount || cursor.Cursor > group.queues[cursor.Shard].getEnd() {
+			return reject(apierror.InvalidArgument, "cursor %d of shard %d is past the end of its queue", cursor.Cursor, cursor.Shard)
+		}
+	}
+	return nil
+}
+
+// getSettlements accepts a cursor past the end of a queue, because a replica
+// may lag behind the leader that delivered the decisions.
+func (group *Group) getSettlements(query *statev1.GetSettlements) *statev1.DecisionResult {
+	result := &statev1.DecisionResult{}
+	for _, cursor := range query.Cursors {
+		if settle := group.GetSettlement(cursor.Shard, cursor.Cursor); settle != nil {
+			result.Settlements = append(result.Settlements, &statev1.Settlement{Shard: cursor.Shard, Settle: settle})
+		}
+	}
+	return result
+}
+
+// GetSettlement returns the next command for a shard that has applied the
+// decisions before cursor, or nil if there are no others. The caller must not
+// modify its decisions.
+func (group *Group) GetSettlement(shard uint32, cursor uint64) *statev1.Settle {
+	if shard >= patient.MaxShardCount {
+		return nil
+	}
+	queue := &group.queues[shard]
+	firstPosition := max(cursor, queue.cursor)
+	if firstPosition >= queue.getEnd() {
+		return nil
+	}
+	settle := &statev1.Settle{DecisionGroup: group.id, FirstPosition: firstPosition, FloorSequence: group.floorSequence}
+	for position, sizeBytes := firstPosition, 0; position < min(queue.getEnd(), firstPosition+maxSettlementLength) && sizeBytes < maxSettlementBytes; position++ {
+		decision := queue.decisions[position-queue.cursor]
+		settle.Decisions = append(settle.Decisions, decision)
+		sizeBytes += len(decision.UnchargedPatientSet) + 8*len(decision.CostUnits)
+	}
+	return settle
+}
+
+// resolveHolds lets a budget read report a hold as charged or released as soon
+// as it is decided, whether or not its shard has settled it.
+func (group *Group) resolveHolds(query *statev1.ResolveHolds) *statev1.DecisionResult {
+	queue := &group.queues[patient.GetShard(query.PatientIndex)]
+	result := &statev1.DecisionResult{}
+	for _, sequence := range query.Sequences {
+		resolution := &statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}
+		if group.isUndecided(sequence) {
+			resolution.State = statev1.HoldState_HOLD_STATE_UNDECIDED
+		} else if decision := queue.decisionsBySequence[sequence]; decision != nil {
+			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
+			if !patient.OpenPackedSet(decision.UnchargedPatientSet).Contains(query.PatientIndex) {
+				resolution.ChargedUnits = getUnits(decision.CostUnits, int(query.PolicyId))
+			}
+		}
+		result.Resolutions = append(result.Resolutions, resolution)
+	}
+	return result
+}

@@ -1,0 +1,144 @@
+package decision
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// This file takes a round from its commit to its release or failure. Nothing is
+// refunded from the commit on, because the trustees may have opened the sum.
+
+func (group *Group) recordRoundCommit(study *statev1.StudyRecord, round *statev1.RoundCommit, costUnits []uint64) {
+	spentUnits := make([]uint64, max(len(study.SpentUnits), len(costUnits)))
+	for policyID := range spentUnits {
+		spent := getUnits(study.SpentUnits, policyID)
+		spentUnits[policyID] = spent + min(getUnits(costUnits, policyID), math.MaxUint64-spent)
+	}
+	study.CommittedRound, study.SpentUnits, study.ChargedSlot = round, spentUnits, study.Slot
+	group.saveStudy(study)
+}
+
+// getSealedSumBlobs returns the blobs that are deleted when the round ends.
+func getSealedSumBlobs(round *statev1.RoundCommit) []*statev1.Blob {
+	blobs := []*statev1.Blob{round.GetMaskedSum(), round.GetUnmaskingRecord()}
+	for _, staged := range round.GetPackages() {
+		blobs = append(blobs, staged.Package)
+	}
+	return blobs
+}
+
+// getCommittedRound is the gate: trustees reveal only what it returns.
+func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1.DecisionResult {
+	study, rejection := group.findStudy(query.Request.GetStudy())
+	if rejection != nil {
+		return rejection
+	}
+	round := study.CommittedRound
+	if round == nil || study.CurrentRound != query.Request.GetRound() {
+		return reject(apierror.Stale, "round %d of study %q is not between its commit and its release", query.Request.GetRound(), study.Definition.Name)
+	}
+	sealedSum := &pomonav1.SealedSum{UnmaskingRecord: group.readBlob(round.UnmaskingRecord)}
+	if query.Trustee == "" {
+		sealedSum.MaskedSum = group.readBlob(round.MaskedSum)
+	}
+	for _, staged := range round.Packages {
+		if query.Trustee == "" || query.Trustee == staged.Trustee {
+			sealedSum.Packages = append(sealedSum.Packages, &pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)})
+		}
+	}
+	return &statev1.DecisionResult{CommittedRound: &pomonav1.GetCommittedRoundResponse{
+		Attempt: getLatestAttemptID(study), Certificate: round.Certificate, SealedSum: sealedSum,
+	}}
+}
+
+// releaseModel makes the committed round's model readable. The first release
+// wins, so one charge yields one model.
+func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.DecisionResult {
+	study, result := group.findPendingRound(command.Attempt, stateModelReleased)
+	if result != nil {
+		return result
+	}
+	if rejection := group.checkStaged(command.Weights, command.OptimizerState); rejection != nil {
+		return rejection
+	}
+	group.claimBlobs(command.Weights, command.OptimizerState)
+	group.deleteBlobs(study.OptimizerState)
+	study.OptimizerState = command.OptimizerState
+	study.Models = append(study.Models, &statev1.ModelRecord{
+		Metadata: &pomonav1.ModelVersion{
+			Version: study.CurrentRound, Sha256: command.WeightsSha256, SizeBytes: command.Weights.GetSizeBytes(), SumSha256: command.SumSha256,
+			Evaluation: command.Evaluation,
+		},
+		Weights:   command.Weights,
+		Survivors: study.CommittedRound.Survivors,
+	})
+	group.deleteUnretainedModels(study)
+	result = group.endRound(study, func(outcome *pomonav1.Outcome) {
+		outcome.State, outcome.ModelSha256, outcome.Evaluation = stateModelReleased, command.WeightsSha256, command.Evaluation
+		outcome.Timings = command.Timings
+	})
+	group.rebalanceStudy(study)
+	return result
+}
+
+func (group *Group) failRound(command *pomonav1.FailRoundRequest) *statev1.DecisionResult {
+	study, result := group.findPendingRound(command.Attempt, stateFailed)
+	if result != nil {
+		return result
+	}
+	group.deleteBlobs(study.CommittedRound.Survivors)
+	result = group.endRound(study, func(outcome *pomonav1.Outcome) {
+		outcome.State, outcome.Reason, outcome.Detail = stateFailed, command.Reason, command.Detail
+	})
+	if study.State == studyRunning {
+		group.changeStudyState(study, studyPaused, "a charged round could not be unmasked")
+	}
+	return result
+}
+
+// findPendingRound returns the study whose committed round is attempt.
+// Otherwise it returns the command's result, which is a success if the attempt
+// has already reached finalState.
+func (group *Group) findPendingRound(attempt *pomonav1.AttemptID, finalState pomonav1.OutcomeState) (*statev1.StudyRecord, *statev1.DecisionResult) {
+	study, rejection := group.findStudy(attempt.GetStudy())
+	if rejection != nil {
+		return nil, rejection
+	}
+	if study.CommittedRound != nil && proto.Equal(attempt, getLatestAttemptID(study)) {
+		return study, nil
+	}
+	named := MakeAttemptSubject(attempt)
+	transaction, _ := group.findTransaction(named)
+	switch {
+	case transaction.Reservation != nil:
+		return nil, reject(apierror.Stale, "%s is not committed", describeSubject(named))
+	case transaction.Outcome.GetState() == finalState:
+		return nil, describeTransaction(transaction)
+	default:
+		return nil, group.rejectEnded(named)
+	}
+}
+
+// endRound records how the committed round ended, and moves on to the next.
+func (group *Group) endRound(study *statev1.StudyRecord, updateOutcome func(*pomonav1.Outcome)) *statev1.DecisionResult {
+	record := group.findHistory(MakeAttemptSubject(getLatestAttemptID(study)))
+	updateOutcome(record.Outcome)
+	group.appendHistory(record)
+	group.deleteBlobs(getSealedSumBlobs(study.CommittedRound)...)
+
+	study.CommittedRound, study.LatestAttempt = nil, 0
+	study.CurrentRound++
+	if study.CurrentRound > study.Definition.RoundCount && study.State != studyStopped {
+		study.State, study.StateReason = studyComplete, ""
+	}
+	if !needsAggregator(study) {
+		study.Incarnation = 0
+	}
+	group.saveStudy(study)
+	return &statev1.DecisionResult{Outcome: record.Outcome}
+}

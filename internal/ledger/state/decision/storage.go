@@ -1,0 +1,152 @@
+package decision
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// The key space of a decision group, format version 1. Integers are big-endian.
+// History records and chunks are read from the store when they are needed; the
+// rest is also held in memory.
+//
+//	"#"                     DecisionGroupRecord
+//	"t" subject key         TransactionRecord
+//	"q" shard:1 position:7  QueuedDecisionRecord
+//	"s" study name          StudyRecord
+//	"l" incarnation:8       LeaseRecord
+//	"b" blob ID:8           StagedBlobRecord
+//	"c" blob ID:8 chunk:4   the chunk's bytes
+//	"h" position:8          AuditRecord
+//	"i" subject key         the key of the subject's latest AuditRecord
+const (
+	formatVersion = 1
+
+	headerKey          = "#"
+	queuePrefix        = 'q'
+	chunkPrefix        = 'c'
+	historyPrefix      = 'h'
+	subjectIndexPrefix = 'i'
+)
+
+var (
+	transactionCodec = statestore.NewMessageCodec('t', statestore.AppendStringKey,
+		func(row *statev1.TransactionRecord) string { return makeSubjectKey(row.Outcome) })
+	studyCodec = statestore.NewMessageCodec('s', statestore.AppendStringKey,
+		func(row *statev1.StudyRecord) string { return row.Definition.GetName() })
+	leaseCodec = statestore.NewMessageCodec('l', statestore.AppendIntegerKey,
+		func(row *statev1.LeaseRecord) uint64 { return row.Incarnation })
+	stagedBlobCodec = statestore.NewMessageCodec('b', statestore.AppendIntegerKey,
+		func(row *statev1.StagedBlobRecord) uint64 { return row.Blob.GetId() })
+)
+
+// Open loads the decision group with the given number from store, which is
+// empty for a new group.
+func Open(id uint32, store statestore.Store) (*Group, error) {
+	group := &Group{id: id, store: store, undecided: map[uint64]struct{}{}}
+	if err := group.load(); err != nil {
+		return nil, fmt.Errorf("open decision group %d: %w", id, err)
+	}
+	return group, nil
+}
+
+func (group *Group) load() error {
+	header := &statev1.DecisionGroupRecord{FormatVersion: formatVersion}
+	if encoded, found := group.store.Get([]byte(headerKey)); found {
+		if err := proto.Unmarshal(encoded, header); err != nil {
+			return fmt.Errorf("decode the header: %w", err)
+		}
+	}
+	if header.FormatVersion != formatVersion {
+		return fmt.Errorf("format version is %d, and this release reads %d", header.FormatVersion, formatVersion)
+	}
+	var tableErrors [5]error
+	group.transactions, tableErrors[0] = statestore.OpenTable(group.store, transactionCodec)
+	tableErrors[1] = group.loadQueues(header.Cursors)
+	group.studies, tableErrors[2] = statestore.OpenTable(group.store, studyCodec)
+	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
+	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
+	if err := errors.Join(tableErrors[:]...); err != nil {
+		return err
+	}
+
+	group.nowMs = header.NowMs
+	group.historyLength, group.historyHeadSHA256 = header.HistoryLength, header.HistoryHeadSha256
+	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
+	for transaction := range group.transactions.IterateUnordered() {
+		sequence := transaction.Reservation.GetSequence()
+		group.undecided[sequence] = struct{}{}
+		group.floorSequence = min(group.floorSequence, sequence)
+	}
+	return nil
+}
+
+func (group *Group) loadQueues(cursors []*statev1.ShardCursor) (err error) {
+	for _, confirmed := range cursors {
+		group.queues[uint8(confirmed.Shard)] = shardQueue{cursor: confirmed.Cursor, storedCursor: confirmed.Cursor, storedEnd: confirmed.Cursor}
+	}
+	group.store.Scan([]byte{queuePrefix}, []byte{queuePrefix + 1}, func(key, encoded []byte) bool {
+		var record statev1.QueuedDecisionRecord
+		if proto.Unmarshal(encoded, &record) != nil || record.Decision == nil || record.Position != group.queues[uint8(record.Shard)].getEnd() {
+			err = fmt.Errorf("the queued decision at key %q is corrupt or out of sequence", key)
+			return false
+		}
+		queue := &group.queues[uint8(record.Shard)]
+		queue.addDecision(record.Decision)
+		queue.storedEnd++
+		return true
+	})
+	return err
+}
+
+func makeQueueKey(shard uint32, position uint64) []byte {
+	return statestore.AppendIntegerKey([]byte{queuePrefix}, uint64(shard)<<56|position)
+}
+
+// flushQueue never encodes a decision that was queued and confirmed between two flushes.
+func (group *Group) flushQueue(shard uint32) {
+	queue := &group.queues[shard]
+	for position := queue.storedCursor; position < min(queue.storedEnd, queue.cursor); position++ {
+		group.store.Delete(makeQueueKey(shard, position))
+	}
+	for position := max(queue.storedEnd, queue.cursor); position < queue.getEnd(); position++ {
+		record := &statev1.QueuedDecisionRecord{Shard: shard, Position: position, Decision: queue.decisions[position-queue.cursor]}
+		group.store.Set(makeQueueKey(shard, position), statestore.Marshal(record))
+	}
+	queue.storedCursor, queue.storedEnd = queue.cursor, queue.getEnd()
+}
+
+// Flush writes the header, and the rows that changed since the previous flush.
+func (group *Group) Flush() {
+	header := &statev1.DecisionGroupRecord{
+		FormatVersion:     formatVersion,
+		NowMs:             group.nowMs,
+		NextSequence:      group.nextSequence,
+		HistoryLength:     group.historyLength,
+		HistoryHeadSha256: group.historyHeadSHA256,
+	}
+	for shard := range group.queues {
+		group.flushQueue(uint32(shard))
+		if cursor := group.queues[shard].cursor; cursor > 0 {
+			header.Cursors = append(header.Cursors, &statev1.ShardCursor{Shard: uint32(shard), Cursor: cursor})
+		}
+	}
+	group.store.Set([]byte(headerKey), statestore.Marshal(header))
+	group.transactions.Flush()
+	group.studies.Flush()
+	group.leases.Flush()
+	group.stagedBlobs.Flush()
+}
+
+// mustGet reads a key that the group's own state refers to.
+func (group *Group) mustGet(key []byte) []byte {
+	value, found := group.store.Get(key)
+	if !found {
+		panic(fmt.Sprintf("decision group %d: the store has lost key %q", group.id, key))
+	}
+	return value
+}

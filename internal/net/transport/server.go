@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/callmux"
+)
+
+const (
+	// handshakeTimeout also bounds the reading of an HTTP/1.1 request's header.
+	handshakeTimeout = 20 * time.Second
+	// requestTimeout bounds reading a request's body, and separately handling it and writing the
+	// response. A streaming handler can extend both with http.ResponseController.
+	requestTimeout = 10 * time.Minute
+	// serverIdleTimeout exceeds clientIdleTimeout, so a client never reuses a connection that the
+	// server is closing.
+	serverIdleTimeout      = clientIdleTimeout + time.Minute
+	serverPingTimeout      = 30 * time.Second
+	defaultShutdownTimeout = 2 * time.Second
+
+	maxHeaderBytes       = 32 << 10
+	maxConcurrentStreams = 16 << 10
+
+	// A 16 MiB window fills 3 Gbit/s at a 40 ms round trip. Buffers grow only with unread data.
+	streamWindowBytes     = 16 << 20
+	connectionWindowBytes = 64 << 20
+	// maxFrameBytes bounds each connection's read buffer and the delay of a ping behind one frame.
+	maxFrameBytes = 128 << 10
+)
+
+// ServerOptions configure a Server. Identity, Handler and Permissions are required.
+type ServerOptions struct {
+	Identity *identity.Identity
+	// Handler receives only authorized requests. GetPrincipal gives their sender.
+	Handler     http.Handler
+	Permissions Permissions
+	// Hospital, if set, denies every request of a principal that does not belong to it.
+	Hospital string
+	// MaxBodyBytes bounds a request's body. The default is MaxMessageBytes plus framing.
+	MaxBodyBytes int64
+	// ShutdownTimeout is how long requests in progress may take once Serve's context has ended.
+	// The default is 2 s.
+	ShutdownTimeout time.Duration
+	// Logger receives failed handshakes and handler panics. The default is slog.Default().
+	Logger *slog.Logger
+}
+
+// Server serves callmux, HTTP/2 and HTTP/1.1 on one port to authenticated, authorized peers.
+type Server struct {
+	listener        net.Listener
+	httpServer      *http.Server
+	shutdownTimeout time.Duration
+}
+
+// Listen binds the TCP address. The caller must then call Serve or Close.
+func Listen(address string, options ServerOptions) (*Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(options.Logger, slog.Default())
+	server := &Server{
+		listener:        tlsListener{listener, options.Identity},
+		shutdownTimeout: cmp.Or(options.ShutdownTimeout, defaultShutdownTimeout),
+		httpServer: &http.Server{
+			Handler:           newAuthorizer(options.Permissions, options.Hospital, cmp.Or(options.MaxBodyBytes, MaxMessageBytes+1024), options.Handler),
+			ReadHeaderTimeout: handshakeTimeout,
+			ReadTimeout:       requestTimeout,
+			WriteTimeout:      requestTimeout,
+			IdleTimeout:       serverIdleTimeout,
+			MaxHeaderBytes:    maxHeaderBytes,
+			ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+				return context.WithValue(ctx, peerConnKey{}, conn.(*tls.Conn).NetConn())
+			},
+			DisableGeneralOptionsHandler: true,
+			HTTP2: &http.HTTP2Config{
+				MaxConcurrentStreams:          maxConcurrentStreams,
+				MaxReadFrameSize:              maxFrameBytes,
+				MaxReceiveBufferPerStream:     streamWindowBytes,
+				MaxReceiveBufferPerConnection: connectionWindowBytes,
+				SendPingTimeout:               serverPingTimeout,
+				PingTimeout:                   serverPingTimeout,
+				WriteByteTimeout:              serverPingTimeout,
+			},
+		},
+	}
+	server.addCallmux(logger)
+	return server, nil
+}
+
+func (server *Server) addCallmux(logger *slog.Logger) {
+	draining, startDraining := context.WithCancel(context.Background())
+	calls := &callmux.Server{Draining: draining, IdleTimeout: serverIdleTimeout, WriteTimeout: serverPingTimeout, Logger: logger}
+	httpServer := server.httpServer
+	httpServer.RegisterOnShutdown(startDraining)
+	// With TLSNextProto set, HTTP/2 is off unless it is named.
+	httpServer.Protocols = new(http.Protocols)
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		callmux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			calls.ServeConn(httpServer.ConnContext(context.Background(), conn), conn, httpServer.Handler)
+		},
+	}
+}
+
+// GetAddress returns the bound host:port.
+func (server *Server) GetAddress() string { return server.listener.Addr().String() }
+
+// Serve handles requests until ctx ends. It then stops accepting, waits up to ShutdownTimeout for
+// requests in progress, closes all connections except hijacked ones, and returns nil.
+func (server *Server) Serve(ctx context.Context) error {
+	serveResult := make(chan error, 1)
+	go func() { serveResult <- server.httpServer.Serve(server.listener) }()
+	select {
+	case err := <-serveResult:
+		server.Close()
+		if errors.Is(err, http.ErrServerClosed) {
+			return nil
+		}
+		return fmt.Errorf("serve %s: %w", server.GetAddress(), err)
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), server.shutdownTimeout)
+	defer cancel()
+	// Shutdown fails when requests outlast the timeout, and Close then cancels them.
+	_ = server.httpServer.Shutdown(shutdownCtx)
+	server.Close()
+	<-serveResult
+	return nil
+}
+
+// Close releases the port and closes all connections except hijacked ones, without waiting.
+func (server *Server) Close() {
+	// Either call fails only if the listener is already closed.
+	_ = server.httpServer.Close()
+	_ = server.listener.Close()
+}
+
+// tlsListener gives each connection its own TLS configuration, so that the handshake's result is
+// stored with the connection and no request repeats the verification.
+type tlsListener struct {
+	net.Listener
+	local *identity.Identity
+}
+
+func (listener tlsListener) Accept() (net.Conn, error) {
+	tcpConn, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	conn := &peerConn{Conn: newRawSocket(tcpConn)}
+	return tls.Server(conn, newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
+		return conn.verifyPeer(listener.local.ManifestStore, state)
+	})), nil
+}

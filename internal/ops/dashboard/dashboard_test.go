@@ -1,0 +1,156 @@
+package dashboard
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func checkEqual[Value any](t *testing.T, name string, actual, expected Value) {
+	t.Helper()
+	if difference := cmp.Diff(expected, actual, cmpopts.EquateApprox(1e-9, 0)); difference != "" {
+		t.Errorf("%s differs (-expected +actual):\n%s", name, difference)
+	}
+}
+
+func TestDataRequiresTheTokenAndALoopbackHost(t *testing.T) {
+	t.Parallel()
+	server, _ := startServer(t, &fakeLedger{text: "confidential", studyCount: 1}, operator)
+	address, authorization := server.listener.Addr().String(), "Bearer "+server.token
+	checkEqual(t, "address", address, "127.0.0.1:"+server.port)
+	for _, testCase := range []struct {
+		method, path, host, authorization string
+		expectedStatusCode                int
+	}{
+		{"GET", "/api/snapshot", address, authorization, http.StatusOK},
+		{"GET", "/api/snapshot", "localhost:" + server.port, authorization, http.StatusOK},
+		{"GET", "/api/snapshot", address, "", http.StatusUnauthorized},
+		{"GET", "/api/snapshot", address, authorization[:len(authorization)-1], http.StatusUnauthorized},
+		{"GET", "/api/snapshot", "rebound.example:" + server.port, authorization, http.StatusMisdirectedRequest},
+		{"GET", "/", "rebound.example:" + server.port, "", http.StatusMisdirectedRequest},
+		{"OPTIONS", "/api/snapshot", address, "", http.StatusMethodNotAllowed},
+		{"GET", "/", address, "", http.StatusOK},
+		{"GET", "/server.go", address, "", http.StatusNotFound},
+	} {
+		request := testutil.Must(http.NewRequestWithContext(t.Context(), testCase.method, "http://"+address+testCase.path, nil))
+		request.Host = testCase.host
+		request.Header.Set("Authorization", testCase.authorization)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body := string(testutil.Must(io.ReadAll(response.Body)))
+		response.Body.Close()
+		isDataExpected := testCase.expectedStatusCode == http.StatusOK && testCase.path != "/"
+		if response.StatusCode != testCase.expectedStatusCode || strings.Contains(body, "confidential") != isDataExpected || strings.Contains(body, server.token) {
+			t.Errorf("%+v: status is %d with body %.100q", testCase, response.StatusCode, body)
+		}
+		if !strings.HasPrefix(response.Header.Get("Content-Security-Policy"), "default-src 'none'") || response.Header.Get("Access-Control-Allow-Origin") != "" {
+			t.Errorf("%+v: header is %v, expected a Content-Security-Policy and no CORS", testCase, response.Header)
+		}
+	}
+}
+
+func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "study", studyCount: 1}
+	collector := newCollector(ledger, operator)
+	first := collector.collectSnapshot(t.Context())
+	// The latest 60 attempts are rounds 17 to 70, and 6 refusals.
+	checkEqual(t, "round, refusal and call counts", []int{first.Overhead.RoundCount, len(first.Refusals), int(ledger.attemptCallCount.Load())}, []int{54, 6, 1})
+	checkEqual(t, "median and 99th percentile", []uint32{first.Overhead.MedianMs, first.Overhead.P99Ms}, []uint32{53, 80})
+	checkEqual(t, "newest refusal", first.Refusals[0], refusalRow{70 * 30_000, "study-000", 70, 1, "aborted", "study", "study"})
+
+	collector.collectSnapshot(t.Context())
+	checkEqual(t, "calls while no attempt has ended", ledger.attemptCallCount.Load(), 1)
+	ledger.extraRoundCount.Store(1)
+	next := collector.collectSnapshot(t.Context())
+	checkEqual(t, "calls after a release", ledger.attemptCallCount.Load(), 2)
+	checkEqual(t, "study", next.Studies[0], studyRow{"study-000", "study", "upload", "study", 72, 1000, 1, "study", fakeChargedCount, new(uint32(81))})
+	checkEqual(t, "refusal count", len(next.Refusals), 6)
+}
+
+func TestForecastAndMissingShard(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "standard", studyCount: 3}
+	policy := newCollector(ledger, operator).collectSnapshot(t.Context()).Allowance[0]
+	checkEqual(t, "patient and exhausted counts", []uint64{policy.PatientCount, policy.ExhaustedCount}, []uint64{14_000_000, fakeShardCount * fakeCostUnits})
+	// Three studies spend 10 units a second of a patient in all of them, and charge a quarter of the patients.
+	checkEqual(t, "forecast", policy.Forecast, []forecastRow{{10, 36e6, 9e6}, {50, 196e6, 49e6}, {90, 356e6, 89e6}})
+
+	ledger.isShardDown.Store(true)
+	collector := newCollector(ledger, operator)
+	for range 2 {
+		checkEqual(t, "warnings", collector.collectSnapshot(t.Context()).Warnings, []string{"Remaining allowance omits the patients of 1 of 2 shards, which did not answer."})
+	}
+}
+
+// TestEachRoleSeesOnlyItsShare takes a study through each stage on a real ledger.
+func TestEachRoleSeesOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), ledgertest.Start(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1})
+	admin, aggregator := cluster.NewClient("operator/admin"), cluster.NewClient("aggregator/first")
+	testutil.Must(admin.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
+	indexes := testutil.Must(admin.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens([]patient.Token{{1}, {2}, {3}})})).PatientIndexes
+	weights := testutil.Must(client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{4}}})).EncodeSafetensors()
+	hash := sha256.Sum256(weights)
+	testutil.Must(cluster.NewClient("researcher/owner").CreateStudy(ctx, &pomonav1.CreateStudyRequest{InitialWeights: weights, Spec: &pomonav1.StudySpec{
+		Name: "heart", Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}}, InitialWeightsSha256: hash[:], RoundCount: 10,
+		ClipNorm: 1, NoiseMultiplier: 5, MaxCohortSize: 1000, ClientCount: 10, Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
+	}}))
+	viewer := newCollector(admin, operator)
+	checkStage := func(expected string) {
+		t.Helper()
+		testutil.Must(aggregator.RenewLease(ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1, Address: cluster.Addresses[0]}))
+		checkEqual(t, "stage", viewer.collectSnapshot(ctx).Studies[0].Stage, expected)
+	}
+	checkStage("waiting")
+	attempt := testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1})).Attempt
+	checkStage("join")
+	testutil.Must(aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: "too few joined", Detail: "2 clients"}))
+	checkStage("waiting")
+	attempt = testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 2})).Attempt
+	testutil.Must(aggregator.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes[:2]...))}))
+	checkStage("upload")
+	testutil.Must(aggregator.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
+		Attempt: attempt, Certificate: &pomonav1.SurvivorCertificate{Digest: []byte("digest")}, RosterClientCount: 1, Survivors: []string{"hospital-0/a"},
+		SealedSum: &pomonav1.SealedSum{MaskedSum: make([]byte, 20), UnmaskingRecord: []byte("record"), Packages: []*pomonav1.TrusteePackage{{Trustee: "trustee-0", Package: []byte("package")}}},
+	}))
+	checkStage("unmask")
+	testutil.Must(aggregator.ReleaseModel(ctx, &pomonav1.ReleaseModelRequest{Attempt: attempt, Weights: weights, SumSha256: hash[:], Timings: &pomonav1.StageTimings{OpenMs: 1, JoinMs: 500, UnmaskMs: 40}}))
+	checkStage("waiting")
+	viewer.allowance.time = time.Time{}
+	full := viewer.collectSnapshot(ctx)
+	checkEqual(t, "refusals, overhead, patients and unspent patients", []uint64{uint64(len(full.Refusals)), uint64(full.Overhead.MedianMs), full.Allowance[0].PatientCount, full.Allowance[0].Histogram[99]}, []uint64{1, 41, 3, 1})
+
+	everything := []string{`"name":"heart"`, "too few joined", "2 clients", "charged_count", "overhead_ms", "patient_count", "histogram", "leader_node_id"}
+	for principal, expected := range map[string][]string{
+		"operator/admin": everything, "auditor/admin": everything,
+		"researcher/owner": everything[:2], "researcher/other": everything[:1], "hospital/hospital-0/admin": everything[:1],
+	} {
+		result := newCollector(cluster.NewClient(principal), testutil.Must(identity.ParsePrincipal(principal))).collectSnapshot(ctx)
+		var visible []string
+		for _, text := range everything {
+			if strings.Contains(string(testutil.Must(json.Marshal(result))), text) {
+				visible = append(visible, text)
+			}
+		}
+		checkEqual(t, "what "+principal+" sees", visible, expected)
+		checkEqual(t, "warnings of "+principal, result.Warnings, []string{})
+	}
+}

@@ -1,0 +1,116 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+const (
+	fakeShardCount       = 2
+	fakeShardSize        = 7_000_000
+	fakeCapacityUnits    = 1_000_000_000
+	fakeCostUnits        = 100
+	fakePeriod           = 30 * time.Second
+	fakeReleasedCount    = 70
+	fakeChargedCount     = 3_500_000
+	fakeRoundsPerRefusal = 10
+)
+
+var operator = identity.Principal{Role: identity.RoleOperator, Name: "admin"}
+
+// fakeLedger has text in every field that holds a string, which a real ledger would validate.
+type fakeLedger struct {
+	pomonav1connect.LedgerServiceClient
+	text       string
+	studyCount int
+	// extraRoundCount is added to every study's fakeReleasedCount.
+	extraRoundCount, attemptCallCount atomic.Uint64
+	isShardDown                       atomic.Bool
+}
+
+func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
+	status := &pomonav1.GetStatusResponse{Ready: !ledger.isShardDown.Load(), Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true}}}
+	for shard := range uint32(fakeShardCount) {
+		status.Groups = append(status.Groups, &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Index: shard, LeaderNodeId: 1, Replicas: []*pomonav1.ReplicaStatus{
+			{NodeId: 1, Reachable: true, AppliedIndex: 50}, {NodeId: 2, Reachable: true, AppliedIndex: 43}, {NodeId: 3},
+		}})
+	}
+	if !status.Ready {
+		status.Groups[1].LeaderNodeId = 0
+	}
+	return status, nil
+}
+
+func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
+	response, spec := &pomonav1.ListStudiesResponse{}, testutil.Must(proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}))
+	for index := range ledger.studyCount {
+		response.Studies = append(response.Studies, &pomonav1.Study{
+			Name: fmt.Sprintf("%s-%03d", ledger.text, index), Spec: spec, Owner: ledger.text, State: pomonav1.StudyState_STUDY_STATE_RUNNING, StateReason: ledger.text,
+			CurrentRound: fakeReleasedCount + ledger.extraRoundCount.Load() + 1, LatestAttempt: 1, UndecidedState: stateReserved, AggregatorName: ledger.text,
+		})
+	}
+	return response, nil
+}
+
+// ListAttempts gives round r an overhead of r + 10 ms.
+func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.ListAttemptsRequest) (*pomonav1.ListAttemptsResponse, error) {
+	ledger.attemptCallCount.Add(1)
+	response := &pomonav1.ListAttemptsResponse{}
+	addOutcome := func(id attemptID, outcome *pomonav1.Outcome) {
+		if !id.isBefore(attemptID{request.FirstRound, request.FirstAttempt}) {
+			outcome.Subject = &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: request.Study, Round: id.round, Attempt: id.attempt}}
+			outcome.OpenTimeUnixMs = int64(id.round) * fakePeriod.Milliseconds()
+			response.Attempts = append(response.Attempts, outcome)
+		}
+	}
+	id := attemptID{1, 1}
+	for ; id.round <= fakeReleasedCount+ledger.extraRoundCount.Load(); id = (attemptID{id.round + 1, 1}) {
+		if id.round%fakeRoundsPerRefusal == 0 {
+			addOutcome(id, &pomonav1.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, Reason: ledger.text, Detail: ledger.text})
+			id.attempt++
+		}
+		addOutcome(id, &pomonav1.Outcome{State: stateReleased, ChargedCount: fakeChargedCount, CostUnits: []uint64{fakeCostUnits}, Timings: &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: 9000, CommitMs: 10}})
+	}
+	addOutcome(id, &pomonav1.Outcome{State: stateReserved})
+	return response, nil
+}
+
+func (ledger *fakeLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
+	return &pomonav1.ListPoliciesResponse{Policies: []*pomonav1.Policy{{Name: ledger.text, Epsilon: 8, CapacityUnits: fakeCapacityUnits}}}, nil
+}
+
+// GetAllowanceHistogram spreads the patients evenly.
+func (ledger *fakeLedger) GetAllowanceHistogram(_ context.Context, request *pomonav1.GetAllowanceHistogramRequest) (*pomonav1.GetAllowanceHistogramResponse, error) {
+	histogram := &pomonav1.AllowanceHistogram{BelowThresholdCount: request.ThresholdUnits[0]}
+	for range budget.HistogramBinCount {
+		histogram.PatientCounts = append(histogram.PatientCounts, fakeShardSize/budget.HistogramBinCount)
+	}
+	return &pomonav1.GetAllowanceHistogramResponse{Histograms: []*pomonav1.AllowanceHistogram{histogram}}, nil
+}
+
+// startServer serves until the test ends or stop is called.
+func startServer(t *testing.T, ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal) (server *Server, stop func()) {
+	server = testutil.Must(Listen(0, ledger, viewer))
+	ctx, cancel := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := server.Serve(ctx); err != nil {
+			t.Errorf("serve: %v", err)
+		}
+	})
+	t.Cleanup(serving.Wait)
+	return server, cancel
+}

@@ -1,0 +1,229 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
+)
+
+const (
+	// retainedAttemptCount is kept for each study: half an hour of 30 s rounds.
+	retainedAttemptCount = 60
+	maxRefusalCount      = 100
+	maxOverheadPoints    = 60
+	// minRoundsPerPoint keeps a point's median and 99th percentile apart.
+	minRoundsPerPoint = 5
+
+	stateOpen     = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
+	stateReserved = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED
+	stateCharged  = pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED
+	stateReleased = pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED
+)
+
+// attemptID orders a study's attempts.
+type attemptID struct {
+	round   uint64
+	attempt uint32
+}
+
+func (id attemptID) isBefore(other attemptID) bool {
+	return cmp.Or(cmp.Compare(id.round, other.round), cmp.Compare(id.attempt, other.attempt)) < 0
+}
+
+// history is one study and its latest ended attempts.
+type history struct {
+	study      *pomonav1.Study
+	roundCount uint64
+	period     time.Duration
+	// outcomes are oldest first. Every attempt before next has ended, and was read or skipped.
+	outcomes []*pomonav1.Outcome
+	next     attemptID
+	// isHidden is true once the ledger has denied the viewer this study's attempts.
+	isHidden bool
+}
+
+// fetchAttempts calls the ledger only if an attempt has ended since its previous call.
+func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
+	study := history.study
+	end := attemptID{study.GetCurrentRound(), max(study.GetLatestAttempt(), 1)}
+	if study.GetLatestAttempt() > 0 && study.GetUndecidedState() == pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED && !study.GetReleasePending() {
+		end.attempt++
+	}
+	first := attemptID{end.round - min(end.round, retainedAttemptCount), 1}
+	if end.attempt > retainedAttemptCount {
+		first = attemptID{end.round, end.attempt - retainedAttemptCount}
+	}
+	if first.isBefore(history.next) {
+		first = history.next
+	}
+	if history.isHidden || !first.isBefore(end) {
+		return nil
+	}
+	response, err := ledger.ListAttempts(ctx, &pomonav1.ListAttemptsRequest{Study: study.GetName(), FirstRound: first.round, FirstAttempt: first.attempt, Limit: 2 * retainedAttemptCount})
+	if history.isHidden = connect.CodeOf(err) == connect.CodePermissionDenied; history.isHidden {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	history.next = first
+	for _, outcome := range response.GetAttempts() {
+		if state := outcome.GetState(); state == stateOpen || state == stateReserved || state == stateCharged {
+			break
+		}
+		outcome.Certificate = nil
+		history.outcomes = append(history.outcomes, outcome)
+		history.next = attemptID{outcome.GetAttempt().GetRound(), outcome.GetAttempt().GetAttempt() + 1}
+	}
+	if len(response.GetAttempts()) < 2*retainedAttemptCount && history.next.isBefore(end) {
+		history.next = end
+	}
+	history.outcomes = slices.Delete(history.outcomes, 0, max(0, len(history.outcomes)-retainedAttemptCount))
+	return nil
+}
+
+func (history *history) listReleased() []*pomonav1.Outcome {
+	return slices.DeleteFunc(slices.Clone(history.outcomes), func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased })
+}
+
+func (history *history) buildRow() studyRow {
+	study := history.study
+	row := studyRow{
+		Name: study.GetName(), Owner: study.GetOwner(), Stage: getStage(study), Reason: study.GetStateReason(), Aggregator: study.GetAggregatorName(),
+		Round: min(study.GetCurrentRound(), history.roundCount), RoundCount: history.roundCount, Attempt: study.GetLatestAttempt(),
+	}
+	if released := history.listReleased(); len(released) > 0 {
+		latest := released[len(released)-1]
+		if row.ChargedCount = latest.GetChargedCount(); latest.GetTimings() != nil {
+			row.OverheadMs = new(sumOverheadMs(latest.GetTimings()))
+		}
+	}
+	return row
+}
+
+// getStage names what the ledger knows of the current round. To the ledger, reserving is the end of
+// "join", and preparing and committing are the end of "upload".
+func getStage(study *pomonav1.Study) string {
+	switch {
+	case study.GetReleasePending():
+		return "unmask"
+	case study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING:
+		return health.FormatEnum(study.GetState(), "STUDY_STATE_")
+	case study.GetUndecidedState() == stateOpen:
+		return "join"
+	case study.GetUndecidedState() == stateReserved:
+		return "upload"
+	case study.GetAggregatorName() == "":
+		return "unassigned"
+	default:
+		return "waiting"
+	}
+}
+
+// refusalRow is an attempt that ended without a model.
+type refusalRow struct {
+	TimeUnixMs int64  `json:"time_unix_ms"`
+	Study      string `json:"study"`
+	Round      uint64 `json:"round"`
+	Attempt    uint32 `json:"attempt"`
+	State      string `json:"state"`
+	Reason     string `json:"reason"`
+	Detail     string `json:"detail,omitempty"`
+}
+
+// listRefusals returns the newest first.
+func listRefusals(histories []*history) []refusalRow {
+	rows := []refusalRow{}
+	for _, history := range histories {
+		for _, outcome := range history.outcomes {
+			if id := outcome.GetAttempt(); outcome.GetState() != stateReleased {
+				rows = append(rows, refusalRow{outcome.GetOpenTimeUnixMs(), id.GetStudy(), id.GetRound(), id.GetAttempt(), health.FormatEnum(outcome.GetState(), "OUTCOME_STATE_"), outcome.GetReason(), outcome.GetDetail()})
+			}
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b refusalRow) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
+	return rows[:min(len(rows), maxRefusalCount)]
+}
+
+// overhead describes the retained rounds that have timings.
+type overhead struct {
+	overheadPoint
+	RoundCount int             `json:"round_count"`
+	Points     []overheadPoint `json:"points"`
+	Stages     []stageMedian   `json:"stages"`
+}
+
+// overheadPoint summarizes consecutive rounds, the last of which opened at TimeUnixMs.
+type overheadPoint struct {
+	TimeUnixMs int64  `json:"time_unix_ms"`
+	MedianMs   uint32 `json:"median_ms"`
+	P99Ms      uint32 `json:"p99_ms"`
+}
+
+type stageMedian struct {
+	Name     string `json:"name"`
+	MedianMs uint32 `json:"median_ms"`
+}
+
+// overheadStages are the stages that do not wait for clients.
+var overheadStages = []struct {
+	name  string
+	getMs func(*pomonav1.StageTimings) uint32
+}{
+	{"open", (*pomonav1.StageTimings).GetOpenMs},
+	{"reserve", (*pomonav1.StageTimings).GetReserveMs},
+	{"prepare", (*pomonav1.StageTimings).GetPrepareMs},
+	{"commit", (*pomonav1.StageTimings).GetCommitMs},
+	{"unmask", (*pomonav1.StageTimings).GetUnmaskMs},
+}
+
+func sumOverheadMs(timings *pomonav1.StageTimings) (totalMs uint32) {
+	for _, stage := range overheadStages {
+		totalMs += stage.getMs(timings)
+	}
+	return totalMs
+}
+
+func computeOverhead(histories []*history) *overhead {
+	var rounds []*pomonav1.Outcome
+	for _, history := range histories {
+		for _, outcome := range history.outcomes {
+			if outcome.GetTimings() != nil {
+				rounds = append(rounds, outcome)
+			}
+		}
+	}
+	result := &overhead{RoundCount: len(rounds), Points: []overheadPoint{}, Stages: []stageMedian{}}
+	if len(rounds) == 0 {
+		return result
+	}
+	slices.SortFunc(rounds, func(a, b *pomonav1.Outcome) int { return cmp.Compare(a.GetOpenTimeUnixMs(), b.GetOpenTimeUnixMs()) })
+	result.overheadPoint = summarizeRounds(rounds)
+	for chunk := range slices.Chunk(rounds, max(minRoundsPerPoint, (len(rounds)+maxOverheadPoints-1)/maxOverheadPoints)) {
+		result.Points = append(result.Points, summarizeRounds(chunk))
+	}
+	for _, stage := range overheadStages {
+		result.Stages = append(result.Stages, stageMedian{stage.name, computePercentile(rounds, stage.getMs, 50)})
+	}
+	return result
+}
+
+func summarizeRounds(rounds []*pomonav1.Outcome) overheadPoint {
+	return overheadPoint{rounds[len(rounds)-1].GetOpenTimeUnixMs(), computePercentile(rounds, sumOverheadMs, 50), computePercentile(rounds, sumOverheadMs, 99)}
+}
+
+// computePercentile uses the nearest rank. rounds must not be empty.
+func computePercentile(rounds []*pomonav1.Outcome, getMs func(*pomonav1.StageTimings) uint32, percent int) uint32 {
+	values := make([]uint32, len(rounds))
+	for index, round := range rounds {
+		values[index] = getMs(round.GetTimings())
+	}
+	slices.Sort(values)
+	return values[(len(values)*percent+99)/100-1]
+}

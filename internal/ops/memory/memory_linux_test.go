@@ -1,0 +1,37 @@
+package memory
+
+import (
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func readProcessStatus() procfs.ProcStatus {
+	return testutil.Must(testutil.Must(procfs.Self()).NewStatus())
+}
+
+// Rusage.Maxrss would include the peak of the go command that started the test.
+func TestUseHugePagesCommitsLittleMemory(t *testing.T) {
+	const advisedBytes = 1 << 30
+	UseHugePages(advisedBytes)
+	if peakBytes := readProcessStatus().VmHWM; peakBytes >= advisedBytes {
+		t.Errorf("peak resident size is %d bytes, expected less than the %d advised bytes", peakBytes, advisedBytes)
+	}
+}
+
+func TestUseHugePagesLeavesADataLimitToTheProcess(t *testing.T) {
+	const headroomBytes = 1 << 30
+	var original unix.Rlimit
+	testutil.RequireNoError(t, unix.Getrlimit(unix.RLIMIT_DATA, &original))
+	limitBytes := min(readProcessStatus().VmData+headroomBytes, original.Max)
+	testutil.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: original.Max}))
+	t.Cleanup(func() { testutil.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &original)) })
+
+	UseHugePages(4 * headroomBytes)
+	if dataBytes := readProcessStatus().VmData; dataBytes > limitBytes-headroomBytes/4 {
+		t.Errorf("data segment has %d bytes, expected at least %d below its limit of %d", dataBytes, headroomBytes/4, limitBytes)
+	}
+}

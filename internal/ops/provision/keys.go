@@ -1,0 +1,96 @@
+// Package provision creates a deployment's keys and its principals' configuration files, for a
+// local cluster and for "pomona init". A deployment's directory holds:
+//
+//	manifest.json   the signed manifest
+//	keys/           authorities, certificates and private keys
+//	NAME.toml       a principal's configuration, with paths relative to the directory
+//
+// Whoever has the directory has every party's keys.
+package provision
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+)
+
+// The entries of a deployment's directory.
+const (
+	ManifestFileName  = "manifest.json"
+	KeyDirectoryName  = "keys"
+	DataDirectoryName = "data"
+)
+
+const (
+	privateFileMode      = 0o600
+	privateDirectoryMode = 0o700
+)
+
+// getAuthorityPaths returns the files of a hospital's authority, or the operator's for "".
+func getAuthorityPaths(directory, hospital string) (certificatePath, privateKeyPath string) {
+	prefix := filepath.Join(directory, KeyDirectoryName, cmp.Or(hospital, "operator")+"-ca")
+	return prefix + ".crt", prefix + ".key"
+}
+
+func getTrusteeKeyPath(trusteeName string) string {
+	return filepath.Join(KeyDirectoryName, trusteeName+"-manifest.key")
+}
+
+// SaveDeployment durably writes the manifest and all private keys.
+func SaveDeployment(directory string, deployment *identity.Deployment) error {
+	if err := os.MkdirAll(filepath.Join(directory, KeyDirectoryName), privateDirectoryMode); err != nil {
+		return err
+	}
+	manifest := deployment.GetManifest()
+	files := map[string][]byte{filepath.Join(directory, ManifestFileName): manifest.EncodeJSON()}
+	for hospital, authority := range deployment.Authorities {
+		certificatePath, privateKeyPath := getAuthorityPaths(directory, hospital)
+		files[certificatePath], files[privateKeyPath] = authority.EncodeCertificatePEM(), authority.EncodePrivateKeyPEM()
+	}
+	for index, keys := range deployment.TrusteeKeys {
+		files[filepath.Join(directory, getTrusteeKeyPath(manifest.Trustees[index].Name))] = keys.EncodePEM()
+	}
+	for path, data := range files {
+		if err := config.WriteSyncedFile(path, data, privateFileMode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadDeployment is the inverse of SaveDeployment. The result issues an identity to any principal.
+func LoadDeployment(directory string) (*identity.Deployment, error) {
+	manifest, err := parseFile(filepath.Join(directory, ManifestFileName), identity.ParseManifest)
+	if err != nil {
+		return nil, err
+	}
+	deployment := &identity.Deployment{ManifestStore: identity.NewManifestStore(manifest), Authorities: map[string]*identity.Authority{}}
+	for _, hospital := range append([]identity.Hospital{{}}, manifest.Hospitals...) {
+		certificatePath, privateKeyPath := getAuthorityPaths(directory, hospital.Name)
+		privateKeyPEM, err := os.ReadFile(privateKeyPath)
+		if err != nil {
+			return nil, err
+		}
+		deployment.Authorities[hospital.Name], err = parseFile(certificatePath, func(certificatePEM []byte) (*identity.Authority, error) {
+			return identity.ParseAuthority(manifest, certificatePEM, privateKeyPEM)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, trustee := range manifest.Trustees {
+		keys, err := parseFile(filepath.Join(directory, getTrusteeKeyPath(trustee.Name)), identity.ParseTrusteeKeys)
+		if err != nil {
+			return nil, err
+		}
+		deployment.TrusteeKeys = append(deployment.TrusteeKeys, keys)
+	}
+	return deployment, nil
+}
+
+func parseFile[Value any](path string, parse func([]byte) (Value, error)) (Value, error) {
+	return config.ParseFile(path, identity.MaxManifestBytes, parse)
+}

@@ -1,0 +1,111 @@
+package quantization
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
+)
+
+// Codec encodes and decodes the vectors of one attempt. It is immutable, so the
+// clients in one process may share it.
+type Codec struct {
+	parameters Parameters
+	rotation   rotation
+	// unitsPerClipNorm scales the largest contribution, of norm C√65/8, to G.
+	unitsPerClipNorm float64
+}
+
+// Sum is the decoded, noised sum of a round.
+type Sum struct {
+	// Gradient is the sum of the clipped gradients plus noise.
+	Gradient []float64
+	// NoisedCount is the number of sampled patients plus noise. It can be negative.
+	NoisedCount float64
+	// CountStandardDeviation is the noise in NoisedCount if no client drops out.
+	// It depends on the Parameters alone.
+	CountStandardDeviation float64
+}
+
+// NewCodec returns the codec for a result of DeriveParameters. The seed is public
+// and the same for all clients. It should differ between attempts, which keeps
+// clamping improbable; the sensitivity bound holds for every seed.
+func NewCodec(parameters Parameters, seed [SeedSize]byte) *Codec {
+	return &Codec{
+		parameters:       parameters,
+		rotation:         newRotation(parameters.GetVectorLength(), seed),
+		unitsPerClipNorm: float64(parameters.Scale) / math.Sqrt(1+countWeight*countWeight),
+	}
+}
+
+// Encode overwrites vector, of length GetVectorLength, with the accumulator's
+// sum and patient count, and empties the accumulator. It adds no noise.
+// admittedCount is the number of the client's admitted patients, sampled or not:
+// it sets the clamp, which must not depend on the sampling coins. An empty
+// accumulator is valid. On error nothing changes.
+func (codec *Codec) Encode(vector []uint32, accumulator *Accumulator, admittedCount int) error {
+	parameters := codec.parameters
+	if err := codec.checkVectorLength(vector); err != nil {
+		return err
+	}
+	if len(accumulator.gradientSum) != parameters.ParameterCount || accumulator.clipNorm != parameters.ClipNorm {
+		return fmt.Errorf("accumulator has parameter_count %d and clip_norm %v, expected %d and %v", len(accumulator.gradientSum), accumulator.clipNorm, parameters.ParameterCount, parameters.ClipNorm)
+	}
+	if err := parameters.CheckCohortSize(admittedCount); err != nil {
+		return err
+	}
+	if accumulator.patientCount > admittedCount {
+		return fmt.Errorf("accumulator holds more patients than admitted_count %d", admittedCount)
+	}
+
+	defer accumulator.Reset()
+	blockLength := codec.rotation.blockLength
+	block, clamp := accumulator.viewAsFloats()[:blockLength], int64(parameters.computeClamp(admittedCount))
+
+	// Both blocks are rotated in the memory of the first one's sums, which keeps them aligned and in the L2 cache.
+	lastStart := len(vector) - blockLength
+	codec.scaleCoordinates(block, accumulator, 0)
+	transformBlock(block, codec.rotation.firstSigns)
+	kernel.QuantizeValues(vector[:lastStart], block[:lastStart], clamp)
+	overlapLength := copy(block, block[lastStart:])
+	codec.scaleCoordinates(block[overlapLength:], accumulator, blockLength)
+	transformBlock(block, codec.rotation.lastSigns)
+	kernel.QuantizeValues(vector[lastStart:], block, clamp)
+	return nil
+}
+
+// scaleCoordinates sets values to the coordinates from offset on, before the
+// rotation. The patient count follows the gradient.
+func (codec *Codec) scaleCoordinates(values []float64, accumulator *Accumulator, offset int) {
+	if len(values) == 0 {
+		return
+	}
+	sum := accumulator.gradientSum[offset:min(offset+len(values), len(accumulator.gradientSum))]
+	kernel.ConvertFixedPoint(values[:len(sum)], sum, codec.unitsPerClipNorm/fixedPointOne)
+	if len(values) > len(sum) {
+		values[len(sum)] = float64(accumulator.patientCount) * countWeight * codec.unitsPerClipNorm
+	}
+}
+
+// Decode converts the sum modulo 2^32 of the survivors' encoded and noised vectors.
+func (codec *Codec) Decode(vector []uint32) (Sum, error) {
+	parameters := codec.parameters
+	if err := codec.checkVectorLength(vector); err != nil {
+		return Sum{}, err
+	}
+	values := make([]float64, len(vector))
+	kernel.DequantizeValues(values, vector, parameters.ClipNorm/codec.unitsPerClipNorm)
+	codec.rotation.applyInverse(values)
+	return Sum{
+		Gradient:               values[:parameters.ParameterCount],
+		NoisedCount:            values[parameters.ParameterCount] / (countWeight * parameters.ClipNorm),
+		CountStandardDeviation: float64(parameters.Sigma) * math.Sqrt(float64(parameters.ClientCount)) / (countWeight * codec.unitsPerClipNorm),
+	}, nil
+}
+
+func (codec *Codec) checkVectorLength(vector []uint32) error {
+	if expectedLength := codec.parameters.GetVectorLength(); len(vector) != expectedLength {
+		return fmt.Errorf("vector length is %d, expected %d", len(vector), expectedLength)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package evaluation
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+)
+
+const testParameterCount = 40
+
+func newSpec(settings *pomonav1.EvaluationSpec, parameterCount int) *pomonav1.StudySpec {
+	spec := &pomonav1.StudySpec{RoundCount: 10, ClipNorm: 3, Evaluation: settings}
+	ApplyDefaults(spec, parameterCount)
+	return spec
+}
+
+func evaluatePatients(spec *pomonav1.StudySpec, patients ...[]Row) *pomonav1.Evaluation {
+	sum, vector := quantization.Sum{Gradient: make([]float64, testParameterCount)}, make([]float32, testParameterCount)
+	for _, rows := range patients {
+		EncodePatient(vector, spec, rows)
+		for coordinate, value := range vector {
+			sum.Gradient[coordinate] += float64(value)
+		}
+	}
+	return DecodeMetrics(spec, sum)
+}
+
+func expectNear(t *testing.T, name string, actual, expected float64) {
+	t.Helper()
+	if !(math.Abs(actual-expected) < 1e-6) {
+		t.Errorf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func TestBinaryMetricsWeighEachPatientOnce(t *testing.T) {
+	metrics := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{}, testParameterCount),
+		[]Row{{Loss: 1, Label: 0, Prediction: 0.1}},
+		[]Row{{Loss: 100, Label: 0, Prediction: 0.7}},
+		[]Row{{Loss: 0, Label: 1, Prediction: 1}, {Loss: 2, Label: 1, Prediction: 0.3}},
+		[]Row{{Loss: 0.5, Label: 1, Prediction: 0.7}},
+	)
+	expectNear(t, "patient_count", metrics.GetPatientCount(), 4)
+	expectNear(t, "loss", metrics.GetLoss(), (1+DefaultMaxLoss+1+0.5)/4)
+	expectNear(t, "accuracy", metrics.GetAccuracy(), (1+0+0.5+1)/4)
+	expectNear(t, "auroc", metrics.GetAuroc(), (1.5+1.5)/4)
+}
+
+func TestOtherTasksOmitMetrics(t *testing.T) {
+	patients := [][]Row{{{Loss: 1, Label: 2, Prediction: 2}}, {{Loss: 2, Label: 2, Prediction: 0}}}
+	multiclass := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{Task: multiclassTask}, testParameterCount), patients...)
+	expectNear(t, "accuracy", multiclass.GetAccuracy(), 0.5)
+	regression := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{Task: regressionTask}, testParameterCount), patients...)
+	expectNear(t, "loss", regression.GetLoss(), 1.5)
+	oneLabel := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{}, testParameterCount), []Row{{Label: 1}})
+	if multiclass.Auroc != nil || regression.Auroc != nil || regression.Accuracy != nil || oneLabel.Auroc != nil {
+		t.Errorf("metrics are %v, %v and %v, expected no auroc, and no accuracy for regression", multiclass, regression, oneLabel)
+	}
+}
+
+func TestAnyRowsStayWithinClipNorm(t *testing.T) {
+	value := rapid.OneOf(rapid.Float32(), rapid.SampledFrom([]float32{0, 1, float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}))
+	row := rapid.Custom(func(t *rapid.T) Row {
+		return Row{value.Draw(t, "loss"), value.Draw(t, "label"), value.Draw(t, "prediction")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		task := rapid.SampledFrom([]pomonav1.EvaluationTask{binaryTask, multiclassTask, regressionTask}).Draw(t, "task")
+		spec, vector := newSpec(&pomonav1.EvaluationSpec{Task: task}, testParameterCount), make([]float32, testParameterCount)
+		EncodePatient(vector, spec, rapid.SliceOf(row).Draw(t, "rows"))
+		norm := 0.0
+		for _, value := range vector {
+			norm = math.Hypot(norm, float64(value))
+		}
+		if !(norm <= spec.ClipNorm*(1+1e-6)) {
+			t.Fatalf("norm is %v, expected at most clip_norm %v", norm, spec.ClipNorm)
+		}
+	})
+}
+
+func TestAnySumDecodesWithinRange(t *testing.T) {
+	spec := newSpec(&pomonav1.EvaluationSpec{}, testParameterCount)
+	rapid.Check(t, func(t *rapid.T) {
+		gradient := rapid.SliceOfN(rapid.Float64Range(-1e9, 1e9), testParameterCount, testParameterCount).Draw(t, "gradient")
+		metrics := DecodeMetrics(spec, quantization.Sum{Gradient: gradient})
+		for _, value := range []float64{metrics.GetLoss() / DefaultMaxLoss, metrics.GetAccuracy(), metrics.GetAuroc(), 1 / metrics.GetPatientCount()} {
+			if !(value >= 0 && value <= 1) {
+				t.Fatalf("metrics are %v, expected each within its range", metrics)
+			}
+		}
+	})
+}
+
+func TestValidateSpec(t *testing.T) {
+	for _, testCase := range []struct {
+		settings       *pomonav1.EvaluationSpec
+		parameterCount int
+		expectedError  string
+	}{
+		{&pomonav1.EvaluationSpec{}, 7, ""},
+		{&pomonav1.EvaluationSpec{}, 6, "at least 7 parameters"},
+		{&pomonav1.EvaluationSpec{Task: regressionTask}, 3, ""},
+		{&pomonav1.EvaluationSpec{Interval: 11}, 100, "evaluation.interval is 11"},
+		{&pomonav1.EvaluationSpec{Task: 9}, 100, "evaluation.task is 9"},
+		{&pomonav1.EvaluationSpec{MaxLoss: math.NaN()}, 100, "evaluation.max_loss is NaN"},
+		{&pomonav1.EvaluationSpec{ScoreBinCount: 1}, 100, "evaluation.score_bin_count is 1"},
+		{&pomonav1.EvaluationSpec{Task: multiclassTask, ScoreBinCount: 4}, 100, "only to the binary task"},
+	} {
+		err := ValidateSpec(newSpec(testCase.settings, testCase.parameterCount), testCase.parameterCount)
+		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("settings %v: error is %v, expected %q", testCase.settings, err, testCase.expectedError)
+		}
+	}
+}

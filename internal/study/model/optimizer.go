@@ -1,0 +1,177 @@
+package model
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+)
+
+// Algorithm identifies a server optimizer. The values are part of the durable state format.
+type Algorithm uint8
+
+// The algorithms, with g the round's gradient sum over the divisor and t the step count.
+const (
+	// SGD is v = Momentum*v + g; w -= LearningRate*v.
+	SGD Algorithm = 1
+	// Adam is m = Beta1*m + (1-Beta1)*g; v = Beta2*v + (1-Beta2)*g²;
+	// w -= LearningRate * m/(1-Beta1^t) / (sqrt(v/(1-Beta2^t)) + Epsilon).
+	Adam Algorithm = 2
+)
+
+// The customary settings of Adam. Optimizer does not apply them by itself.
+const (
+	DefaultBeta1   = 0.9
+	DefaultBeta2   = 0.999
+	DefaultEpsilon = 1e-8
+)
+
+// Optimizer is a study's server optimizer. Fields of the other algorithm are ignored.
+type Optimizer struct {
+	Algorithm    Algorithm
+	LearningRate float64
+	// Momentum belongs to SGD. With 0, the state holds no vector.
+	Momentum float64
+	// Beta1, Beta2 and Epsilon belong to Adam.
+	Beta1, Beta2, Epsilon float64
+	// FixedDivisor, if not 0, divides the gradient sum instead of the noised count.
+	// The exact count is never available here, so the divisor cannot leak it.
+	FixedDivisor float64
+}
+
+// Validate returns an error that names the first invalid field.
+func (optimizer Optimizer) Validate() error {
+	if err := validatePositive("learning_rate", optimizer.LearningRate); err != nil {
+		return err
+	}
+	if optimizer.FixedDivisor != 0 {
+		if err := validatePositive("divisor", optimizer.FixedDivisor); err != nil {
+			return err
+		}
+	}
+	switch optimizer.Algorithm {
+	case SGD:
+		return validateDecay("momentum", optimizer.Momentum)
+	case Adam:
+		if err := validateDecay("beta1", optimizer.Beta1); err != nil {
+			return err
+		}
+		if err := validateDecay("beta2", optimizer.Beta2); err != nil {
+			return err
+		}
+		return validatePositive("epsilon", optimizer.Epsilon)
+	default:
+		return fmt.Errorf("optimizer algorithm is %d, expected %d (SGD) or %d (Adam)", optimizer.Algorithm, SGD, Adam)
+	}
+}
+
+func validatePositive(field string, value float64) error {
+	const minValue, maxValue = 1e-30, 1e30
+	if !(value >= minValue && value <= maxValue) {
+		return fmt.Errorf("optimizer %s is %v, expected %v to %v", field, value, minValue, maxValue)
+	}
+	return nil
+}
+
+func validateDecay(field string, value float64) error {
+	if !(value >= 0 && value < 1) {
+		return fmt.Errorf("optimizer %s is %v, expected at least 0 and less than 1", field, value)
+	}
+	return nil
+}
+
+// ApplyUpdate takes one descent step along sum and returns the next model and
+// the next serialized state. encodedState is empty for the first step, and
+// afterwards the previous result. The arguments are not modified.
+//
+// The round is already charged when this runs, so a value that overflows
+// float32 saturates instead of failing the round.
+func (optimizer Optimizer) ApplyUpdate(model *Model, encodedState []byte, sum quantization.Sum) (*Model, []byte, error) {
+	if err := optimizer.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if len(sum.Gradient) != len(model.weights) {
+		return nil, nil, fmt.Errorf("gradient length is %d, expected parameter_count %d", len(sum.Gradient), len(model.weights))
+	}
+	state, err := optimizer.decodeState(encodedState, len(model.weights))
+	if err != nil {
+		return nil, nil, err
+	}
+	divisor := optimizer.computeDivisor(sum)
+	if !(divisor <= math.MaxFloat64) {
+		return nil, nil, fmt.Errorf("divisor is %v, expected a finite value", divisor)
+	}
+	for index, value := range sum.Gradient {
+		if !(math.Abs(value) <= math.MaxFloat32) {
+			return nil, nil, fmt.Errorf("gradient is %v at index %d, expected a value in the range of float32", value, index)
+		}
+	}
+
+	state.stepCount++
+	weights := make([]float32, len(model.weights))
+	if optimizer.Algorithm == Adam {
+		optimizer.stepAdam(weights, model.weights, state, sum.Gradient, divisor)
+	} else {
+		optimizer.stepSGD(weights, model.weights, state, sum.Gradient, divisor)
+	}
+	return model.replaceWeights(weights), state.encode(), nil
+}
+
+// computeDivisor floors the noised count at its own standard deviation. A count
+// that is mostly noise can be near zero or negative, which would blow up or
+// reverse the step; with the floor, the noise per coordinate is at most C/8.
+func (optimizer Optimizer) computeDivisor(sum quantization.Sum) float64 {
+	if optimizer.FixedDivisor != 0 {
+		return optimizer.FixedDivisor
+	}
+	return max(sum.NoisedCount, sum.CountStandardDeviation, 1)
+}
+
+// In stepSGD and stepAdam, the float64 conversion around each product forbids a fused multiply-add.
+
+func (optimizer Optimizer) stepSGD(nextWeights, weights []float32, state optimizerState, gradientSum []float64, divisor float64) {
+	velocities := state.moments
+	for index, weight := range weights {
+		velocity := gradientSum[index] / divisor
+		if len(velocities) > 0 {
+			velocity += float64(optimizer.Momentum * float64(velocities[index]))
+			velocities[index] = saturateToFloat32(velocity)
+		}
+		nextWeights[index] = saturateToFloat32(float64(weight) - float64(optimizer.LearningRate*velocity))
+	}
+}
+
+func (optimizer Optimizer) stepAdam(nextWeights, weights []float32, state optimizerState, gradientSum []float64, divisor float64) {
+	firstMoments, secondMoments := state.moments[:len(weights)], state.moments[len(weights):]
+	beta1, beta2 := optimizer.Beta1, optimizer.Beta2
+	stepSize := optimizer.LearningRate / (1 - computePower(beta1, state.stepCount))
+	secondCorrection := 1 - computePower(beta2, state.stepCount)
+	for index, weight := range weights {
+		gradient := gradientSum[index] / divisor
+		first := float64(beta1*float64(firstMoments[index])) + float64((1-beta1)*gradient)
+		second := float64(beta2*float64(secondMoments[index])) + float64((1-beta2)*gradient*gradient)
+		firstMoments[index], secondMoments[index] = saturateToFloat32(first), saturateToFloat32(second)
+		step := stepSize * first / (math.Sqrt(second/secondCorrection) + optimizer.Epsilon)
+		nextWeights[index] = saturateToFloat32(float64(weight) - step)
+	}
+}
+
+// computePower returns base^exponent by repeated squaring. Unlike math.Pow, it
+// is specified to give the same bits on every architecture.
+func computePower(base float64, exponent uint64) float64 {
+	power := 1.0
+	for ; exponent > 0; exponent /= 2 {
+		if exponent%2 == 1 {
+			power = float64(power * base)
+		}
+		base *= base
+	}
+	return power
+}
+
+func saturateToFloat32(value float64) float32 {
+	if math.Abs(value) > math.MaxFloat32 {
+		value = math.Copysign(math.MaxFloat32, value)
+	}
+	return float32(value)
+}

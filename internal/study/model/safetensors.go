@@ -1,0 +1,187 @@
+package model
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+)
+
+// A safetensors file is:
+//
+//	8 bytes   header length n, little-endian
+//	n bytes   a JSON object: tensor name -> {"dtype", "shape", "data_offsets"}
+//	the rest  the tensors' little-endian values, without gaps or overlaps
+const (
+	headerLengthSize = 8
+	headerAlignment  = 8
+	float32Size      = 4
+	float32Type      = "F32"
+	metadataKey      = "__metadata__"
+	// maxHeaderSize holds MaxTensorCount entries even if every byte of every name is escaped.
+	maxHeaderSize = 8 << 20
+
+	// MaxEncodedSize bounds the size in bytes of a valid safetensors file.
+	MaxEncodedSize = headerLengthSize + maxHeaderSize + float32Size*quantization.MaxParameterCount
+)
+
+type headerEntry struct {
+	name        string
+	DataType    string `json:"dtype"`
+	Shape       []int  `json:"shape"`
+	DataOffsets []int  `json:"data_offsets"`
+}
+
+// EncodeSafetensors returns the canonical encoding: tensors in order of name, no
+// metadata, and a compact header padded with spaces to a multiple of 8 bytes.
+func (model *Model) EncodeSafetensors() []byte {
+	entries := make(map[string]headerEntry, len(model.tensors))
+	dataSize := 0
+	for _, tensor := range model.tensors {
+		start := dataSize
+		dataSize += float32Size * len(tensor.Values)
+		entries[tensor.Name] = headerEntry{DataType: float32Type, Shape: tensor.Shape, DataOffsets: []int{start, dataSize}}
+	}
+	header, err := json.Marshal(entries) // Marshal sorts the keys.
+	if err != nil {
+		panic(err) // Strings and integers always marshal.
+	}
+	for len(header)%headerAlignment != 0 {
+		header = append(header, ' ')
+	}
+	file := make([]byte, 0, headerLengthSize+len(header)+dataSize)
+	file = binary.LittleEndian.AppendUint64(file, uint64(len(header)))
+	return appendFloats(append(file, header...), model.weights)
+}
+
+// DecodeSafetensors parses a file of float32 tensors in any order and discards
+// its metadata. The model does not alias file.
+func DecodeSafetensors(file []byte) (*Model, error) {
+	model, err := decodeSafetensors(file)
+	if err != nil {
+		return nil, fmt.Errorf("decode safetensors: %w", err)
+	}
+	return model, nil
+}
+
+func decodeSafetensors(file []byte) (*Model, error) {
+	if len(file) < headerLengthSize || len(file) > MaxEncodedSize {
+		return nil, fmt.Errorf("file size is %d bytes, expected %d to %d", len(file), headerLengthSize, MaxEncodedSize)
+	}
+	headerLength, body := binary.LittleEndian.Uint64(file), file[headerLengthSize:]
+	if maxLength := min(len(body), maxHeaderSize); headerLength > uint64(maxLength) {
+		return nil, fmt.Errorf("header length is %d, expected at most %d: the file is truncated or in another format", headerLength, maxLength)
+	}
+	entries, err := parseHeader(body[:headerLength])
+	if err != nil {
+		return nil, fmt.Errorf("header: %w", err)
+	}
+	slices.SortFunc(entries, func(a, b headerEntry) int { return cmp.Compare(a.DataOffsets[0], b.DataOffsets[0]) })
+
+	data, offset := body[headerLength:], 0
+	tensors, offsetsByName := make([]Tensor, len(entries)), make(map[string]int, len(entries))
+	for index, entry := range entries {
+		tensor := Tensor{Name: entry.name, Shape: entry.Shape}
+		elementCount, err := tensor.countElements()
+		if err != nil {
+			return nil, err
+		}
+		end := offset + float32Size*elementCount
+		if entry.DataOffsets[0] != offset || entry.DataOffsets[1] != end {
+			return nil, fmt.Errorf("tensor %q has data_offsets %v, expected [%d %d]", entry.name, entry.DataOffsets, offset, end)
+		}
+		if end > len(data) {
+			return nil, fmt.Errorf("tensor %q ends at offset %d, but the data has %d bytes: the file is truncated", entry.name, end, len(data))
+		}
+		offsetsByName[entry.name] = offset
+		tensors[index], offset = tensor, end
+	}
+	if offset != len(data) {
+		return nil, fmt.Errorf("data has %d bytes, expected %d", len(data), offset)
+	}
+
+	// The values go straight into the model's vector, which spares each client a copy in each round.
+	model, err := New(tensors)
+	if err != nil {
+		return nil, err
+	}
+	for _, tensor := range model.tensors {
+		readFloats(tensor.Values, data[offsetsByName[tensor.Name]:])
+		if err := tensor.checkFinite(); err != nil {
+			return nil, err
+		}
+	}
+	return model, nil
+}
+
+// parseHeader reads entry by entry, because unmarshaling into a map would hide a duplicate name.
+func parseHeader(header []byte) ([]headerEntry, error) {
+	decoder := json.NewDecoder(bytes.NewReader(header))
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') || !utf8.Valid(header) {
+		return nil, errors.New("expected a JSON object in UTF-8")
+	}
+	var entries []headerEntry
+	for decoder.More() {
+		key, err := decoder.Token()
+		if err != nil {
+			return nil, err
+		}
+		name, _ := key.(string) // Token returns only strings as keys.
+		if name == metadataKey {
+			if err := decoder.Decode(new(json.RawMessage)); err != nil {
+				return nil, fmt.Errorf("%s: %w", metadataKey, err)
+			}
+			continue
+		}
+		if len(entries) == MaxTensorCount {
+			return nil, fmt.Errorf("tensor count exceeds %d", MaxTensorCount)
+		}
+		entry := headerEntry{name: name}
+		if err := decoder.Decode(&entry); err != nil {
+			return nil, fmt.Errorf("tensor %.64q: %w", name, err)
+		}
+		if entry.DataType != float32Type {
+			return nil, fmt.Errorf("tensor %.64q has dtype %.16q, expected %q: save only float32 parameters", name, entry.DataType, float32Type)
+		}
+		if entry.Shape == nil || len(entry.DataOffsets) != 2 {
+			return nil, fmt.Errorf("tensor %.64q needs a shape and 2 data_offsets", name)
+		}
+		entries = append(entries, entry)
+	}
+	if _, err := decoder.Token(); err != nil {
+		return nil, fmt.Errorf("end of the JSON object: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("expected only whitespace after the JSON object")
+	}
+	return entries, nil
+}
+
+func appendFloats(buffer []byte, values []float32) []byte {
+	for _, value := range values {
+		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
+	}
+	return buffer
+}
+
+func decodeFloats(data []byte) []float32 {
+	values := make([]float32, len(data)/float32Size)
+	readFloats(values, data)
+	return values
+}
+
+// readFloats fills values from the start of data.
+func readFloats(values []float32, data []byte) {
+	for index := range values {
+		offset := float32Size * index
+		values[index] = math.Float32frombits(binary.LittleEndian.Uint32(data[offset : offset+float32Size : offset+float32Size]))
+	}
+}

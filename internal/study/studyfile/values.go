@@ -1,0 +1,147 @@
+package studyfile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+)
+
+// assignValue stores a decoded TOML value in target. On failure it returns what was expected.
+func assignValue(target, value any) (expected string) {
+	number, isNumber := value.(float64)
+	if integer, isInteger := value.(int64); isInteger {
+		number, isNumber = float64(integer), true
+	}
+	isWhole := isNumber && number >= 0 && number == math.Trunc(number)
+	text, isText := value.(string)
+
+	switch target := target.(type) {
+	case *string:
+		if *target = text; !isText {
+			return "a string in quotes"
+		}
+	case *float64:
+		// Or turns -0 into 0, so that both have one hash.
+		if *target = cmp.Or(number); !isNumber {
+			return "a number without quotes"
+		}
+	case **float64:
+		*target = new(float64)
+		return assignValue(*target, value)
+	case *uint32:
+		if *target = uint32(number); !isWhole || number > math.MaxUint32 {
+			return "a positive 32-bit integer without quotes"
+		}
+	case *uint64:
+		if *target = uint64(number); !isWhole || number > 1<<53 {
+			return "a positive integer of at most 2^53 without quotes"
+		}
+	case **durationpb.Duration:
+		duration, err := time.ParseDuration(text)
+		if *target = durationpb.New(duration); err != nil {
+			return `a duration in quotes with a unit of ms, s, m or h, such as "30s"`
+		}
+	case **timestamppb.Timestamp:
+		instant, isInstant := value.(time.Time)
+		if !isInstant && instant.UnmarshalText([]byte(text)) != nil {
+			return "a date and time with an offset from UTC, such as 2030-01-31T09:00:00Z"
+		}
+		*target = timestamppb.New(instant)
+	case *pomonav1.EvaluationTask:
+		if *target = evaluation.ParseTask(text); *target == 0 {
+			return `"binary", "multiclass" or "regression"`
+		}
+	default:
+		panic(fmt.Sprintf("setting has unsupported type %T", target))
+	}
+	return ""
+}
+
+// loadValue is the inverse of assignValue. It returns nil for an unset timestamp or optional number.
+func loadValue(target any) any {
+	switch target := target.(type) {
+	case *string:
+		return *target
+	case *float64:
+		return *target
+	case **float64:
+		if *target == nil {
+			return nil
+		}
+		return **target
+	case *uint32:
+		return *target
+	case *uint64:
+		return *target
+	case **durationpb.Duration:
+		return (*target).AsDuration().String()
+	case **timestamppb.Timestamp:
+		if *target == nil {
+			return nil
+		}
+		return (*target).AsTime().Format(time.RFC3339Nano)
+	case *pomonav1.EvaluationTask:
+		return evaluation.FormatTask(*target)
+	default:
+		panic(fmt.Sprintf("setting has unsupported type %T", target))
+	}
+}
+
+func formatValue(value any) string {
+	switch value := value.(type) {
+	case string:
+		return fmt.Sprintf("%.64q", value)
+	case []any:
+		return "an array"
+	case map[string]any:
+		return "a table"
+	case float64:
+		return strconv.FormatFloat(value, 'g', -1, 64)
+	case toml.LocalDateTime:
+		return value.String() + " in an unknown time zone"
+	default:
+		return fmt.Sprint(value)
+	}
+}
+
+// indexKeyLines returns the line of each dotted key of a valid TOML document.
+func indexKeyLines(document []byte) map[string]int {
+	lines := map[string]int{}
+	var parser unstable.Parser
+	var indexNode func(prefix string, node *unstable.Node) string
+	indexNode = func(path string, node *unstable.Node) string {
+		const maxPathLength = 256
+		for parts := node.Key(); parts.Next() && len(path) < maxPathLength; {
+			path += string(parts.Node().Data)
+			if _, found := lines[path]; !found {
+				lines[path] = parser.Shape(parts.Node().Raw).Start.Line
+			}
+			path += "."
+		}
+		if node.Kind == unstable.KeyValue && node.Value().Kind == unstable.InlineTable {
+			for children := node.Value().Children(); children.Next(); {
+				indexNode(path, children.Node())
+			}
+		}
+		return path
+	}
+	tablePath := ""
+	for parser.Reset(document); parser.NextExpression(); {
+		if node := parser.Expression(); node.Kind == unstable.KeyValue {
+			indexNode(tablePath, node)
+		} else {
+			tablePath = indexNode("", node)
+		}
+	}
+	return lines
+}

@@ -1,0 +1,134 @@
+package studyspec
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+)
+
+// formatVersion numbers the meaning of a specification's fields.
+const formatVersion = 1
+
+// Limits of a study.
+const (
+	MaxEncodedBytes   = 512 << 10
+	MaxParameterCount = 1 << 23
+	// MinClientCount follows from the three hospitals that a round requires.
+	MinClientCount          = 3
+	MaxClientCount          = 20_000
+	MaxRoundCount           = 1 << 40
+	MaxRetainedVersionCount = 1000
+	MaxPeriod               = 366 * 24 * time.Hour
+	MaxUploadTimeout        = time.Hour
+)
+
+// ValidateName checks a study's name. A valid name needs no escaping in a URL or a file name.
+func ValidateName(name string) error { return identity.ValidateName("study name", name) }
+
+// countParameters validates tensors, and returns the sum of their sizes.
+func countParameters(tensors []*pomonav1.TensorSpec) (int, error) {
+	parameterCount := 0
+	modelTensors := make([]model.Tensor, len(tensors))
+	for index, tensor := range tensors {
+		if index > 0 && tensor.GetName() < tensors[index-1].GetName() {
+			return 0, fmt.Errorf("tensors[%d].name is %.64q, expected ascending order of name", index, tensor.GetName())
+		}
+		if err := checkKnownFields("tensors", tensor); err != nil {
+			return 0, err
+		}
+		modelTensors[index].Name = tensor.GetName()
+		elementCount := 1
+		for _, dimension := range tensor.GetShape() {
+			if dimension < 1 || dimension > uint64(MaxParameterCount/elementCount) {
+				return 0, fmt.Errorf("tensors[%d].shape has dimension %d, expected positive dimensions and at most %d elements", index, dimension, MaxParameterCount)
+			}
+			elementCount *= int(dimension)
+			modelTensors[index].Shape = append(modelTensors[index].Shape, int(dimension))
+		}
+		parameterCount += elementCount
+	}
+	if parameterCount < 1 || parameterCount > MaxParameterCount {
+		return 0, fmt.Errorf("tensors have %d parameters, expected 1 to %d", parameterCount, MaxParameterCount)
+	}
+	if _, err := model.New(modelTensors); err != nil {
+		return 0, fmt.Errorf("tensors: %w", err)
+	}
+	return parameterCount, nil
+}
+
+func (spec *Spec) validateFields() error {
+	if version := spec.GetFormatVersion(); version > formatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", version, formatVersion)
+	}
+	if length := len(spec.GetInitialWeightsSha256()); length != sha256.Size {
+		return fmt.Errorf("initial_weights_sha256 has %d bytes, expected %d", length, sha256.Size)
+	}
+	if share := spec.GetMaxAllowanceShare(); !(share > 0 && share <= 1) {
+		return fmt.Errorf("max_allowance_share is %v, expected more than 0 and at most 1", share)
+	}
+	return cmp.Or(
+		ValidateName(spec.GetName()),
+		checkKnownFields("study specification", spec.StudySpec),
+		checkKnownFields("optimizer", spec.GetOptimizer()),
+		checkKnownFields("optimizer.sgd", spec.GetOptimizer().GetSgd()),
+		checkKnownFields("optimizer.adam", spec.GetOptimizer().GetAdam()),
+		checkRange("round_count", spec.GetRoundCount(), 1, MaxRoundCount),
+		checkRange("max_cohort_size", spec.GetMaxCohortSize(), 1, quantization.MaxCohortSize),
+		checkRange("client_count", spec.GetClientCount(), MinClientCount, MaxClientCount),
+		checkRange("retained_version_count", spec.GetRetainedVersionCount(), 1, MaxRetainedVersionCount),
+		accounting.ValidateSamplingRate(spec.GetSamplingRate()),
+		spec.GetEncodingSettings().Validate(),
+		spec.GetModelOptimizer().Validate(),
+		spec.validateSchedule(),
+		checkKnownFields("evaluation", spec.GetEvaluation()),
+		evaluation.ValidateSpec(spec.StudySpec, spec.ParameterCount),
+	)
+}
+
+func (spec *Spec) validateSchedule() error {
+	if startTime := spec.GetStartTime(); startTime != nil {
+		if err := startTime.CheckValid(); err != nil {
+			return fmt.Errorf("start_time: %w", err)
+		}
+	}
+	return cmp.Or(
+		checkDuration("period", spec.GetPeriod(), 0, MaxPeriod),
+		checkDuration("join_timeout", spec.GetJoinTimeout(), time.Millisecond, MaxUploadTimeout),
+		checkDuration("upload_timeout", spec.GetUploadTimeout(), spec.GetJoinTimeout().AsDuration()+time.Millisecond, MaxUploadTimeout),
+	)
+}
+
+// checkKnownFields refuses a setting that this version would otherwise ignore.
+func checkKnownFields(field string, message proto.Message) error {
+	if length := len(message.ProtoReflect().GetUnknown()); length > 0 {
+		return fmt.Errorf("%s has %d bytes of fields that this version does not define", field, length)
+	}
+	return nil
+}
+
+func checkDuration(field string, duration *durationpb.Duration, minValue, maxValue time.Duration) error {
+	if duration != nil {
+		if err := duration.CheckValid(); err != nil {
+			return fmt.Errorf("%s: %w", field, err)
+		}
+	}
+	return checkRange(field, duration.AsDuration(), minValue, maxValue)
+}
+
+func checkRange[Value cmp.Ordered](field string, value, minValue, maxValue Value) error {
+	if value < minValue || value > maxValue {
+		return fmt.Errorf("%s is %v, expected %v to %v", field, value, minValue, maxValue)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+// Package agent implements one training client. Package client exports it, and documents each call
+// for its users.
+//
+// An agent trusts its manifest and the hash that its hospital approved, and nothing that the
+// operator's servers say: it verifies the specification, the model, its own entry in the roster and
+// its neighbors' keys, and derives the encoding and noise parameters itself.
+//
+// State has four scopes. A [Shared] holds what all agents of a process can reuse. A site holds the
+// lookups that one hospital's agents make together, with one feed for each study. An [Agent] holds
+// its own connections and keys. An [Update] holds one join's nonce, sample and gradient sum.
+// Nothing is written to disk, so a restart cannot reuse a mask.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// Options configure an Agent.
+type Options struct {
+	Shared   *Shared
+	Identity *identity.Identity
+	Dialer   *transport.Dialer
+	// Ledger has made no connection yet. Only that of each hospital's first agent is used and closed.
+	Ledger Ledger
+	// FollowIdentity, if set, keeps the manifest current until its context ends. Like Ledger, it is
+	// used only for each hospital's first agent.
+	FollowIdentity func(context.Context)
+	// RelayAddresses, like Ledger, is used only for each hospital's first agent.
+	RelayAddresses []string
+	// WrapTransport, if set, wraps each transport to an aggregator or a relay.
+	WrapTransport func(http.RoundTripper) http.RoundTripper
+	// RetryDelay, if set, replaces exponential backoff.
+	RetryDelay time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Agent is one client certificate's participant in any number of studies. It is safe for concurrent
+// use.
+type Agent struct {
+	shared                  *Shared
+	site                    *site
+	identity                *identity.Identity
+	toAggregators, toRelays connections
+	retryPolicy             transport.RetryPolicy
+	logger                  *slog.Logger
+	closeOnce               sync.Once
+
+	mutex sync.Mutex // guards keys
+	keys  map[identity.Epoch]*epochKey
+}
+
+// epochKey is an agent's exchange key of one epoch, with the secrets derived from it.
+type epochKey struct {
+	public *identity.ClientKey
+	client *secagg.Client
+	// The key is replaced when the manifest or the credential is. That discards the secrets shared
+	// with the old committee and with neighbors that may since have been revoked.
+	manifest   *identity.Manifest
+	credential *identity.Credential
+	// recipients holds the address of each aggregator that has been sent the signed key.
+	recipients sync.Map
+}
+
+var aggregatorPeer = transport.Peer{Role: identity.RoleAggregator}
+
+// New returns an agent, without making a connection.
+func New(options Options) (*Agent, error) {
+	principal := options.Identity.GetPrincipal()
+	if principal.Role != identity.RoleClient {
+		return nil, fmt.Errorf("certificate is for %s, expected role %s", principal, identity.RoleClient)
+	}
+	return &Agent{
+		shared:        options.Shared,
+		site:          options.Shared.acquireSite(options),
+		identity:      options.Identity,
+		toAggregators: newConnections(aggregatorPeer, options),
+		toRelays:      newConnections(getRelayPeer(options), options),
+		retryPolicy:   transport.RetryPolicy{InitialDelay: options.RetryDelay, MaxDelay: options.RetryDelay},
+		logger:        cmp.Or(options.Logger, slog.Default()).With("client", principal.String()),
+		keys:          map[identity.Epoch]*epochKey{},
+	}, nil
+}
+
+// Close closes the idle connections, and those of the hospital if this was its last agent.
+func (agent *Agent) Close() {
+	agent.closeOnce.Do(func() {
+		agent.toAggregators.closeIdle()
+		agent.toRelays.closeIdle()
+		agent.shared.releaseSite(agent.site)
+	})
+}
+
+// OpenStudy returns a handle on the named study, if its specification has the approved hash.
+func (agent *Agent) OpenStudy(ctx context.Context, name string, approvedHash secagg.Hash) (*Study, error) {
+	feed, err := agent.site.openFeed(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("open study %q: %w", name, err)
+	}
+	if hash := feed.study.SpecificationHash; hash != approvedHash {
+		return nil, fmt.Errorf("study %q has specification hash %x, but the approved hash is %x", name, hash, approvedHash)
+	}
+	return &Study{agent: agent, feed: feed}, nil
+}
+
+// getEpochKey returns the key of an announced epoch, and generates it on first use. Epochs far from
+// the local clock are refused, so that the operator cannot keep a key in use.
+func (agent *Agent) getEpochKey(announcedEpoch uint64) (*epochKey, error) {
+	localEpoch := identity.GetEpoch(time.Now())
+	if announcedEpoch < uint64(localEpoch)-1 || announcedEpoch > uint64(localEpoch)+1 {
+		return nil, fmt.Errorf("announced epoch is %d, expected within 1 of the local clock's %d", announcedEpoch, localEpoch)
+	}
+	epoch := identity.Epoch(announcedEpoch)
+
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	manifest, credential := agent.identity.GetManifest(), agent.identity.GetCredential()
+	if key, found := agent.keys[epoch]; found && key.manifest == manifest && key.credential == credential {
+		return key, nil
+	}
+	committee, err := secagg.NewCommittee(manifest)
+	if err != nil {
+		return nil, err
+	}
+	privateKey := identity.GenerateExchangeKey()
+	public, err := agent.shared.clientKeys.VerifyKey(credential.SignClientKey(epoch, privateKey.GetPublicKey()))
+	if err != nil {
+		return nil, err
+	}
+	client, err := secagg.NewClient(committee, public, privateKey)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(agent.keys, func(other identity.Epoch, _ *epochKey) bool { return other+1 < epoch })
+	agent.keys[epoch] = &epochKey{public: public, client: client, manifest: manifest, credential: credential}
+	return agent.keys[epoch], nil
+}

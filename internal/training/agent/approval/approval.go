@@ -1,0 +1,223 @@
+// Package approval stores a hospital's consent to studies, and the rounds that its agent has used.
+//
+// The daemon and the command line share a store from different processes. A writer holds a file lock,
+// and replaces a record atomically and durably, so a reader needs no lock.
+package approval
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+)
+
+// A study's record is the file STUDY.approval: one JSON object with "format_version" and the fields
+// of Record.
+const (
+	formatVersion  = 1
+	fileSuffix     = ".approval"
+	lockFileName   = "approvals.lock"
+	maxRecordBytes = 4 << 10
+)
+
+var (
+	// ErrNotApproved means that the study was never approved, is revoked, or is approved under another hash.
+	ErrNotApproved = errors.New("not approved")
+	// ErrRoundLimit means that the agent has joined all the rounds that were approved.
+	ErrRoundLimit = errors.New("all approved rounds are used")
+)
+
+// Hash is the SHA-256 of a study's specification. Its text is hex.
+type Hash [32]byte
+
+// MarshalText implements [encoding.TextMarshaler].
+func (hash Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, hash[:]), nil }
+
+// UnmarshalText accepts either letter case.
+func (hash *Hash) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(hash) {
+		return fmt.Errorf("hash has %d characters, expected 64 hexadecimal digits", len(text))
+	}
+	*hash = Hash(decoded)
+	return nil
+}
+
+// Record is the state of one study's approval.
+type Record struct {
+	Study     string `json:"study"`
+	Hash      Hash   `json:"hash"`
+	IsRevoked bool   `json:"revoked"`
+	// RoundLimit bounds UsedRoundCount, the number of distinct rounds that the agent has joined.
+	RoundLimit     uint64 `json:"round_limit"`
+	UsedRoundCount uint64 `json:"used_round_count"`
+	// LastRound is the latest round joined. Its retries are free, because at most one attempt commits.
+	LastRound uint64 `json:"last_round"`
+}
+
+type recordFile struct {
+	FormatVersion int `json:"format_version"`
+	Record
+}
+
+func parseRecord(data []byte, study string) (Record, error) {
+	var file recordFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return Record{}, err
+	}
+	if file.FormatVersion != formatVersion {
+		return Record{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
+	}
+	// A missing or misspelled field would otherwise read as zero rounds used, or as not revoked.
+	if file.Study = study; !bytes.Equal(data, encodeRecord(file.Record)) {
+		return Record{}, errors.New("the record is corrupt or was edited")
+	}
+	return file.Record, nil
+}
+
+func encodeRecord(record Record) []byte {
+	data, err := json.Marshal(recordFile{formatVersion, record})
+	if err != nil {
+		panic(err) // Strings, integers and hashes always marshal.
+	}
+	return append(data, '\n')
+}
+
+// Store is a directory of records. It is safe for concurrent use.
+type Store struct{ directory string }
+
+// OpenStore creates directory if it is missing.
+func OpenStore(directory string) (*Store, error) {
+	if err := config.CreatePrivateDirectory(directory); err != nil {
+		return nil, fmt.Errorf("agent.data_directory: %w", err)
+	}
+	return &Store{directory}, nil
+}
+
+// readRecord fails with ErrNotApproved if study has no record.
+func (store *Store) readRecord(study string) (Record, error) {
+	if err := studyspec.ValidateName(study); err != nil {
+		return Record{}, err
+	}
+	path := filepath.Join(store.directory, study+fileSuffix)
+	data, err := config.ReadBoundedFile(path, maxRecordBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Record{}, fmt.Errorf("study %q is %w", study, ErrNotApproved)
+	}
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := parseRecord(data, study)
+	if err != nil {
+		return Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return record, nil
+}
+
+// FindApproval returns the record of a study that is approved and not revoked.
+func (store *Store) FindApproval(study string) (Record, error) {
+	record, err := store.readRecord(study)
+	if err == nil && record.IsRevoked {
+		return Record{}, fmt.Errorf("study %q was revoked, and is %w", study, ErrNotApproved)
+	}
+	return record, err
+}
+
+// CheckApproval is FindApproval, and also requires the hash.
+func (store *Store) CheckApproval(study string, hash Hash) (Record, error) {
+	record, err := store.FindApproval(study)
+	if err == nil && record.Hash != hash {
+		return Record{}, fmt.Errorf("study %q with hash %x is %w", study, hash, ErrNotApproved)
+	}
+	return record, err
+}
+
+// ListRecords returns every record, the revoked ones included.
+func (store *Store) ListRecords() ([]Record, error) {
+	entries, err := os.ReadDir(store.directory)
+	if err != nil {
+		return nil, err
+	}
+	records := []Record{}
+	for _, entry := range entries {
+		if study, isRecord := strings.CutSuffix(entry.Name(), fileSuffix); isRecord {
+			record, err := store.readRecord(study)
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
+// ApproveStudy allows roundLimit rounds in total. The rounds already used under the same hash still
+// count, also after a revocation.
+func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Record, error) {
+	return store.replaceRecord(func() (Record, error) {
+		record, err := store.readRecord(study)
+		if err != nil && !errors.Is(err, ErrNotApproved) {
+			return Record{}, err
+		}
+		if err != nil || record.Hash != hash {
+			record = Record{Study: study, Hash: hash}
+		}
+		record.IsRevoked, record.RoundLimit = false, roundLimit
+		return record, nil
+	})
+}
+
+// RevokeStudy ends an approval, and is safe to repeat.
+func (store *Store) RevokeStudy(study string) (Record, error) {
+	return store.replaceRecord(func() (Record, error) {
+		record, err := store.readRecord(study)
+		record.IsRevoked = true
+		return record, err
+	})
+}
+
+// UseRound durably counts round against the limit. The agent may join the round only if it succeeds.
+func (store *Store) UseRound(study string, hash Hash, round uint64) error {
+	_, err := store.replaceRecord(func() (Record, error) {
+		record, err := store.CheckApproval(study, hash)
+		if err != nil {
+			return Record{}, err
+		}
+		// An earlier round counts again, so no sequence of announcements gets more than the limit.
+		if round != record.LastRound {
+			record.UsedRoundCount, record.LastRound = record.UsedRoundCount+1, round
+		}
+		if record.UsedRoundCount > record.RoundLimit {
+			return Record{}, fmt.Errorf("study %q has round_limit %d: %w", study, record.RoundLimit, ErrRoundLimit)
+		}
+		return record, nil
+	})
+	return err
+}
+
+// replaceRecord calls computeRecord and stores its result, under the lock.
+func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record, error) {
+	lock := flock.New(filepath.Join(store.directory, lockFileName))
+	if err := lock.Lock(); err != nil {
+		return Record{}, err
+	}
+	defer lock.Close()
+	record, err := computeRecord()
+	if err != nil {
+		return Record{}, err
+	}
+	if err := config.WriteSyncedFile(filepath.Join(store.directory, record.Study+fileSuffix), encodeRecord(record), 0o600); err != nil {
+		return Record{}, err
+	}
+	return record, nil
+}

@@ -1,0 +1,313 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const (
+	// leaseWatchDelay is how long calls may be pending before the lease is watched on their behalf.
+	leaseWatchDelay = time.Second
+	// lateCallTimeout is the least time that a call gets, even after the upload deadline.
+	lateCallTimeout = 5 * time.Second
+	connectTimeout  = 5 * time.Second
+)
+
+// Study is one agent's handle on an approved study. It is safe for concurrent use.
+type Study struct {
+	agent *Agent
+	feed  *feed
+	// returned is the announcement that AwaitAttempt returned last.
+	returned atomic.Pointer[announcement]
+}
+
+// GetSpec returns the approved specification, which the caller must not modify.
+func (study *Study) GetSpec() *pomonav1.StudySpec { return study.feed.spec.StudySpec }
+
+// Connect creates the agent's key for today, and opens its connections to the study's relay, or else
+// its lease holder, in one try.
+func (study *Study) Connect(ctx context.Context) error {
+	if _, err := study.agent.getEpochKey(uint64(identity.GetEpoch(time.Now()))); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	holder, err := study.feed.findHolder(ctx)
+	if err != nil {
+		return fmt.Errorf("find the aggregator of study %q: %w", study.feed.study.Name, err)
+	}
+	agent, name := study.agent, study.feed.study.Name
+	if relay := agent.site.relays.selectRelay(ctx, name); relay != nil {
+		err := relay.sendCall(ctx, func(ctx context.Context) error {
+			_, err := relay.service.ConnectStudy(ctx, &pomonav1.ConnectStudyRequest{Study: name, AggregatorAddress: holder.address})
+			if err != nil {
+				return err
+			}
+			return roundwire.OpenConnections(ctx, relay.address, name, agent.toRelays.control.Client, agent.toRelays.vectors.Client)
+		})
+		if err == nil {
+			return nil
+		}
+	}
+	return roundwire.OpenConnections(ctx, holder.address, name, agent.site.watch.Client, agent.toAggregators.control.Client, agent.toAggregators.vectors.Client)
+}
+
+// AwaitAttempt blocks until a new attempt is open for joining.
+func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
+	for {
+		previous := study.returned.Load()
+		latest := study.feed.getLatest()
+		isJoinable := latest != previous && time.Now().Before(latest.joinDeadline) && latest.holder.tenure.Err() == nil
+		if !isJoinable {
+			if err := study.feed.awaitChange(ctx, latest); err != nil {
+				return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
+			}
+		} else if study.returned.CompareAndSwap(previous, latest) {
+			attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: latest}
+			if latest.relay.isUsable() {
+				attempt.relay = latest.relay
+			}
+			return attempt, nil
+		}
+	}
+}
+
+// Attempt is one agent's view of an announced attempt. It is immutable.
+type Attempt struct {
+	agent        *Agent
+	feed         *feed
+	announcement *announcement
+	// relay gets the first try of each call, unless it is nil.
+	relay *relaySession
+}
+
+// bypassRelay returns the same attempt with every call going to the aggregator.
+func (attempt *Attempt) bypassRelay() *Attempt {
+	direct := *attempt
+	direct.relay = nil
+	return &direct
+}
+
+// GetID returns the attempt's identifier, which the caller must not modify.
+func (attempt *Attempt) GetID() *pomonav1.AttemptID { return attempt.announcement.GetAttempt() }
+
+// GetScheduledStart returns the start of the attempt's slot, by the aggregator's clock.
+func (attempt *Attempt) GetScheduledStart() time.Time {
+	return attempt.announcement.GetScheduledStart().AsTime()
+}
+
+// GetJoinDeadline returns the local time at which joining closes, at the latest.
+func (attempt *Attempt) GetJoinDeadline() time.Time { return attempt.announcement.joinDeadline }
+
+// GetUploadDeadline returns the local time at which uploads close, at the latest.
+func (attempt *Attempt) GetUploadDeadline() time.Time { return attempt.announcement.uploadDeadline }
+
+func (attempt *Attempt) wrapError(action string, err error) error {
+	if err == nil {
+		return nil
+	}
+	id := attempt.GetID()
+	return fmt.Errorf("%s for study %q, round %d, attempt %d: %w", action, id.GetStudy(), id.GetRound(), id.GetAttempt(), err)
+}
+
+// callAggregator tries call once through the relay, if there is one. If that fails, it retries call
+// at the aggregator until uploads close or the lease moves.
+func (attempt *Attempt) callAggregator(ctx context.Context, call func(context.Context, server) error) error {
+	agent, relay := attempt.agent, attempt.relay
+	return attempt.runDuringTenure(ctx, func(ctx context.Context) error {
+		if relay != nil {
+			err := relay.sendCall(ctx, func(ctx context.Context) error { return call(ctx, server{agent.toRelays, relay.address, true}) })
+			if !needsFallback(ctx, err) {
+				return err
+			}
+			agent.logger.Debug("call bypasses the relay", "relay", relay.address, "error", err)
+		}
+		aggregator := server{agent.toAggregators, attempt.announcement.holder.address, false}
+		return transport.Retry(ctx, agent.retryPolicy, func(ctx context.Context) error { return call(ctx, aggregator) })
+	})
+}
+
+// runDuringTenure cancels function when uploads close or the lease moves. A paused aggregator keeps
+// its connections open, so only the feed's pings and the ledger can tell that a call is futile.
+func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(context.Context) error) error {
+	holder := attempt.announcement.holder
+	callCtx, cancel := context.WithTimeout(ctx, max(time.Until(attempt.GetUploadDeadline()), lateCallTimeout))
+	defer cancel()
+	defer context.AfterFunc(holder.tenure, cancel)()
+	attempt.feed.addPendingCalls(1)
+	defer attempt.feed.addPendingCalls(-1)
+
+	err := function(callCtx)
+	if err != nil && errors.Is(callCtx.Err(), context.Canceled) && ctx.Err() == nil {
+		return errLeaseMoved
+	}
+	return err
+}
+
+// FetchModel returns the announced version. The agents of a site share one download for all attempts of a round.
+func (attempt *Attempt) FetchModel(ctx context.Context) (*model.Model, error) {
+	fetched, err := attempt.announcement.download.JoinCall(ctx, attempt.downloadModel)
+	return fetched, attempt.wrapError("fetch the model", err)
+}
+
+func (attempt *Attempt) downloadModel(ctx context.Context) (*model.Model, error) {
+	spec, version := attempt.feed.spec, attempt.announcement.GetModel()
+	if version.GetVersion() == 0 && !bytes.Equal(version.GetSha256(), spec.GetInitialWeightsSha256()) {
+		return nil, fmt.Errorf("version 0 has SHA-256 %x, expected the approved %x", version.GetSha256(), spec.GetInitialWeightsSha256())
+	}
+	// Retries are most frequent when the aggregators are already short of capacity.
+	if previous := attempt.feed.downloaded.Load(); previous != nil && previous.hash == attempt.announcement.modelHash {
+		return previous.model, nil
+	}
+	file := modelFilePool.Get().(*[]byte)
+	defer modelFilePool.Put(file)
+	err := attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		*file, err = roundwire.FetchModelInto(ctx, *file, server.vectors.Client, server.address, spec.GetName(), version)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := attempt.agent.shared.decodeModel(spec, attempt.announcement.modelHash, *file)
+	if err == nil {
+		attempt.feed.downloaded.Store(&hashedModel{attempt.announcement.modelHash, decoded})
+	}
+	return decoded, err
+}
+
+// Join names patients under a fresh nonce, and waits for the assignment. When it returns, every
+// check has passed and every key is cached, so nothing before the upload needs the network.
+func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Update, error) {
+	update, err := attempt.joinRoster(ctx, patients)
+	return update, attempt.wrapError("join", err)
+}
+
+func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index) (*Update, error) {
+	patientList, err := patient.EncodeList(patients)
+	if err != nil {
+		return attempt.joinRoster(ctx, sortPatients(patients))
+	}
+	key, err := attempt.agent.getEpochKey(attempt.announcement.GetEpoch())
+	if err != nil {
+		return nil, err
+	}
+	session := key.client.Join(attempt.feed.study)
+	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList)
+	if err != nil {
+		return nil, err
+	}
+	// A relay accepts the uploads of only those clients that joined through it.
+	if !isRelayed {
+		attempt = attempt.bypassRelay()
+	}
+	uploadDeadline := time.Now().Add(response.GetUploadTimeLeft().AsDuration())
+
+	assignment, err := attempt.verifyAssignment(session, response.GetAssignment())
+	if err != nil {
+		return nil, err
+	}
+	admittedMask, err := roundwire.ParsePositionMask(response.GetAdmittedMask(), len(patients))
+	if err != nil {
+		return nil, err
+	}
+	admitted := admittedMask.AppendSelected(make([]patient.Index, 0, len(patients)), patients)
+	if err := attempt.addNeighborKeys(ctx, key.client, assignment.Neighbors); err != nil {
+		return nil, err
+	}
+	return newUpdate(attempt, session, assignment, admitted, uploadDeadline)
+}
+
+// sortPatients returns a strictly ascending copy of patients.
+func sortPatients(patients []patient.Index) []patient.Index {
+	return slices.Compact(slices.Sorted(slices.Values(patients)))
+}
+
+func (attempt *Attempt) sendJoin(ctx context.Context, key *epochKey, nonce secagg.Nonce, patientList []byte) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
+	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
+	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
+		request.SignedKey = key.public.Signed
+	}
+	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		ctx, service := server.control.bindService(ctx, server.address)
+		isRelayed = server.isRelay
+		if response, err = service.Join(ctx, request); response.GetNeedsSignedKey() {
+			request.SignedKey = key.public.Signed
+			response, err = service.Join(ctx, request)
+		}
+		return err
+	})
+	return response, isRelayed, err
+}
+
+// verifyAssignment checks that the context is of this attempt, its model, the approved study and
+// the session's nonce. Parsing derives the encoding and noise parameters locally.
+func (attempt *Attempt) verifyAssignment(session *secagg.Session, encoded []byte) (*secagg.Assignment, error) {
+	assignment, err := secagg.ParseAssignment(encoded)
+	if err != nil {
+		return nil, err
+	}
+	context, id := &assignment.Context, attempt.GetID()
+	if context.Round != id.GetRound() || context.Attempt != id.GetAttempt() {
+		return nil, fmt.Errorf("context is of round %d, attempt %d, expected the announced one", context.Round, context.Attempt)
+	}
+	if context.WeightsHash != attempt.announcement.modelHash {
+		return nil, fmt.Errorf("context WeightsHash is %x, expected the announced %x", context.WeightsHash, attempt.announcement.modelHash)
+	}
+	return assignment, session.CheckAssignment(assignment)
+}
+
+// addNeighborKeys derives the secret of each neighbor that client has not met in this epoch. It
+// downloads only the keys that no agent of the process has verified yet.
+func (attempt *Attempt) addNeighborKeys(ctx context.Context, client *secagg.Client, neighbors []secagg.KeyID) error {
+	verifiedKeys := attempt.agent.shared.clientKeys
+	request := &pomonav1.GetClientKeysRequest{Attempt: attempt.GetID()}
+	for _, id := range client.ListMissingKeys(neighbors) {
+		if key, found := verifiedKeys.FindKey(id); !found {
+			request.KeyIds = append(request.KeyIds, id[:])
+		} else if err := client.AddNeighborKey(key); err != nil {
+			return err
+		}
+	}
+	if len(request.KeyIds) == 0 {
+		return nil
+	}
+
+	var response *pomonav1.GetClientKeysResponse
+	err := attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		ctx, service := server.control.bindService(ctx, server.address)
+		response, err = service.GetClientKeys(ctx, request)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(response.GetSignedKeys()) != len(request.KeyIds) {
+		return fmt.Errorf("signed_keys has %d keys, expected %d", len(response.GetSignedKeys()), len(request.KeyIds))
+	}
+	for position, signed := range response.GetSignedKeys() {
+		key, err := verifiedKeys.VerifyKey(signed)
+		if err != nil {
+			return fmt.Errorf("signed_keys[%d]: %w", position, err)
+		}
+		if !bytes.Equal(key.ID[:], request.KeyIds[position]) {
+			return fmt.Errorf("signed_keys[%d] has ID %s, expected %x", position, key.ID, request.KeyIds[position])
+		}
+		if err := client.AddNeighborKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}

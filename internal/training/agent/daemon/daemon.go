@@ -1,0 +1,187 @@
+// Package daemon is "pomona agent": a hospital's training client, which takes gradients from programs
+// on a local socket. Keys, sampling, noise, masks and approvals stay in this process.
+//
+// Each connection is a session for one study. Once started, the session's runner joins attempts on its
+// own schedule and offers each to the session. So with a secret sample, a program that is slow or has
+// died changes neither whether nor when the attempt's upload is sent.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
+)
+
+const (
+	maxSessionCount = 2048
+	// maxSocketPathBytes fits sockaddr_un on Linux and macOS.
+	maxSocketPathBytes = 103
+)
+
+type daemon struct {
+	agent         *client.Agent
+	ledger        *client.Ledger
+	approvals     *approval.Store
+	tokenEncoding identity.TokenEncoding
+	// goroutines counts the sessions and runners.
+	goroutines sync.WaitGroup
+
+	mutex          sync.Mutex // guards runnersByStudy
+	runnersByStudy map[string]*runner
+}
+
+// OpenApprovals returns the store of an agent's configuration.
+func OpenApprovals(loaded *config.Config) (*approval.Store, error) {
+	if err := loaded.CheckRole(identity.RoleClient); err != nil {
+		return nil, fmt.Errorf("%w: 'pomona agent init' writes an agent's configuration", err)
+	}
+	if loaded.Agent == nil {
+		return nil, fmt.Errorf("%s: table [agent] is missing: add it, with a data_directory", loaded.Path)
+	}
+	return approval.OpenStore(loaded.Agent.DataDirectory)
+}
+
+// Run serves the socket until ctx ends. It starts whether or not the cluster is reachable.
+func Run(ctx context.Context, loaded *config.Config) error {
+	approvals, err := OpenApprovals(loaded)
+	if err != nil {
+		return err
+	}
+	clientConfig, err := client.LoadConfig(loaded.Path)
+	if err != nil {
+		return err
+	}
+	daemon := &daemon{approvals: approvals, tokenEncoding: loaded.Identity.GetManifest().TokenEncoding, runnersByStudy: map[string]*runner{}}
+	if daemon.ledger, err = client.NewLedger(clientConfig); err != nil {
+		return err
+	}
+	defer daemon.ledger.Close()
+	if daemon.agent, err = client.NewAgent(clientConfig); err != nil {
+		return err
+	}
+	defer daemon.agent.Close()
+
+	// The first lock keeps two daemons from one certificate's approvals, and the second from one socket.
+	for _, path := range []string{filepath.Join(loaded.Agent.DataDirectory, "agent.lock"), loaded.Agent.SocketPath + ".lock"} {
+		if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
+		lock := flock.New(path)
+		if isLocked, err := lock.TryLock(); !isLocked {
+			return errors.Join(fmt.Errorf("cannot lock %s: another agent may be running", path), err)
+		}
+		defer lock.Close()
+	}
+	listener, err := listenOnSocket(loaded.Agent.SocketPath)
+	if err != nil {
+		return err
+	}
+	daemon.registerMonitoring(ctx)
+	slog.Info("listening", "socket", loaded.Agent.SocketPath)
+	return daemon.serveSessions(ctx, listener)
+}
+
+// checkSocketPath requires a private directory, which protects the socket from the moment that it is
+// bound, and keeps another user from putting their own at its path.
+func checkSocketPath(path string) error {
+	if len(path) > maxSocketPathBytes {
+		return fmt.Errorf("agent.socket is %s, which has %d bytes, expected at most %d: set a shorter one", path, len(path), maxSocketPathBytes)
+	}
+	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("directory of agent.socket: %w", err)
+	}
+	return nil
+}
+
+func listenOnSocket(path string) (net.Listener, error) {
+	if err := checkSocketPath(path); err != nil {
+		return nil, err
+	}
+	// A daemon that was killed leaves its socket.
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) error {
+	defer daemon.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	daemon.goroutines.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	slots := semaphore.NewWeighted(maxSessionCount)
+	for slots.Acquire(ctx, 1) == nil {
+		conn, err := listener.Accept()
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		if err == nil {
+			daemon.goroutines.Go(func() {
+				defer slots.Release(1)
+				daemon.serveSession(ctx, conn)
+			})
+		}
+	}
+	return nil
+}
+
+// startRunner runs at most one runner for each study. The runner of a closed session may still be
+// finishing an attempt, and is waited for.
+func (daemon *daemon) startRunner(daemonCtx context.Context, next *runner) error {
+	name := next.approved.Study
+	for {
+		daemon.mutex.Lock()
+		previous, found := daemon.runnersByStudy[name]
+		if !found {
+			daemon.runnersByStudy[name] = next
+		}
+		daemon.mutex.Unlock()
+		if !found {
+			break
+		}
+		if previous.sessionCtx.Err() == nil {
+			return fmt.Errorf("another program already trains study %q through this agent", name)
+		}
+		select {
+		case <-previous.stopped:
+		case <-next.sessionCtx.Done():
+			return next.sessionCtx.Err()
+		}
+	}
+	daemon.goroutines.Go(func() {
+		next.logger.Info("session started")
+		next.result = next.runAttempts(daemonCtx)
+		next.logger.Info("session ended", "reason", next.result)
+		daemon.mutex.Lock()
+		delete(daemon.runnersByStudy, name)
+		daemon.mutex.Unlock()
+		close(next.stopped)
+	})
+	return nil
+}

@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func FuzzReadRequest(f *testing.F) {
+	var frame bytes.Buffer
+	_ = writeFrame(&frame, request{Operation: "add_evaluation", Study: "heart", Patient: 7}, appendValues(nil, []evaluatedRow{{Patient: 7}}))
+	f.Add(frame.Bytes())
+	f.Add([]byte{2, 0, 0, 0, 0, 0, 0, 0x40, '{', '}'})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := readRequest(bytes.NewReader(data))
+		if err != nil {
+			return
+		}
+		var frame bytes.Buffer
+		testutil.RequireNoError(t, writeFrame(&frame, parsed, parsed.payload))
+		again, err := readRequest(&frame)
+		// Escaping can lengthen a header beyond the limit.
+		if err == nil && (again.Operation != parsed.Operation || again.Patient != parsed.Patient || !bytes.Equal(again.payload, parsed.payload)) {
+			t.Errorf("request %+v reads back as %+v", parsed, again)
+		}
+		if rows, err := decodeValues[evaluatedRow](parsed.payload); (err == nil) != (len(parsed.payload)%16 == 0) || err == nil && 16*len(rows) != len(parsed.payload) {
+			t.Errorf("a payload of %d bytes gives %d rows and error %v", len(parsed.payload), len(rows), err)
+		}
+	})
+}

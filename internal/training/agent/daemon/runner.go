@@ -1,0 +1,125 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
+)
+
+const (
+	// approvalPollInterval bounds how long a revocation takes to interrupt a wait or an upload.
+	approvalPollInterval = 250 * time.Millisecond
+	awaitErrorDelay      = time.Second
+)
+
+var (
+	errSessionClosed  = errors.New("the training program disconnected")
+	errRoundAbandoned = errors.New("the training program skipped the attempt")
+)
+
+// runner takes part in one study's attempts on behalf of one session.
+type runner struct {
+	approvals                            *approval.Store
+	approved                             approval.Record
+	study                                *client.Study
+	trainingPatients, evaluationPatients []client.PatientIndex
+	logger                               *slog.Logger
+	sessionCtx                           context.Context
+
+	offers chan *offer
+	// result is set before stopped is closed.
+	result  error
+	stopped chan struct{}
+}
+
+// offer is a joined attempt that waits for the session's gradients.
+type offer struct {
+	// ctx ends when the update takes no more gradients.
+	ctx          context.Context
+	model        *client.Model
+	update       *client.Update
+	isEvaluation bool
+	// result has room for the session's one answer. Nil uploads the update.
+	result chan error
+}
+
+// runAttempts always returns an error, which says why it stopped.
+func (runner *runner) runAttempts(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for transport.Sleep(ctx, approvalPollInterval) == nil {
+			if err := runner.checkApproval(); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	// The end of the session stops the next attempt, but not one that is already joined.
+	idleCtx, cancelIdle := context.WithCancelCause(ctx)
+	defer cancelIdle(nil)
+	defer context.AfterFunc(runner.sessionCtx, func() { cancelIdle(errSessionClosed) })()
+
+	for {
+		attempt, err := runner.study.AwaitAttempt(idleCtx)
+		if idleCtx.Err() != nil {
+			return context.Cause(idleCtx)
+		}
+		if err == nil {
+			if err := runner.approvals.UseRound(runner.approved.Study, runner.approved.Hash, attempt.GetID().GetRound()); err != nil {
+				return err
+			}
+			err = runner.contributeUpdate(ctx, attempt)
+		}
+		switch {
+		case err == nil:
+			uploadCounter.Inc()
+			runner.logger.Info("uploaded", "round", attempt.GetID().GetRound(), "attempt", attempt.GetID().GetAttempt())
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, client.ErrStudyEnded), agent.IsPermanent(err):
+			return err
+		default:
+			missCounter.Inc()
+			runner.logger.Warn("missed an attempt", "error", err)
+			if attempt == nil {
+				_ = transport.Sleep(idleCtx, awaitErrorDelay)
+			}
+		}
+	}
+}
+
+func (runner *runner) checkApproval() error {
+	_, err := runner.approvals.CheckApproval(runner.approved.Study, runner.approved.Hash)
+	return err
+}
+
+func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) error {
+	isEvaluation, patients := evaluation.IsEvaluationRound(runner.study.GetSpec(), attempt.GetID().GetRound()), runner.trainingPatients
+	if isEvaluation {
+		patients = runner.evaluationPatients
+	}
+	return attempt.ContributeUpdate(ctx, patients, func(ctx context.Context, model *client.Model, update *client.Update) error {
+		offered := &offer{ctx, model, update, isEvaluation, make(chan error, 1)}
+		for offers := runner.offers; ; offers = nil {
+			select {
+			case offers <- offered:
+			case err := <-offered.result:
+				return errors.Join(err, runner.checkApproval())
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-runner.sessionCtx.Done():
+				// A program may disconnect as soon as it has finished the attempt.
+				if len(offered.result) == 0 {
+					return errSessionClosed
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,274 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
+)
+
+// session is one connection. Only serveSession's goroutine uses it.
+type session struct {
+	daemon *daemon
+	// ctx ends with the connection, and daemonCtx with the process.
+	ctx, daemonCtx context.Context
+
+	// study is set by "open", runner by "start", and offer from "next" until "finish".
+	approved approval.Record
+	study    *client.Study
+	runner   *runner
+	offer    *offer
+}
+
+func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
+	ctx, cancel := context.WithCancel(daemonCtx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	// Reading in another goroutine notices a disconnection while a request waits.
+	type readResult struct {
+		request *request
+		err     error
+	}
+	results := make(chan readResult)
+	daemon.goroutines.Go(func() {
+		for {
+			request, err := readRequest(conn)
+			if _, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				cancel()
+				return
+			}
+			select {
+			case results <- readResult{request, err}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+
+	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx}
+	for {
+		var read readResult
+		select {
+		case read = <-results:
+		case <-ctx.Done():
+			return
+		}
+		reply, err := response{}, read.err
+		if err == nil {
+			reply, err = session.handleRequest(read.request)
+		}
+		if err != nil {
+			reply = newErrorResponse(err)
+		}
+		// At shutdown the program gets a closed connection, after which it reconnects, and not an error.
+		if ctx.Err() != nil || writeFrame(conn, reply.header, reply.payload) != nil || read.err != nil {
+			return
+		}
+	}
+}
+
+func newErrorResponse(err error) response {
+	code, message := "failed", err.Error()
+	switch {
+	case errors.Is(err, approval.ErrNotApproved):
+		code, message = "not_approved", message+": see 'pomona agent approve --help'"
+	case client.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded):
+		code, message = "unavailable", message+": 'pomona agent check' diagnoses the connection"
+	}
+	return response{header: map[string]string{"error": code, "message": message}}
+}
+
+func (session *session) handleRequest(request *request) (response, error) {
+	isIdle := session.study != nil && session.runner == nil
+	switch operation := request.Operation; {
+	case operation == "open" && session.study == nil:
+		return session.openStudy(request)
+	case operation == "resolve" && isIdle:
+		return session.resolveTokens(request)
+	case operation == "start" && isIdle:
+		return response{}, session.startTraining(request)
+	case operation == "next" && session.runner != nil:
+		return session.awaitOffer()
+	case operation == "finish" && session.offer != nil:
+		reply := session.describeOffer()
+		session.answerOffer(nil)
+		return reply, nil
+	case strings.HasPrefix(operation, "add_") && session.offer != nil:
+		// An update that has expired refuses gradients, which is no fault of the request.
+		if err := session.addToUpdate(request); err != nil && !session.offer.isExpired() {
+			return response{}, err
+		}
+		return session.describeOffer(), nil
+	default:
+		return response{}, fmt.Errorf("operation is %.32q, which is unknown or out of order", operation)
+	}
+}
+
+func (session *session) openStudy(request *request) (response, error) {
+	if request.ProtocolVersion != protocolVersion {
+		return response{}, fmt.Errorf("protocol_version is %d, expected %d: install the package and the agent from the same release", request.ProtocolVersion, protocolVersion)
+	}
+	approved, err := session.daemon.approvals.FindApproval(request.Study)
+	if err != nil {
+		return response{}, err
+	}
+	ctx, cancel := context.WithTimeout(session.ctx, ledgerclient.DefaultTimeout)
+	defer cancel()
+	study, err := session.daemon.agent.OpenStudy(ctx, client.Approval{Study: approved.Study, SpecHash: approved.Hash})
+	if err != nil {
+		return response{}, err
+	}
+	session.approved, session.study = approved, study
+
+	spec, shapes := study.GetSpec(), [][2]any{}
+	for _, tensor := range spec.GetTensors() {
+		shapes = append(shapes, [2]any{tensor.GetName(), append([]uint64{}, tensor.GetShape()...)})
+	}
+	header := map[string]any{"hash": approved.Hash, "round_count": spec.GetRoundCount(), "clip_norm": spec.GetClipNorm(), "tensors": shapes}
+	if settings := spec.GetEvaluation(); settings != nil {
+		header["evaluation_task"] = evaluation.FormatTask(settings.GetTask())
+	}
+	return response{header: header}, nil
+}
+
+// resolveTokens answers one token on each line with one patient index for each.
+func (session *session) resolveTokens(request *request) (response, error) {
+	var tokens []client.Token
+	for line := range strings.Lines(string(request.payload)) {
+		token, err := tokenfile.ParseToken(line, session.daemon.tokenEncoding)
+		if err != nil {
+			return response{}, fmt.Errorf("position %d: %w", len(tokens), err)
+		}
+		tokens = append(tokens, token)
+	}
+	patients, err := session.daemon.ledger.ResolveTokens(session.ctx, tokens)
+	if apierror.GetReason(err) == apierror.UnknownPatient {
+		return response{}, fmt.Errorf("%s: enroll it with 'pomona patients import'", apierror.GetDetail(err).GetMessage())
+	}
+	return response{payload: appendValues(nil, patients)}, err
+}
+
+func (session *session) startTraining(request *request) error {
+	patients, err := decodeValues[client.PatientIndex](request.payload)
+	if err != nil {
+		return err
+	}
+	if request.PatientCount < 0 || request.PatientCount > len(patients) {
+		return fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
+	}
+	started := &runner{
+		approvals: session.daemon.approvals, approved: session.approved, study: session.study,
+		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
+		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx,
+		offers: make(chan *offer), stopped: make(chan struct{}),
+	}
+	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
+		return err
+	}
+	session.runner = started
+	return nil
+}
+
+// awaitOffer answers with the next attempt's weights and sampled patients, or with the study's end.
+func (session *session) awaitOffer() (response, error) {
+	session.answerOffer(errRoundAbandoned)
+	select {
+	case session.offer = <-session.runner.offers:
+	case <-session.ctx.Done():
+		return response{}, session.ctx.Err()
+	case <-session.runner.stopped:
+		switch err := session.runner.result; {
+		case errors.Is(err, client.ErrStudyEnded):
+			return response{header: map[string]string{"end": "study_ended"}}, nil
+		case errors.Is(err, approval.ErrRoundLimit):
+			return response{header: map[string]string{"end": "round_limit"}}, nil
+		default:
+			return response{}, err
+		}
+	}
+	offer := session.offer
+	id := offer.update.GetAttemptID()
+	deadline, _ := offer.ctx.Deadline()
+	return response{
+		header:  map[string]any{"round": id.GetRound(), "attempt": id.GetAttempt(), "is_evaluation": offer.isEvaluation, "seconds_left": time.Until(deadline).Seconds()},
+		payload: appendValues(appendValues(nil, offer.model.GetWeights()), offer.update.GetSampledPatients()),
+	}, nil
+}
+
+// isExpired also reads the clock, because the update may close just before ctx ends.
+func (offer *offer) isExpired() bool {
+	deadline, _ := offer.ctx.Deadline()
+	return offer.ctx.Err() != nil || !time.Now().Before(deadline)
+}
+
+func (session *session) describeOffer() response {
+	return response{header: map[string]bool{"is_expired": session.offer.isExpired()}}
+}
+
+func (session *session) answerOffer(result error) {
+	if session.offer != nil {
+		session.offer.result <- result
+		session.offer = nil
+	}
+}
+
+func (session *session) addToUpdate(request *request) error {
+	update := session.offer.update
+	switch isEvaluation := session.offer.isEvaluation; {
+	case request.Operation == "add_gradient" && !isEvaluation:
+		gradient, err := decodeValues[float32](request.payload)
+		if err != nil {
+			return err
+		}
+		return update.AddGradient(request.Patient, gradient)
+	case request.Operation == "add_clipped_sum" && !isEvaluation:
+		sum, err := decodeValues[float64](request.payload)
+		if err != nil {
+			return err
+		}
+		return update.AddClippedSum(sum, request.PatientCount)
+	case request.Operation == "add_evaluation" && isEvaluation:
+		return session.addEvaluation(request.payload)
+	default:
+		return fmt.Errorf("operation is %.32q, which does not apply to a round with is_evaluation %t", request.Operation, isEvaluation)
+	}
+}
+
+type evaluatedRow struct {
+	Patient client.PatientIndex
+	Row     evaluation.Row
+}
+
+// addEvaluation takes each run of rows with the same patient as all of that patient's rows.
+func (session *session) addEvaluation(payload []byte) error {
+	evaluated, err := decodeValues[evaluatedRow](payload)
+	if err != nil {
+		return err
+	}
+	vector := make([]float32, session.offer.model.GetParameterCount())
+	var rows []evaluation.Row
+	for position, current := range evaluated {
+		rows = append(rows, current.Row)
+		if position+1 < len(evaluated) && evaluated[position+1].Patient == current.Patient {
+			continue
+		}
+		evaluation.EncodePatient(vector, session.study.GetSpec(), rows)
+		if err := session.offer.update.AddGradient(current.Patient, vector); err != nil {
+			return err
+		}
+		rows = rows[:0]
+	}
+	return nil
+}

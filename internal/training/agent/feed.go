@@ -1,0 +1,272 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/flight"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// pollTimeout exceeds the 60 s for which an aggregator holds AwaitAttempt.
+const pollTimeout = 70 * time.Second
+
+var (
+	// ErrStudyEnded means that the study is complete or stopped.
+	ErrStudyEnded = errors.New("study has ended")
+
+	errLeaseMoved = apierror.New(apierror.Stale, "the attempt's aggregator no longer holds the study's lease")
+	// errNotServed means that the study is paused or has no lease holder.
+	errNotServed = apierror.New(apierror.Unavailable, "no aggregator runs the study")
+)
+
+// feed follows one study for one site: its lease holder and its latest announcement. It makes calls
+// only while an agent waits for it.
+type feed struct {
+	site    *site
+	spec    *studyspec.Spec
+	study   secagg.Study
+	buffers *bufferPool
+	polls   flight.Flight[struct{}]
+	// downloaded is the model that this site downloaded last.
+	downloaded atomic.Pointer[hashedModel]
+
+	mutex  sync.Mutex // guards the fields below
+	holder *leaseHolder
+	// needsLookup is set once a call to holder has failed.
+	needsLookup bool
+	latest      *announcement
+	// stopWatch is set while pendingCallCount is positive.
+	pendingCallCount int
+	stopWatch        func()
+}
+
+// leaseHolder is an aggregator that the ledger named.
+type leaseHolder struct {
+	// address is empty while no aggregator holds the lease.
+	address string
+	// tenure is canceled once the ledger names another address.
+	tenure    context.Context
+	endTenure context.CancelFunc
+}
+
+// announcement is one attempt, with the results that a site's agents share.
+type announcement struct {
+	*pomonav1.AttemptAnnouncement
+	holder *leaseHolder
+	// relay delivered the announcement, and is nil if the aggregator did.
+	relay *relaySession
+	// sums maps an UploadReceipt's sum_id to the *flight.Flight[[]uint32] of its accepted clients.
+	sums                         sync.Map
+	modelHash                    secagg.Hash
+	joinDeadline, uploadDeadline time.Time
+	download                     flight.Flight[*model.Model]
+	codec                        atomic.Pointer[seededCodec]
+}
+
+type seededCodec struct {
+	seed  [quantization.SeedSize]byte
+	codec *quantization.Codec
+}
+
+func newFeed(site *site, name string, record *pomonav1.Study) (*feed, error) {
+	spec, err := studyspec.Parse(record.GetSpec())
+	if err != nil {
+		return nil, err
+	}
+	study := secagg.Study{Name: spec.GetName(), SpecificationHash: spec.Hash, Settings: spec.GetEncodingSettings()}
+	if study.Name != name {
+		return nil, fmt.Errorf("the ledger's specification has name %q, expected %q", study.Name, name)
+	}
+	feed := &feed{site: site, spec: spec, study: study, buffers: getBufferPool(study.Settings)}
+	feed.setHolder(record)
+	return feed, nil
+}
+
+func (feed *feed) getLatest() *announcement {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	return feed.latest
+}
+
+// addPendingCalls counts the calls to the lease holder. While some have been pending for
+// leaseWatchDelay, one goroutine follows the lease for all of them.
+func (feed *feed) addPendingCalls(delta int) {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	feed.pendingCallCount += delta
+	if feed.pendingCallCount == 0 {
+		feed.stopWatch()
+		feed.stopWatch = nil
+	} else if feed.stopWatch == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		timer := time.AfterFunc(leaseWatchDelay, func() {
+			for feed.awaitChange(ctx, feed.getLatest()) == nil {
+			}
+		})
+		feed.stopWatch = func() {
+			timer.Stop()
+			cancel()
+		}
+	}
+}
+
+// awaitChange blocks until the latest announcement is no longer known, or one long poll has ended.
+// Meanwhile it follows the lease from one aggregator to the next.
+func (feed *feed) awaitChange(ctx context.Context, known *announcement) error {
+	_, err := feed.polls.JoinCall(ctx, func(ctx context.Context) (struct{}, error) {
+		policy := transport.RetryPolicy{InitialDelay: 50 * time.Millisecond, AttemptTimeout: pollTimeout, IsRetryable: func(err error) bool {
+			return apierror.IsRetryable(err) || apierror.GetReason(err) == apierror.NotLeaseHolder
+		}}
+		return struct{}{}, transport.Retry(ctx, policy, func(ctx context.Context) error { return feed.pollHolder(ctx, known) })
+	})
+	return err
+}
+
+func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
+	if feed.getLatest() != known {
+		return nil
+	}
+	holder, err := feed.findHolder(ctx)
+	if err != nil {
+		return err
+	}
+	request := &pomonav1.AwaitAttemptRequest{Study: feed.study.Name}
+	if known != nil {
+		request.After = known.GetAttempt()
+	}
+	response, relay, err := feed.sendPoll(ctx, holder, request)
+	if err == nil && response.GetAnnouncement() != nil {
+		return feed.addAnnouncement(response.GetAnnouncement(), holder, relay)
+	}
+	if err == nil {
+		err = checkStudyState(response.GetStudyState())
+	}
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		feed.mutex.Lock()
+		feed.needsLookup = true
+		feed.mutex.Unlock()
+	}
+	return err
+}
+
+// sendPoll makes one long poll, and also returns the relay that answered it, if any.
+func (feed *feed) sendPoll(ctx context.Context, holder *leaseHolder, request *pomonav1.AwaitAttemptRequest) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
+	if relay = feed.site.relays.selectRelay(ctx, feed.study.Name); relay != nil {
+		request.AggregatorAddress = holder.address
+		err = relay.sendCall(ctx, func(ctx context.Context) (err error) {
+			ctx, service := feed.site.relays.watch.bindService(ctx, relay.address)
+			response, err = service.AwaitAttempt(ctx, request)
+			return err
+		})
+		if !needsFallback(ctx, err) {
+			return response, relay, err
+		}
+	}
+	ctx, service := feed.site.watch.bindService(ctx, holder.address)
+	response, err = service.AwaitAttempt(ctx, request)
+	return response, nil, err
+}
+
+func (feed *feed) findHolder(ctx context.Context) (*leaseHolder, error) {
+	feed.mutex.Lock()
+	holder, needsLookup := feed.holder, feed.needsLookup
+	feed.mutex.Unlock()
+	if !needsLookup {
+		return holder, nil
+	}
+	record, err := feed.site.fetchStudy(ctx, feed.study.Name)
+	if err != nil {
+		return nil, err
+	}
+	holder = feed.setHolder(record)
+	return holder, checkServed(record)
+}
+
+func (feed *feed) setHolder(record *pomonav1.Study) *leaseHolder {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if address := record.GetAggregatorAddress(); feed.holder == nil || feed.holder.address != address {
+		// A study that is no longer running loses its holder in an orderly way: the
+		// replies to its last uploads may still be in transit.
+		if feed.holder != nil && record.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING {
+			feed.holder.endTenure()
+		}
+		feed.holder = &leaseHolder{address: address}
+		feed.holder.tenure, feed.holder.endTenure = context.WithCancel(context.Background())
+	}
+	feed.needsLookup = checkServed(record) != nil
+	return feed.holder
+}
+
+func checkServed(record *pomonav1.Study) error {
+	err := checkStudyState(record.GetState())
+	if err == nil && record.GetAggregatorAddress() == "" {
+		return errNotServed
+	}
+	return err
+}
+
+func checkStudyState(state pomonav1.StudyState) error {
+	switch state {
+	case pomonav1.StudyState_STUDY_STATE_COMPLETE, pomonav1.StudyState_STUDY_STATE_STOPPED:
+		return ErrStudyEnded
+	case pomonav1.StudyState_STUDY_STATE_PAUSED:
+		return errNotServed
+	default:
+		return nil
+	}
+}
+
+func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder *leaseHolder, relay *relaySession) error {
+	id, version := message.GetAttempt(), message.GetModel()
+	if id.GetStudy() != feed.study.Name || id.GetRound() == 0 {
+		return fmt.Errorf("announced attempt is round %d of study %q, expected a round of %q", id.GetRound(), id.GetStudy(), feed.study.Name)
+	}
+	if id.GetRound() > feed.spec.GetRoundCount() {
+		return fmt.Errorf("announced round is %d, expected at most the approved round_count %d", id.GetRound(), feed.spec.GetRoundCount())
+	}
+	if len(version.GetSha256()) != sha256.Size {
+		return fmt.Errorf("announced model has a hash of %d bytes, expected %d", len(version.GetSha256()), sha256.Size)
+	}
+	now := time.Now()
+	added := &announcement{
+		AttemptAnnouncement: message,
+		holder:              holder,
+		relay:               relay,
+		modelHash:           secagg.Hash(version.GetSha256()),
+		joinDeadline:        now.Add(message.GetJoinTimeLeft().AsDuration()),
+		uploadDeadline:      now.Add(message.GetUploadTimeLeft().AsDuration()),
+		download:            flight.Flight[*model.Model]{IsCached: true},
+	}
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if feed.latest == nil || roundwire.CompareAttempts(id, feed.latest.GetAttempt()) > 0 {
+		feed.latest = added
+	}
+	return nil
+}
+
+// getCodec returns the codec of context. The seed is a hash of the whole context, so an agent that
+// was shown another context than its peers gets another codec.
+func (announcement *announcement) getCodec(context *secagg.Context) *quantization.Codec {
+	seed := context.DeriveRotationSeed()
+	cached := announcement.codec.Load()
+	if cached == nil || cached.seed != seed {
+		cached = &seededCodec{seed, quantization.NewCodec(context.Parameters, seed)}
+		announcement.codec.Store(cached)
+	}
+	return cached.codec
+}

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/pomona-consortium/pomona/internal/privacy/noise"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// sealBlockLength is the number of coordinates that get their noise and masks, and are observed,
+// before the next ones are read. A block and its copies take 256 kB of the L2 cache.
+const sealBlockLength = 16384
+
+// Trace holds copies of the vector, or of one block of it, at each step of Seal.
+// Only Masked has the check coordinates.
+type Trace struct{ Encoded, Noised, Masked []uint32 }
+
+// Observer receives consecutive blocks of the vector. block starts at coordinate offset, and is
+// valid only during the call.
+type Observer func(offset int, block Trace)
+
+// blockTracePool holds the *Trace whose slices an Observer receives.
+var blockTracePool = sync.Pool{New: func() any { return new(Trace) }}
+
+func (trace *Trace) recordBlock(offset int, block Trace) {
+	if offset == 0 {
+		*trace = Trace{trace.Encoded[:0], trace.Noised[:0], trace.Masked[:0]}
+	}
+	*trace = Trace{append(trace.Encoded, block.Encoded...), append(trace.Noised, block.Noised...), append(trace.Masked, block.Masked...)}
+}
+
+// Seal encodes, adds noise and masks, at most once. trace may be nil.
+func (update *Update) Seal(ctx context.Context, trace *Trace) (*Upload, error) {
+	if trace == nil {
+		return update.SealWithObserver(ctx, nil)
+	}
+	return update.SealWithObserver(ctx, trace.recordBlock)
+}
+
+// SealWithObserver is Seal without a copy of the whole vector. observe may be nil.
+func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*Upload, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.stage == stageSealed {
+		return nil, update.attempt.wrapError("seal", secagg.ErrAlreadyMasked)
+	}
+	if update.isSampleSecret && update.stage != stageTrained {
+		return nil, fmt.Errorf("sampling_rate is %v, which requires Train before Seal", update.attempt.feed.spec.GetSamplingRate())
+	}
+	if err := update.acquireAccumulator(); err != nil {
+		return nil, err
+	}
+	update.stage = stageSealed
+	buffers := update.attempt.feed.buffers
+	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength())
+	sealedShares, err := update.maskSum(*vector, observe)
+	if err != nil {
+		return nil, update.attempt.wrapError("seal", err)
+	}
+	buffers.returnAccumulator(update.accumulator)
+	update.accumulator = nil
+	return newUpload(update, vector, sealedShares), nil
+}
+
+// maskSum overwrites vector with the masked, noised encoding of the accumulator.
+func (update *Update) maskSum(vector []uint32, observe Observer) (sealedShares []byte, err error) {
+	context := &update.assignment.Context
+	encodedLength := context.Parameters.GetVectorLength()
+	if err := update.attempt.announcement.getCodec(context).Encode(vector[:encodedLength], update.accumulator, len(update.admitted)); err != nil {
+		return nil, err
+	}
+	masker, sealedShares, err := update.session.StartMasking(update.assignment)
+	if err != nil {
+		return nil, err
+	}
+	trace := blockTracePool.Get().(*Trace)
+	defer blockTracePool.Put(trace)
+	for offset := 0; offset < len(vector); offset += sealBlockLength {
+		block := vector[offset:min(offset+sealBlockLength, len(vector))]
+		coordinates := block[:min(max(encodedLength-offset, 0), len(block))]
+		if observe != nil {
+			trace.Encoded = append(trace.Encoded[:0], coordinates...)
+		}
+		if err := noise.AddGaussian(coordinates, context.Parameters.Sigma); err != nil {
+			return nil, err
+		}
+		if observe != nil {
+			trace.Noised = append(trace.Noised[:0], coordinates...)
+		}
+		masker.MaskBlock(block)
+		if observe != nil {
+			trace.Masked = append(trace.Masked[:0], block...)
+			observe(offset, *trace)
+		}
+	}
+	return sealedShares, nil
+}

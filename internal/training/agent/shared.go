@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/flight"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const (
+	// clientKeyCapacity holds the largest roster's keys of two epochs.
+	clientKeyCapacity = 2 * secagg.MaxClientCount
+	// watchFailureTimeout is how long an aggregator may be silent before the ledger is asked for
+	// the lease holder. It is below the 5 s lease, so the successor is found as soon as it exists.
+	watchFailureTimeout = 3 * time.Second
+)
+
+// Shared is the state that all agents of one deployment in a process can share. It holds no secret,
+// and is safe for concurrent use.
+type Shared struct {
+	clientKeys *identity.ClientKeyCache
+	// models maps a specification's hash to the *hashedModel that any hospital downloaded last.
+	models sync.Map
+
+	mutex sync.Mutex // guards sites and each site's agentCount
+	sites map[string]*site
+}
+
+type hashedModel struct {
+	hash  secagg.Hash
+	model *model.Model
+}
+
+// NewShared returns empty caches for the deployment of manifests.
+func NewShared(manifests *identity.ManifestStore) (*Shared, error) {
+	if _, err := secagg.NewCommittee(manifests.GetManifest()); err != nil {
+		return nil, err
+	}
+	return &Shared{clientKeys: identity.NewClientKeyCache(manifests, clientKeyCapacity), sites: map[string]*site{}}, nil
+}
+
+// decodeModel decodes a file whose hash is verified, unless another hospital already has.
+func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file []byte) (*model.Model, error) {
+	if cached, found := shared.models.Load(spec.Hash); found && cached.(*hashedModel).hash == hash {
+		return cached.(*hashedModel).model, nil
+	}
+	decoded, err := spec.DecodeWeights(file)
+	if err == nil {
+		shared.models.Store(spec.Hash, &hashedModel{hash, decoded})
+	}
+	return decoded, err
+}
+
+// Ledger is the part of the ledger's API that agents use.
+type Ledger interface {
+	GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error)
+	Close()
+}
+
+// site is one hospital's agents in a process. It calls out with the options of the first of them.
+// Hospitals share no call, so that one that is cut off cannot stall another.
+type site struct {
+	hospital      string
+	agentCount    int
+	ledger        Ledger
+	stopFollowing context.CancelFunc
+	// watch carries the feeds' long polls. One connection for the whole site can afford frequent pings.
+	watch  *connection
+	relays *relaySet
+	// feeds maps a study's name to its *flight.Flight[*feed].
+	feeds sync.Map
+}
+
+func (shared *Shared) acquireSite(options Options) *site {
+	hospital := options.Identity.GetPrincipal().Hospital
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if shared.sites[hospital] == nil {
+		watchClient := options.Dialer.NewControlClient(aggregatorPeer, transport.WithFailureTimeout(watchFailureTimeout))
+		ctx, stopFollowing := context.WithCancel(context.Background())
+		if options.FollowIdentity != nil {
+			go options.FollowIdentity(ctx)
+		}
+		shared.sites[hospital] = &site{hospital: hospital, ledger: options.Ledger, stopFollowing: stopFollowing, watch: newConnection(watchClient, options), relays: newRelaySet(options)}
+	}
+	shared.sites[hospital].agentCount++
+	return shared.sites[hospital]
+}
+
+func (shared *Shared) releaseSite(site *site) {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if site.agentCount--; site.agentCount == 0 {
+		delete(shared.sites, site.hospital)
+		site.watch.closeIdle()
+		site.relays.stopProbes()
+		site.stopFollowing()
+		site.ledger.Close()
+	}
+}
+
+// openFeed returns the site's one feed of the named study.
+func (site *site) openFeed(ctx context.Context, name string) (*feed, error) {
+	opening, _ := site.feeds.LoadOrStore(name, &flight.Flight[*feed]{IsCached: true})
+	return opening.(*flight.Flight[*feed]).JoinCall(ctx, func(ctx context.Context) (*feed, error) {
+		study, err := site.fetchStudy(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return newFeed(site, name, study)
+	})
+}
+
+func (site *site) fetchStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
+	policy := transport.RetryPolicy{AttemptTimeout: 10 * time.Second}
+	return transport.RetryValue(ctx, policy, func(ctx context.Context) (*pomonav1.Study, error) {
+		response, err := site.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
+		return response.GetStudy(), err
+	})
+}

@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/noise"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// With a secret sample, these fractions of the time from admission to the upload deadline fix the
+// schedule. The gap after training absorbs sealing; the random send time spreads a round's uploads.
+const (
+	trainingEndFraction = 0.65
+	sendStartFraction   = 0.75
+	sendSpreadFraction  = 0.1
+)
+
+var errUpdateClosed = errors.New("the update is already trained or sealed")
+
+// Trainer adds the gradients of update's sampled patients, taken at model.
+type Trainer func(ctx context.Context, model *model.Model, update *Update) error
+
+// Update is one join's contribution. It is safe for concurrent use.
+//
+// With a secret sample, nothing that leaves the process may depend on the sample. So the schedule
+// is fixed before the coins are drawn, and no failure of the trainer reaches Seal or Send.
+type Update struct {
+	attempt           *Attempt
+	session           *secagg.Session
+	assignment        *secagg.Assignment
+	admitted, sampled []patient.Index
+	isSampleSecret    bool
+	// sendTime is zero unless the sample is secret.
+	trainingDeadline, sendTime time.Time
+
+	mutex sync.Mutex // guards the fields below
+	stage updateStage
+	// accumulator is nil until it is needed, so that a waiting client holds no vector.
+	accumulator *quantization.Accumulator
+	// added marks the positions in sampled whose gradient is in the sum.
+	added roundwire.PositionMask
+}
+
+type updateStage int
+
+const (
+	stageOpen updateStage = iota
+	stageTrained
+	stageSealed
+)
+
+func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Assignment, admitted []patient.Index, uploadDeadline time.Time) (*Update, error) {
+	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
+		return nil, err
+	}
+	update := &Update{attempt: attempt, session: session, assignment: assignment, admitted: admitted, sampled: admitted, trainingDeadline: uploadDeadline}
+	if samplingRate := attempt.feed.spec.GetSamplingRate(); samplingRate < 1 {
+		now := time.Now()
+		// Otherwise the aggregator could shorten the window until the sample's size decides the result.
+		spec := attempt.feed.spec
+		timeLeft, minTimeLeft := uploadDeadline.Sub(now), (spec.GetUploadTimeout().AsDuration()-spec.GetJoinTimeout().AsDuration())/2
+		if timeLeft < minTimeLeft {
+			return nil, fmt.Errorf("upload_time_left is %v, expected at least %v with a secret sample", timeLeft, minTimeLeft)
+		}
+		window := float64(timeLeft)
+		update.isSampleSecret = true
+		update.trainingDeadline = now.Add(time.Duration(window * trainingEndFraction))
+		update.sendTime = now.Add(time.Duration(window * (sendStartFraction + sendSpreadFraction*rand.Float64())))
+		var err error
+		if update.sampled, err = noise.SelectPoissonSample(admitted, samplingRate); err != nil {
+			return nil, err
+		}
+	}
+	update.added = roundwire.NewPositionMask(len(update.sampled))
+	return update, nil
+}
+
+// GetAttempt returns the attempt that was joined.
+func (update *Update) GetAttempt() *Attempt { return update.attempt }
+
+// GetAssignment returns the verified assignment, which the caller must not modify.
+func (update *Update) GetAssignment() *secagg.Assignment { return update.assignment }
+
+// GetAdmittedPatients returns the admitted patients in ascending order.
+func (update *Update) GetAdmittedPatients() []patient.Index { return update.admitted }
+
+// GetSampledPatients returns the sampled patients in ascending order.
+func (update *Update) GetSampledPatients() []patient.Index { return update.sampled }
+
+// AddGradient clips and adds the gradient of a sampled patient, at most once for each. Its errors
+// omit the index, which would put a sampling coin in a log.
+func (update *Update) AddGradient(index patient.Index, gradient []float32) error {
+	position, isSampled := slices.BinarySearch(update.sampled, index)
+	if !isSampled {
+		return errors.New("patient is not among the sampled patients")
+	}
+	return update.addPatients(1, func(accumulator *quantization.Accumulator) error {
+		if update.added.HasPosition(position) {
+			return errors.New("patient was already added: sum the gradients of all of a patient's records, and add them once")
+		}
+		if err := accumulator.AddGradient(gradient); err != nil {
+			return err
+		}
+		update.added.AddPosition(position)
+		return nil
+	})
+}
+
+// AddClippedSum adds the sum of patientCount gradients that the caller has clipped.
+func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
+	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
+		return accumulator.AddClippedSum(gradientSum, patientCount)
+	})
+}
+
+// AddClippedSumAt is AddClippedSum for a sum that is zero outside a range of coordinates.
+func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
+	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
+		return accumulator.AddClippedSumAt(offset, gradientSum, patientCount)
+	})
+}
+
+func (update *Update) addPatients(patientCount int, add func(*quantization.Accumulator) error) error {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.stage != stageOpen {
+		return errUpdateClosed
+	}
+	if err := update.acquireAccumulator(); err != nil {
+		return err
+	}
+	if patientCount > len(update.sampled)-update.accumulator.GetPatientCount() {
+		return errors.New("the update would hold more patients than were sampled")
+	}
+	return add(update.accumulator)
+}
+
+// acquireAccumulator requires mutex.
+func (update *Update) acquireAccumulator() (err error) {
+	if update.accumulator == nil {
+		update.accumulator, err = update.attempt.feed.buffers.takeAccumulator()
+	}
+	return err
+}
+
+// Train calls trainer. With a secret sample it returns at the training deadline, whatever trainer
+// does, and keeps the gradients only if trainer has succeeded by then.
+func (update *Update) Train(ctx context.Context, model *model.Model, trainer Trainer) error {
+	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
+	defer cancel()
+	if !update.isSampleSecret {
+		return update.attempt.wrapError("train", trainer(trainerCtx, model, update))
+	}
+
+	result := make(chan error, 1)
+	go func() {
+		defer func() {
+			if value := recover(); value != nil {
+				result <- fmt.Errorf("trainer panicked: %v", value)
+			}
+		}()
+		result <- trainer(trainerCtx, model, update)
+	}()
+	if err := transport.Sleep(ctx, time.Until(update.trainingDeadline)); err != nil {
+		return err
+	}
+	trainerErr := context.DeadlineExceeded
+	select {
+	case trainerErr = <-result:
+	default:
+	}
+
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.stage != stageOpen {
+		return errUpdateClosed
+	}
+	update.stage = stageTrained
+	if trainerErr != nil {
+		if update.accumulator != nil {
+			update.accumulator.Reset()
+		}
+		// A blocked log must not delay the upload.
+		go update.attempt.agent.logger.Warn("uploading noise only", "error", update.attempt.wrapError("train", trainerErr))
+	}
+	return nil
+}

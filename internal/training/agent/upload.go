@@ -1,0 +1,145 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/flight"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+// Upload is a masked vector and its sealed shares, which never change. It is safe for concurrent use.
+type Upload struct {
+	attempt  *Attempt
+	header   *pomonav1.UploadHeader
+	sendTime time.Time
+
+	mutex  sync.RWMutex // guards vector; each Send holds it for reading
+	vector *[]uint32    // nil after Close
+}
+
+func newUpload(update *Update, vector *[]uint32, sealedShares []byte) *Upload {
+	contributor := &pomonav1.Contributor{ClientIndex: update.assignment.ClientIndex, SealedShares: sealedShares}
+	return &Upload{
+		attempt:  update.attempt,
+		header:   &pomonav1.UploadHeader{Attempt: update.attempt.GetID(), Contributors: []*pomonav1.Contributor{contributor}},
+		sendTime: update.sendTime,
+		vector:   vector,
+	}
+}
+
+// Send waits for the send time, if there is one, and returns nil once the vector is in the
+// aggregator's sum. If a relay takes the vector and does not confirm it in time, Send uploads the
+// same bytes directly. The aggregator adds whichever copy arrives first, and discards the other.
+func (upload *Upload) Send(ctx context.Context) error {
+	receipt, err := upload.Submit(ctx)
+	if receipt == nil {
+		return err
+	}
+	confirmationCtx, cancel := context.WithDeadline(ctx, receipt.fallbackTime)
+	defer cancel()
+	if err = receipt.AwaitConfirmation(confirmationCtx); needsFallback(ctx, err) {
+		upload.attempt.agent.logger.Debug("upload bypasses the relay", "error", err)
+		_, err = upload.sendVector(ctx, upload.attempt.bypassRelay())
+	}
+	return err
+}
+
+// Submit is the first half of Send. It returns a receipt if a relay has taken the vector, and
+// neither a receipt nor an error if the vector is in the aggregator's sum.
+func (upload *Upload) Submit(ctx context.Context) (*Receipt, error) {
+	if delay := time.Until(upload.sendTime); delay > 0 {
+		if err := transport.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+	return upload.sendVector(ctx, upload.attempt)
+}
+
+func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt *Receipt, err error) {
+	upload.mutex.RLock()
+	defer upload.mutex.RUnlock()
+	if upload.vector == nil {
+		return nil, errors.New("the upload is closed")
+	}
+	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		receipt, err = upload.sendRequest(ctx, server)
+		return err
+	})
+	return receipt, attempt.wrapError("upload", err)
+}
+
+func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt, error) {
+	request, err := roundwire.NewUploadRequest(ctx, server.address, upload.header, *upload.vector)
+	if err != nil {
+		return nil, err
+	}
+	defer guardBody(request).revokeAccess()
+	response, err := roundwire.SendUpload(server.vectors.Client, request)
+	clientIndex := upload.header.GetContributors()[0].GetClientIndex()
+	if receipt := response.GetReceipt(); receipt != nil && server.isRelay {
+		return &Receipt{upload.attempt, clientIndex, receipt.GetSumId(), time.Now().Add(receipt.GetFallbackTimeLeft().AsDuration())}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, checkAccepted(response.GetAcceptedClientIndexes(), clientIndex)
+}
+
+func checkAccepted(acceptedIndexes []uint32, clientIndex uint32) error {
+	if !slices.Contains(acceptedIndexes, clientIndex) {
+		return fmt.Errorf("accepted_client_indexes is %v, expected it to contain %d", acceptedIndexes, clientIndex)
+	}
+	return nil
+}
+
+// Close waits for the calls of Send in progress, and recycles the vector.
+func (upload *Upload) Close() {
+	upload.mutex.Lock()
+	defer upload.mutex.Unlock()
+	if upload.vector != nil {
+		upload.attempt.feed.buffers.returnVector(upload.vector)
+	}
+	upload.vector = nil
+}
+
+// Receipt shows that a relay has added a vector to a sum of its own. It does not retain the vector.
+type Receipt struct {
+	attempt      *Attempt
+	clientIndex  uint32
+	sumID        uint64
+	fallbackTime time.Time
+}
+
+// GetSumID identifies the relay's sum, which the aggregator adds whole or not at all.
+func (receipt *Receipt) GetSumID() uint64 { return receipt.sumID }
+
+// AwaitConfirmation returns nil once the vector is in the aggregator's sum. The agents of a site
+// share one long poll for each of the relay's sums.
+func (receipt *Receipt) AwaitConfirmation(ctx context.Context) error {
+	attempt := receipt.attempt
+	shared, _ := attempt.announcement.sums.LoadOrStore(receipt.sumID, &flight.Flight[[]uint32]{IsCached: true})
+	acceptedIndexes, err := shared.(*flight.Flight[[]uint32]).JoinCall(ctx, receipt.awaitSum)
+	if err == nil {
+		err = checkAccepted(acceptedIndexes, receipt.clientIndex)
+	}
+	return attempt.wrapError("confirm the upload", err)
+}
+
+func (receipt *Receipt) awaitSum(ctx context.Context) (acceptedIndexes []uint32, err error) {
+	attempt := receipt.attempt
+	err = attempt.runDuringTenure(ctx, func(ctx context.Context) error {
+		return attempt.relay.sendCall(ctx, func(ctx context.Context) error {
+			response, err := attempt.relay.service.AwaitSum(ctx, &pomonav1.AwaitSumRequest{Attempt: attempt.GetID(), SumId: receipt.sumID})
+			acceptedIndexes = response.GetAcceptedClientIndexes()
+			return err
+		})
+	})
+	return acceptedIndexes, err
+}

@@ -1,0 +1,142 @@
+package aggregator
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"pgregory.net/rapid"
+
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func newPatientList(indexes, eligible []patient.Index) *patientList {
+	list := testutil.Must(decodePatientList(testutil.Must(patient.EncodeList(indexes))))
+	list.setEligible(eligible)
+	return list
+}
+
+func listAssigned(list *patientList) []patient.Index {
+	return list.mask.AppendSelected(nil, testutil.Must(patient.DecodeList(nil, list.encoded)))
+}
+
+func TestEachAdmittedPatientHasExactlyOneClient(t *testing.T) {
+	// Few distinct values make lists overlap, and these lie on both sides of every boundary.
+	indexGenerator := rapid.SampledFrom([]patient.Index{0, 1, 63, 64, patient.BlockSlotCount - 1, patient.BlockSlotCount, 1<<24 - 1, 1 << 24, 7<<24 + 12345, math.MaxUint32})
+	drawSet := func(t *rapid.T, label string) *patient.Set {
+		return patient.NewSet(rapid.SliceOf(indexGenerator).Draw(t, label)...)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		lists := make([]*patientList, rapid.IntRange(1, 6).Draw(t, "clientCount"))
+		confirmedSets, expectedNamed := make([]*patient.Set, len(lists)), patient.NewSet()
+		for index := range lists {
+			confirmedSets[index] = drawSet(t, "named")
+			indexes := confirmedSets[index].ToArray()
+			confirmedSets[index].AndNot(drawSet(t, "unconfirmed"))
+			lists[index] = newPatientList(indexes, confirmedSets[index].ToArray())
+			expectedNamed.Or(confirmedSets[index])
+		}
+		named := collectPatients(lists)
+		if !named.Equals(expectedNamed) {
+			t.Fatalf("named set is %v, expected %v", named, expectedNamed)
+		}
+		admitted := named.Clone()
+		admitted.AndNot(drawSet(t, "denied"))
+		assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
+		releaseIndexes(lists)
+
+		var allAssigned []patient.Index
+		for index, list := range lists {
+			for _, assigned := range listAssigned(list) {
+				if !confirmedSets[index].Contains(assigned) {
+					t.Fatalf("client %d was assigned patient %d, which it may not use", index, assigned)
+				}
+				allAssigned = append(allAssigned, assigned)
+			}
+		}
+		if slices.Sort(allAssigned); !slices.Equal(allAssigned, admitted.ToArray()) || !collectAssigned(lists).Equals(admitted) {
+			t.Fatalf("assigned patients are %v, expected each of %v once", allAssigned, admitted)
+		}
+	})
+}
+
+// The probability that one of three clients never wins in 100 rounds is 3 × (2/3)^100, or 1e-17.
+func TestSharedPatientRotatesAmongClients(t *testing.T) {
+	winCounts := make([]int, 3)
+	for range 100 {
+		lists := make([]*patientList, len(winCounts))
+		for index := range lists {
+			lists[index] = newPatientList([]patient.Index{5}, []patient.Index{5})
+		}
+		assignPatients(drawSecretOrder(lists), patient.NewSet())
+		for index, list := range lists {
+			winCounts[index] += len(listAssigned(list))
+		}
+	}
+	if slices.Min(winCounts) == 0 {
+		t.Errorf("win counts are %v, expected every client to get the patient in some round", winCounts)
+	}
+}
+
+// drawCohort returns each client's patients, among 14M on 4 shards.
+func drawCohort(clientCount, patientsPerClient int) [][]patient.Index {
+	random := rand.New(rand.NewPCG(1, 2))
+	cohort := make([][]patient.Index, clientCount)
+	for client := range cohort {
+		for range patientsPerClient {
+			cohort[client] = append(cohort[client], patient.MakeIndex(random.Uint32N(4), random.Uint32N(3_500_000)))
+		}
+		slices.Sort(cohort[client])
+		cohort[client] = slices.Compact(cohort[client])
+	}
+	return cohort
+}
+
+func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
+	for _, indexes := range cohort {
+		lists = append(lists, newPatientList(indexes, indexes))
+	}
+	return lists
+}
+
+// The lists span many calls of claimPatients, and are dense enough for bitmap containers on every shard.
+func TestLongListsMatchASequentialAssignment(t *testing.T) {
+	cohort := drawCohort(10, 100_000)
+	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
+	named := collectPatients(lists)
+	assignPatients(lists, claimed)
+	for client, indexes := range cohort {
+		expected := slices.DeleteFunc(indexes, func(index patient.Index) bool { return !claimed.CheckedAdd(index) })
+		if assigned := listAssigned(lists[client]); !slices.Equal(assigned, expected) {
+			t.Errorf("client %d has %d patients, which differ from the %d expected", client, len(assigned), len(expected))
+		}
+	}
+	if !named.Equals(claimed) {
+		t.Errorf("named set has %d patients, which differ from the %d expected", named.GetCardinality(), claimed.GetCardinality())
+	}
+}
+
+func TestDenseCohortSurvivesEncoding(t *testing.T) {
+	// A block with more than 4,096 members becomes a bitmap container instead of an array.
+	var indexes []patient.Index
+	for slot := uint32(0); slot < 3*patient.BlockSlotCount; slot += 1 + slot/patient.BlockSlotCount*20 {
+		indexes = append(indexes, patient.MakeIndex(2, slot))
+	}
+	decoded, err := patient.DecodeSet(patient.EncodeSet(collectPatients(newPatientLists([][]patient.Index{indexes}))))
+	if err != nil || !slices.Equal(decoded.ToArray(), indexes) {
+		t.Errorf("decoded set differs from the %d named patients, with error %v", len(indexes), err)
+	}
+}
+
+// BenchmarkAssignPatients makes both passes over 3.4M namings of 3M patients by 2,000 clients. 1% are denied.
+func BenchmarkAssignPatients(b *testing.B) {
+	lists := newPatientLists(drawCohort(2000, 1700))
+	denied := collectPatients(lists[:20])
+	for b.Loop() {
+		collectPatients(lists)
+		assignPatients(drawSecretOrder(lists), denied)
+	}
+}

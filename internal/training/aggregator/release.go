@@ -1,0 +1,131 @@
+package aggregator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const reasonUnmaskFailed = "the sum does not unmask with any subset of the trustees' shares"
+
+// modelVersion is a released model, with the optimizer state that continues from it. It is immutable.
+type modelVersion struct {
+	// metadata has only the fields that clients may see.
+	metadata       *pomonav1.ModelVersion
+	weights        *model.Model
+	file           []byte
+	hash           secagg.Hash
+	optimizerState []byte
+	// evaluation is set only by the aggregator that computed an evaluation round.
+	evaluation *pomonav1.Evaluation
+}
+
+func newModelVersion(version uint64, weights *model.Model, file, optimizerState []byte) *modelVersion {
+	hash := sha256.Sum256(file)
+	return &modelVersion{
+		metadata:       &pomonav1.ModelVersion{Version: version, Sha256: hash[:], SizeBytes: uint64(len(file))},
+		weights:        weights,
+		file:           file,
+		hash:           hash,
+		optimizerState: optimizerState,
+	}
+}
+
+// loadModel reads the latest version from the ledger, unless latestModel is already expectedVersion.
+func (runner *studyRunner) loadModel(ctx context.Context, expectedVersion uint64) error {
+	if runner.latestModel != nil && runner.latestModel.metadata.GetVersion() == expectedVersion {
+		return nil
+	}
+	response, err := runner.aggregator.ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: runner.name, IncludeOptimizerState: true})
+	if err != nil {
+		return fmt.Errorf("read model version %d: %w", expectedVersion, err)
+	}
+	if version := response.GetModel().GetVersion(); version != expectedVersion {
+		return fmt.Errorf("the latest model version is %d, expected %d", version, expectedVersion)
+	}
+	weights, err := runner.definition.spec.DecodeWeights(response.GetWeights())
+	if err != nil {
+		return fmt.Errorf("model version %d: %w", expectedVersion, err)
+	}
+	runner.latestModel = newModelVersion(expectedVersion, weights, response.GetWeights(), response.GetOptimizerState())
+	return nil
+}
+
+// releaseRound finishes a charged round from what its commit stored and from latestModel, so every
+// aggregator computes the same version. After an error the round is still pending, and is retried.
+func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1.GetCommittedRoundResponse) error {
+	id := committed.GetAttempt()
+	log := runner.committedLog
+	if log == nil || roundwire.CompareAttempts(log.id, id) != 0 {
+		log = newStageLog(runner.logger, id, time.Now())
+	}
+	record, err := secagg.ParseRecord(committed.GetSealedSum().GetUnmaskingRecord())
+	if err != nil {
+		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
+	}
+	if record.Context.WeightsHash != runner.latestModel.hash {
+		return fmt.Errorf("round %d trained from weights %x, expected the latest version's %x", id.GetRound(), record.Context.WeightsHash, runner.latestModel.hash)
+	}
+	maskedSum := make([]uint32, record.Context.GetMaskedLength())
+	if err := roundwire.ReadWords(bytes.NewReader(committed.GetSealedSum().GetMaskedSum()), maskedSum); err != nil {
+		return fmt.Errorf("masked_sum of round %d: %w", id.GetRound(), err)
+	}
+
+	trustees, err := runner.aggregator.trustees.findClients(&record.Context)
+	if err != nil {
+		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
+	}
+	sum, err := trustees.unmaskSum(ctx, committed, record, maskedSum)
+	if errors.Is(err, secagg.ErrCheckFailed) {
+		attemptCounter.WithLabelValues(resultUnmaskFailed).Inc()
+		log.logger.Error("round is charged and cannot be unmasked, so the study pauses", "error", err)
+		_, err = runner.aggregator.ledger.FailRound(ctx, &pomonav1.FailRoundRequest{Attempt: id, Reason: reasonUnmaskFailed, Detail: formatDetail(err)})
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("unmask round %d: %w", id.GetRound(), err)
+	}
+	log.logStage("unmask")
+
+	next, err := runner.computeNextModel(&record.Context, sum)
+	if err != nil {
+		return fmt.Errorf("compute version %d: %w", id.GetRound(), err)
+	}
+	sumHash := sha256.Sum256(roundwire.EncodeWords(sum))
+	_, err = runner.aggregator.ledger.ReleaseModel(ctx, &pomonav1.ReleaseModelRequest{Attempt: id, Weights: next.file, OptimizerState: next.optimizerState, SumSha256: sumHash[:], Evaluation: next.evaluation, Timings: log.buildTimings()})
+	if err != nil {
+		return fmt.Errorf("release version %d: %w", id.GetRound(), err)
+	}
+	// Clients can fetch latestModel, so it changes only once the version is readable in the ledger.
+	runner.latestModel = next
+	attemptCounter.WithLabelValues(resultReleased).Inc()
+	log.logStage("release", "model_bytes", len(next.file))
+	return nil
+}
+
+func (runner *studyRunner) computeNextModel(roundContext *secagg.Context, sum []uint32) (*modelVersion, error) {
+	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sum)
+	if err != nil {
+		return nil, err
+	}
+	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
+		next := newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState)
+		next.evaluation = evaluation.DecodeMetrics(spec, decoded)
+		return next, nil
+	}
+	weights, optimizerState, err := runner.definition.spec.GetModelOptimizer().ApplyUpdate(runner.latestModel.weights, runner.latestModel.optimizerState, decoded)
+	if err != nil {
+		return nil, err
+	}
+	return newModelVersion(roundContext.Round, weights, weights.EncodeSafetensors(), optimizerState), nil
+}

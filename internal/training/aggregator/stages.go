@@ -1,0 +1,304 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// abortTimeout can be short, because the next attempt or the ledger's deadline also ends an attempt.
+const abortTimeout = 2 * time.Second
+
+// Why an attempt ended without a charge. Researchers and clients see these, so they hold no counts.
+const (
+	reasonSlotMissed      = "the attempt opened too late for its slot"
+	reasonRosterRefused   = "too few clients or hospitals joined"
+	reasonNoTrusteeQuorum = "too few trustees were available or agreed"
+	reasonNoAdmission     = "no patient was admitted"
+	reasonCohortTooLarge  = "the cohort exceeds max_cohort_size"
+	reasonTooManyDropouts = "too many clients dropped out"
+	reasonInterrupted     = "the attempt was interrupted"
+)
+
+// refusal is an error that has one of the reasons above. Its cause may hold counts and names.
+type refusal struct {
+	reason string
+	cause  error
+}
+
+func (err refusal) Error() string { return err.reason + ": " + err.cause.Error() }
+
+// openAttempt opens the next attempt in the ledger, which aborts any older one.
+func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, chargedSlot uint64) (*attempt, error) {
+	startTime := time.Now()
+	openCtx, cancel := context.WithDeadline(ctx, planned.uploadDeadline)
+	defer cancel()
+	opened, err := runner.aggregator.ledger.OpenAttempt(openCtx, &pomonav1.OpenAttemptRequest{
+		Study:       runner.name,
+		Incarnation: runner.aggregator.incarnation,
+		RequestId:   drawNonzeroID(),
+		Slot:        planned.slot,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open an attempt: %w", err)
+	}
+	// The cached model is out of date only if another aggregator held the study in the meantime.
+	if err := runner.loadModel(openCtx, opened.GetModel().GetVersion()); err != nil {
+		return nil, err
+	}
+	attempt := &attempt{
+		id:              opened.GetAttempt(),
+		epoch:           identity.Epoch(opened.GetEpoch()),
+		definition:      runner.definition,
+		model:           runner.latestModel,
+		excludedClients: maps.Clone(runner.excludedClients),
+		log:             newStageLog(runner.logger, opened.GetAttempt(), startTime),
+		allJoined:       make(chan struct{}),
+		admitted:        make(chan struct{}),
+		ended:           make(chan struct{}),
+		membersByClient: map[identity.Principal]*member{},
+	}
+	// The call may have waited for an election, so the deadlines are computed again.
+	var delay time.Duration
+	if attempt.plan, delay = runner.definition.schedule.planAttempt(time.Now(), chargedSlot); delay > 0 || attempt.plan.slot != planned.slot {
+		err := refusal{reasonSlotMissed, fmt.Errorf("opening slot %d took %s", planned.slot, time.Since(startTime))}
+		runner.abortAttempt(ctx, attempt, err)
+		return nil, err
+	}
+	attempt.log.logStage("open", "slot", planned.slot, "model_version", attempt.model.metadata.GetVersion())
+	return attempt, nil
+}
+
+// runAttempt takes an open attempt through its commit, and returns what GetCommittedRound would.
+// After an error the caller must call abortAttempt.
+func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*pomonav1.GetCommittedRoundResponse, error) {
+	runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = attempt })
+	defer runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = nil })
+	trustees, err := runner.aggregator.trustees.getCurrentClients()
+	if err != nil {
+		return nil, refusal{reasonNoTrusteeQuorum, err}
+	}
+	nonces := trustees.startNonceFetch(ctx, runner.name)
+	defer nonces.cancel()
+
+	admission, err := runner.collectJoins(ctx, attempt, nonces)
+	if err != nil {
+		return nil, err
+	}
+	if err := runner.reservePatients(ctx, attempt, admission.members); err != nil {
+		return nil, err
+	}
+	trustees.startKeyTransfer(ctx, runner.name, admission.round.GetContext().ListTrustees(), admission.roster)
+	closed, err := runner.collectUploads(ctx, attempt, admission)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := runner.prepareRound(ctx, attempt, trustees, admission.roster, closed)
+	if err != nil {
+		return nil, err
+	}
+	if err := runner.commitRound(ctx, attempt, admission.members, closed, committed); err != nil {
+		return nil, err
+	}
+	attempt.endAttempt("the round is charged")
+	runner.committedLog = attempt.log
+	runner.excludedClients, runner.retryDelay = nil, 0
+	runner.backoff.clearAborts()
+	return committed, nil
+}
+
+// collectJoins waits until joining closes, and fixes the roster and the context.
+func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, nonces *nonceFetch) (*admission, error) {
+	if err := attempt.waitForJoins(ctx); err != nil {
+		return nil, err
+	}
+	joined := attempt.closeJoining()
+	entries := make([]secagg.RosterEntry, len(joined))
+	for index, member := range joined {
+		entries[index] = secagg.RosterEntry{Key: member.key, JoinNonce: member.join.nonce}
+	}
+	roster, err := secagg.NewRoster(entries)
+	if err != nil {
+		return nil, refusal{reasonRosterRefused, err}
+	}
+	members := make([]*member, len(joined))
+	for _, member := range joined {
+		clientIndex, _ := roster.FindIndex(member.key.ID)
+		members[clientIndex] = member
+	}
+
+	trusteeNonces, err := nonces.collectNonces(ctx)
+	if err != nil {
+		return nil, refusal{reasonNoTrusteeQuorum, err}
+	}
+	round, err := secagg.NewRound(nonces.clients.committee, secagg.Context{
+		Study:         attempt.definition.study,
+		Round:         attempt.id.GetRound(),
+		Attempt:       attempt.id.GetAttempt(),
+		Epoch:         attempt.epoch,
+		WeightsHash:   attempt.model.hash,
+		TrusteeNonces: trusteeNonces,
+	}, roster)
+	if err != nil {
+		return nil, refusal{reasonRosterRefused, err}
+	}
+	attempt.log.logStage("join", "client_count", len(members), "trustee_count", len(round.GetContext().ListTrustees()))
+	return &admission{roster: roster, members: members, round: round, allUploaded: make(chan struct{})}, nil
+}
+
+// reservePatients has the ledger hold the round's cost on the named patients, and assigns each
+// admitted one to one member.
+func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt, members []*member) error {
+	lists := make([]*patientList, len(members))
+	for index, member := range members {
+		lists[index] = member.patients
+	}
+	defer releaseIndexes(lists)
+	named := collectPatients(lists)
+	if named.IsEmpty() {
+		return refusal{reasonNoAdmission, errors.New("the clients named no patient on a reachable shard")}
+	}
+
+	ctx, cancel := context.WithDeadline(ctx, attempt.plan.latestUploadDeadline)
+	defer cancel()
+	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named)})
+	if err != nil {
+		return fmt.Errorf("reserve: %w", err)
+	}
+	admitted, err := patient.DecodeSet(reserved.GetAdmittedPatientSet())
+	if err != nil {
+		return fmt.Errorf("admitted_patient_set: %w", err)
+	}
+	if admitted.IsEmpty() {
+		return refusal{reasonNoAdmission, fmt.Errorf("all %d named patients were denied, with shards %v unavailable", named.GetCardinality(), reserved.GetUnavailableShards())}
+	}
+	if err := attempt.definition.study.Settings.CheckCohortSize(int(admitted.GetCardinality())); err != nil {
+		return refusal{reasonCohortTooLarge, err}
+	}
+	assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
+	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(), "unavailable_shards", reserved.GetUnavailableShards())
+	return nil
+}
+
+// collectUploads answers the joins, waits until uploads close, and fixes the survivors.
+func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt, admission *admission) (*secagg.ClosedRound, error) {
+	admission.uploadDeadline = attempt.definition.schedule.computeUploadDeadline(attempt.plan, time.Now())
+	// After a slow reservation, dropouts say nothing about the capacity for uploads.
+	hasTrainingTime := time.Until(attempt.plan.uploadDeadline) >= attempt.definition.schedule.getMinTrainingTime()
+	attempt.publishAdmission(admission)
+	if err := waitUntil(ctx, admission.allUploaded, admission.uploadDeadline); err != nil {
+		return nil, err
+	}
+	closed, err := admission.round.Close()
+	if err != nil {
+		if hasTrainingTime {
+			runner.backoff.recordAbort(attempt.plan.slot)
+		}
+		return nil, refusal{reasonTooManyDropouts, err}
+	}
+	attempt.log.logStage("upload", "honest_survivor_count", closed.HonestSurvivorCount)
+	return closed, nil
+}
+
+// prepareRound gets a quorum of trustees to sign the survivors, and returns what the commit stores.
+func (runner *studyRunner) prepareRound(ctx context.Context, attempt *attempt, trustees *trusteeClients, roster *secagg.Roster, closed *secagg.ClosedRound) (*pomonav1.GetCommittedRoundResponse, error) {
+	prepared, err := trustees.collectSignatures(ctx, runner.name, roster, closed)
+	if err != nil {
+		for _, clientIndex := range prepared.badClientIndexes {
+			client := roster.GetEntry(clientIndex).Key.Principal
+			attempt.log.logger.Warn("client sealed invalid shares, and is excluded from the round", "client", client.String())
+			if runner.excludedClients == nil {
+				runner.excludedClients = map[identity.Principal]bool{}
+			}
+			runner.excludedClients[client] = true
+		}
+		return nil, refusal{reasonNoTrusteeQuorum, err}
+	}
+	attempt.log.logStage("prepare", "signature_count", len(prepared.signatures))
+	return &pomonav1.GetCommittedRoundResponse{
+		Attempt:     attempt.id,
+		Certificate: closed.Record.BuildCertificate(prepared.signatures),
+		SealedSum: &pomonav1.SealedSum{
+			MaskedSum:       roundwire.EncodeWords(closed.MaskedSum),
+			UnmaskingRecord: closed.Record.EncodeBytes(),
+			Packages:        prepared.packages,
+		},
+	}, nil
+}
+
+// commitRound charges the survivors' patients at the cost of the noise that the survivors added.
+func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, members []*member, closed *secagg.ClosedRound, prepared *pomonav1.GetCommittedRoundResponse) error {
+	noiseMultiplier, err := closed.Record.Context.Parameters.ComputeEffectiveNoiseMultiplier(closed.HonestSurvivorCount)
+	if err != nil {
+		return refusal{reasonTooManyDropouts, err}
+	}
+	var survivors []string
+	var droppedLists []*patientList
+	for clientIndex, member := range members {
+		if closed.Record.Survived[clientIndex] {
+			survivors = append(survivors, member.key.Principal.Hospital+"/"+member.key.Principal.Name)
+		} else {
+			droppedLists = append(droppedLists, member.patients)
+		}
+	}
+	response, err := runner.aggregator.ledger.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
+		Attempt:             attempt.id,
+		UnchargedPatientSet: patient.EncodeSet(collectAssigned(droppedLists)),
+		Mechanism:           &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier, SamplingRate: attempt.definition.spec.GetSamplingRate()},
+		Certificate:         prepared.GetCertificate(),
+		SealedSum:           prepared.GetSealedSum(),
+		RosterClientCount:   uint32(len(members)),
+		Survivors:           survivors,
+	})
+	if err != nil {
+		return fmt.Errorf("commit: %w", err)
+	}
+	attempt.log.logStage("commit", "survivor_count", len(survivors), "dropout_count", len(droppedLists), "charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)
+	return nil
+}
+
+// abortAttempt ends an attempt that failed with cause. If cause is a commit with an unknown outcome,
+// the ledger keeps whichever of the commit and the abort reaches its log first.
+func (runner *studyRunner) abortAttempt(ctx context.Context, attempt *attempt, cause error) {
+	refused, isRefusal := errors.AsType[refusal](cause)
+	if !isRefusal || ctx.Err() != nil {
+		refused = refusal{reasonInterrupted, cause}
+	}
+	attempt.endAttempt(refused.reason)
+	attemptCounter.WithLabelValues(resultsByReason[refused.reason]).Inc()
+	attempt.log.logger.Warn("attempt failed", "reason", refused.reason, "error", refused.cause)
+	if ctx.Err() != nil {
+		// The lease has moved or is about to end, and either ends the attempt.
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+	defer cancel()
+	_, err := runner.aggregator.ledger.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt.id, Reason: refused.reason, Detail: formatDetail(refused.cause)})
+	if err != nil && apierror.GetReason(err) != apierror.Stale {
+		attempt.log.logger.Warn("abort was not confirmed", "error", err)
+	}
+}
+
+// formatDetail bounds an error's text, which the ledger keeps for good.
+func formatDetail(err error) string { return fmt.Sprintf("%.500s", err) }
+
+// waitUntil returns when event is closed or deadline passes, or with an error when ctx ends.
+func waitUntil(ctx context.Context, event <-chan struct{}, deadline time.Time) error {
+	select {
+	case <-event:
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,193 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const (
+	// The delay after a failed attempt doubles from minRetryDelay to maxRetryDelay, and ends no
+	// later than the next slot's start.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+	// ledgerPollInterval is the delay after any other failure, and while the study is not running.
+	ledgerPollInterval = 250 * time.Millisecond
+	// maxScheduleSleep bounds how long a forward jump of the wall clock goes unnoticed.
+	maxScheduleSleep  = 10 * time.Second
+	finalStateTimeout = 500 * time.Millisecond
+)
+
+// studyRunner runs one study's rounds while the lease covers it.
+type studyRunner struct {
+	aggregator  *aggregator
+	name        string
+	logger      *slog.Logger
+	broadcaster *statusBroadcaster
+	cancel      context.CancelFunc
+
+	// Only runStudy's goroutine uses the fields below.
+
+	definition *studyDefinition
+	// latestModel caches the version that the current round trains from.
+	latestModel *modelVersion
+	// excludedClients sealed bad shares in an earlier attempt of the current round.
+	excludedClients map[identity.Principal]bool
+	retryDelay      time.Duration
+	backoff         *slotBackoff
+	// committedLog belongs to the latest attempt that this runner committed.
+	committedLog *stageLog
+}
+
+// studyDefinition is a study's specification in the forms that the stages need. It is immutable.
+type studyDefinition struct {
+	spec     *studyspec.Spec
+	study    secagg.Study
+	schedule schedule
+}
+
+func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFunc) *studyRunner {
+	return &studyRunner{
+		aggregator:  aggregator,
+		name:        name,
+		logger:      slog.With("study", name),
+		broadcaster: newStatusBroadcaster(),
+		cancel:      cancel,
+	}
+}
+
+// runStudy runs rounds until ctx ends. Once drainCtx has ended, it opens no further attempt.
+func (runner *studyRunner) runStudy(ctx, drainCtx context.Context) {
+	runner.logger.Info("study acquired")
+	go runner.aggregator.prefetchEnrollment()
+	runner.backoff = runner.aggregator.overload.addStudy()
+	defer runner.backoff.removeStudy()
+	// idleCtx is for the waits that nothing is lost by interrupting.
+	idleCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(drainCtx, cancel)()
+
+	for idleCtx.Err() == nil {
+		if err := runner.advanceStudy(ctx, idleCtx); err != nil && idleCtx.Err() == nil {
+			runner.logger.Warn("study cannot advance", "error", err)
+			_ = transport.Sleep(idleCtx, ledgerPollInterval)
+		}
+	}
+
+	// Waiting clients learn whether the study has ended or only moved. If this read fails, they ask
+	// the ledger themselves.
+	if drainCtx.Err() == nil {
+		stateCtx, cancel := context.WithTimeout(drainCtx, finalStateTimeout)
+		defer cancel()
+		_, _ = runner.readStudy(stateCtx)
+	}
+	runner.broadcaster.updateStatus(func(status *studyStatus) { status.hasRunnerStopped = true })
+	runner.logger.Info("study relinquished")
+}
+
+// advanceStudy reads the study from the ledger and takes the one step that its state calls for.
+// Starting from the ledger every time resolves each call whose outcome was unknown, and makes a
+// takeover the same as any other step.
+func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
+	study, err := runner.readStudy(idleCtx)
+	if err != nil {
+		return err
+	}
+	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
+		return transport.Sleep(idleCtx, ledgerPollInterval)
+	}
+	if err := runner.loadDefinition(study); err != nil {
+		return err
+	}
+	if err := runner.loadModel(idleCtx, study.GetLatestVersion()); err != nil {
+		return err
+	}
+	if study.GetReleasePending() {
+		committed, err := runner.aggregator.ledger.GetCommittedRound(ctx, &pomonav1.GetCommittedRoundRequest{Study: runner.name, Round: study.GetCurrentRound()})
+		if err != nil {
+			return fmt.Errorf("read committed round %d: %w", study.GetCurrentRound(), err)
+		}
+		return runner.releaseRound(ctx, committed)
+	}
+
+	planned, err := runner.waitForSlot(idleCtx, study.GetChargedSlot())
+	if err != nil {
+		return err
+	}
+	if runner.backoff.shouldSkipSlot(planned.slot, rand.Float64()) {
+		skippedSlotCounter.Inc()
+		runner.logger.Warn("slot is skipped because of overload", "slot", planned.slot)
+		return transport.Sleep(idleCtx, time.Until(planned.nextSlotStart))
+	}
+	attempt, err := runner.openAttempt(ctx, planned, study.GetChargedSlot())
+	if err != nil {
+		runner.logger.Warn("attempt did not open", "slot", planned.slot, "error", err)
+		return runner.waitBeforeRetry(idleCtx, planned)
+	}
+	committed, err := runner.runAttempt(ctx, attempt)
+	if err != nil {
+		runner.abortAttempt(ctx, attempt, err)
+		return runner.waitBeforeRetry(idleCtx, attempt.plan)
+	}
+	return runner.releaseRound(ctx, committed)
+}
+
+// readStudy reads the study from the ledger, and publishes its state.
+func (runner *studyRunner) readStudy(ctx context.Context) (*pomonav1.Study, error) {
+	response, err := runner.aggregator.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: runner.name})
+	if err != nil {
+		return nil, fmt.Errorf("read the study: %w", err)
+	}
+	runner.broadcaster.updateStatus(func(status *studyStatus) { status.state = response.GetStudy().GetState() })
+	return response.GetStudy(), nil
+}
+
+func (runner *studyRunner) loadDefinition(study *pomonav1.Study) error {
+	if runner.definition != nil {
+		return nil
+	}
+	spec, err := studyspec.Parse(study.GetSpec())
+	if err != nil {
+		return err
+	}
+	runner.definition = &studyDefinition{
+		spec:     spec,
+		study:    secagg.NewStudy(spec),
+		schedule: newSchedule(spec),
+	}
+	return nil
+}
+
+// waitForSlot returns once an attempt may open and some client is waiting for one.
+func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) (plan, error) {
+	for {
+		if err := runner.broadcaster.waitForClient(ctx); err != nil {
+			return plan{}, err
+		}
+		planned, delay := runner.definition.schedule.planAttempt(time.Now(), chargedSlot)
+		if delay == 0 {
+			return planned, nil
+		}
+		if err := transport.Sleep(ctx, min(delay, maxScheduleSleep)); err != nil {
+			return plan{}, err
+		}
+	}
+}
+
+// waitBeforeRetry backs off, so that a study whose attempts keep being refused writes few of them.
+func (runner *studyRunner) waitBeforeRetry(ctx context.Context, failed plan) error {
+	runner.retryDelay = min(max(2*runner.retryDelay, minRetryDelay), maxRetryDelay)
+	delay := runner.retryDelay
+	if !failed.nextSlotStart.IsZero() {
+		delay = min(delay, time.Until(failed.nextSlotStart))
+	}
+	return transport.Sleep(ctx, delay)
+}

@@ -1,0 +1,127 @@
+// Package relay stands between one hospital's clients and the aggregators, so that one vector each
+// way crosses the WAN in a round. docs/relays.md describes the protocol.
+//
+// A relay holds no secret and no durable state, and nothing depends on it: each client keeps its
+// request until the aggregator's own answer has come back, and sends it directly after any failure.
+//
+//	study.go     the lease holder, and the one long poll for its attempts
+//	attempt.go   one announced attempt, and its model
+//	join.go      batches of joins
+//	keys.go      the cache of signed keys
+//	sum.go       sums of masked vectors, and when they are forwarded
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+// shutdownTimeout is short because the sooner its connections close, the sooner clients go direct.
+const shutdownTimeout = 50 * time.Millisecond
+
+var permissions = transport.Permissions{
+	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  {identity.RoleClient},
+	pomonav1connect.AggregatorServiceJoinProcedure:          {identity.RoleClient},
+	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient},
+	pomonav1connect.RelayServiceConnectStudyProcedure:       {identity.RoleClient},
+	pomonav1connect.RelayServiceAwaitSumProcedure:           {identity.RoleClient},
+	pomonav1connect.RelayServiceProbeRelayProcedure:         {identity.RoleClient, identity.RoleHospital},
+	roundwire.ModelPattern:                                  {identity.RoleClient},
+	roundwire.UploadPattern:                                 {identity.RoleClient},
+}
+
+// relay holds what all studies share.
+type relay struct {
+	// lifetime bounds the calls that belong to no single client's request.
+	lifetime    context.Context
+	incarnation uint64
+	ledger      pomonav1connect.LedgerServiceClient
+	// control and vectors reach any aggregator, and add to traffic.
+	control, vectors *http.Client
+	traffic          roundwire.TrafficCounter
+	keys             keyCache
+	buffers          *roundwire.BufferPool
+	// studiesByName maps the name of each study that the ledger has confirmed to its *study.
+	studiesByName sync.Map
+}
+
+// Run serves as a relay until ctx ends, and then returns nil.
+func Run(ctx context.Context, configuration *config.Config) error {
+	if err := configuration.CheckRole(identity.RoleRelay); err != nil {
+		return err
+	}
+	dialer, aggregatorPeer := configuration.NewDialer(), transport.Peer{Role: identity.RoleAggregator}
+	ledger := ledgerclient.New(dialer, configuration.LedgerAddresses)
+	defer ledger.Close()
+	control, vectors := dialer.NewControlClient(aggregatorPeer), dialer.NewVectorClient(aggregatorPeer)
+	defer control.CloseIdleConnections()
+	defer vectors.CloseIdleConnections()
+
+	relay := &relay{lifetime: ctx, incarnation: rand.Uint64(), ledger: ledger, buffers: roundwire.NewBufferPool(roundwire.MaxBufferedBytes)}
+	relay.control, relay.vectors = relay.countTraffic(*control), relay.countTraffic(*vectors)
+	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
+		Identity:        configuration.Identity,
+		Handler:         relay.newHandler(),
+		Permissions:     permissions,
+		Hospital:        configuration.Identity.GetPrincipal().Hospital,
+		ShutdownTimeout: shutdownTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	relay.registerMonitoring(ctx)
+	slog.Info("relay started", "address", server.GetAddress())
+	return server.Serve(ctx)
+}
+
+func (relay *relay) newHandler() http.Handler {
+	mux, sizeLimit := http.NewServeMux(), connect.WithReadMaxBytes(roundwire.MaxRequestBytes)
+	mux.Handle(pomonav1connect.NewAggregatorServiceHandler(relay, transport.NewHandlerOptions(), sizeLimit))
+	mux.Handle(pomonav1connect.NewRelayServiceHandler(relay, transport.NewHandlerOptions(), sizeLimit))
+	mux.HandleFunc(roundwire.ModelPattern, relay.serveModel)
+	mux.HandleFunc(roundwire.UploadPattern, relay.serveUpload)
+	return mux
+}
+
+// ProbeRelay implements pomonav1connect.RelayServiceHandler.
+func (relay *relay) ProbeRelay(ctx context.Context, request *pomonav1.ProbeRelayRequest) (*pomonav1.ProbeRelayResponse, error) {
+	if request.GetWait() {
+		if err := transport.Sleep(ctx, roundwire.AwaitTimeout); err != nil {
+			return nil, err
+		}
+	}
+	return &pomonav1.ProbeRelayResponse{
+		Incarnation: relay.incarnation,
+		TotalBytes:  relay.traffic.TotalBytes.Load(),
+		UploadBytes: relay.traffic.UploadBytes.Load(),
+		ModelBytes:  relay.traffic.ModelBytes.Load(),
+	}, nil
+}
+
+func (relay *relay) countTraffic(client http.Client) *http.Client {
+	client.Transport = countingTransport{&relay.traffic, client.Transport}
+	return &client
+}
+
+type countingTransport struct {
+	counter *roundwire.TrafficCounter
+	next    http.RoundTripper
+}
+
+func (transport countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return transport.counter.SendRequest(transport.next, request, request.ContentLength)
+}

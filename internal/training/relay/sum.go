@@ -1,0 +1,226 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/kernel"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+const (
+	// A sum is forwarded once its contributors' shares reach flushShareBytes. While an earlier sum
+	// is in transit it grows to maxShareBytes, which leaves room for the header's framing.
+	flushShareBytes = roundwire.MaxRelayHeaderBytes / 2
+	maxShareBytes   = roundwire.MaxRelayHeaderBytes * 3 / 4
+	// lateReplyTimeout is how long after the upload deadline the aggregator's answer is awaited.
+	lateReplyTimeout = 5 * time.Second
+
+	// The margin before the upload deadline is marginFactor times the recent forwarding time. It is at
+	// least minMargin and 1/minMarginDivisor of the upload window, and at most half of the window.
+	// An agent with a secret sample sends by 0.85 of the window, so it precedes the smallest margin.
+	marginFactor     = 4
+	minMargin        = 500 * time.Millisecond
+	minMarginDivisor = 8
+)
+
+var forwardRetryPolicy = transport.RetryPolicy{MaxAttemptCount: 3}
+
+// sum is the masked vectors that one upload carries to the aggregator.
+type sum struct {
+	id uint64
+	// vector is the sum of exactly the contributors' vectors. Both are nil once done is closed.
+	vector       []uint32
+	contributors []*pomonav1.Contributor
+	shareBytes   int
+	// done is closed once acceptedIndexes or err is set.
+	done            chan struct{}
+	acceptedIndexes []uint32
+	err             error
+}
+
+// marginEstimator follows how long one study's sums take to forward. It rises at once and decays by
+// a quarter with each sum, since a margin that is too short costs a hospital its round.
+type marginEstimator struct {
+	mutex       sync.Mutex // guards forwardTime
+	forwardTime time.Duration
+}
+
+func (estimator *marginEstimator) addSample(forwardTime time.Duration) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	estimator.forwardTime = max(forwardTime, estimator.forwardTime*3/4)
+}
+
+func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	return min(uploadWindow/2, max(marginFactor*estimator.forwardTime, minMargin, uploadWindow/minMarginDivisor))
+}
+
+// scheduleFlush requires mutex.
+func (attempt *attempt) scheduleFlush(uploadDeadline time.Time) {
+	attempt.uploadDeadline = uploadDeadline
+	attempt.flushTime = uploadDeadline.Add(-attempt.study.margin.computeMargin(time.Until(uploadDeadline)))
+	attempt.flushTimer = time.AfterFunc(time.Until(attempt.flushTime), attempt.stopSumming)
+}
+
+// stopSumming forwards the open sum, and from now on each vector as soon as possible.
+func (attempt *attempt) stopSumming() {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	if attempt.flushTimer != nil {
+		attempt.flushTimer.Stop()
+		attempt.flushTime = time.Now()
+		attempt.forwardIfDue()
+	}
+}
+
+func (relay *relay) serveUpload(writer http.ResponseWriter, request *http.Request) {
+	roundwire.ServeUpload(writer, request, relay.buffers, relay.authorizeUpload)
+}
+
+// authorizeUpload implements roundwire.UploadAuthorizer. It makes every check that the aggregator
+// would, so that one client's mistake cannot void the sum of the others.
+func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.UploadHeader) (*roundwire.UploadTarget, error) {
+	attempt, err := relay.findAttempt(header.GetAttempt())
+	if err != nil {
+		return nil, err
+	}
+	if count := len(header.GetContributors()); count != 1 {
+		return nil, apierror.New(apierror.InvalidArgument, "contributors has %d elements, expected 1 from a client", count)
+	}
+	attempt.mutex.Lock()
+	member, contributor := attempt.membersByName[sender.Name], header.GetContributors()[0]
+	attempt.mutex.Unlock()
+	switch {
+	case member == nil:
+		return nil, apierror.New(apierror.Unavailable, "%s has not joined %s through this relay", sender, roundwire.FormatAttemptID(attempt.id))
+	case contributor.GetClientIndex() != member.clientIndex:
+		return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of %s", contributor.GetClientIndex(), sender)
+	case len(contributor.GetSealedShares()) != member.sealedSharesSize:
+		return nil, apierror.New(apierror.InvalidArgument, "sealed_shares has %d bytes, expected %d", len(contributor.GetSealedShares()), member.sealedSharesSize)
+	}
+	return &roundwire.UploadTarget{
+		WordCount: member.wordCount,
+		Slot:      member.uploadSlot,
+		AddVector: func(vector []uint32) (*pomonav1.UploadResponse, error) {
+			return attempt.addVector(member, contributor.GetSealedShares(), vector)
+		},
+	}, nil
+}
+
+// addVector adds a member's first complete vector to the open sum. A later one is discarded, and
+// gets the same sum's receipt.
+func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []uint32) (*pomonav1.UploadResponse, error) {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	now := time.Now()
+	if member.sum == nil {
+		open := attempt.openSum
+		switch {
+		case now.After(attempt.uploadDeadline):
+			// The relay's deadline is later than the aggregator's, by the transit time of the admission.
+			return nil, apierror.New(apierror.Stale, "uploads have closed for %s", roundwire.FormatAttemptID(attempt.id))
+		case open == nil:
+			// Clients fetch the model while they join, so it is rarely needed once one has trained.
+			attempt.resetDownload()
+			open = &sum{id: rand.Uint64(), vector: slices.Clone(vector), done: make(chan struct{})}
+			attempt.openSum, attempt.sumsByID[open.id] = open, open
+		case open.shareBytes >= maxShareBytes:
+			return nil, apierror.New(apierror.Overloaded, "the relay's sum has %d bytes of shares, expected less than %d", open.shareBytes, maxShareBytes)
+		case len(vector) != len(open.vector):
+			return nil, apierror.New(apierror.Unavailable, "the client's assignment has %d words, expected the %d of the other clients", len(vector), len(open.vector))
+		default:
+			kernel.AddVector(open.vector, vector)
+		}
+		open.contributors = append(open.contributors, &pomonav1.Contributor{ClientIndex: member.clientIndex, SealedShares: sealedShares})
+		open.shareBytes += len(sealedShares)
+		member.sum = open
+		attempt.missingCount--
+		attempt.forwardIfDue()
+	}
+	// The relay gets half of the margin, and the client's direct upload the other half.
+	fallbackTime := attempt.uploadDeadline.Add(-min(attempt.uploadDeadline.Sub(attempt.flushTime), attempt.uploadDeadline.Sub(now)) / 2)
+	return &pomonav1.UploadResponse{Receipt: &pomonav1.UploadReceipt{SumId: member.sum.id, FallbackTimeLeft: roundwire.ComputeTimeLeft(fallbackTime)}}, nil
+}
+
+// forwardIfDue requires mutex.
+func (attempt *attempt) forwardIfDue() {
+	open := attempt.openSum
+	if open == nil || attempt.isForwarding {
+		return
+	}
+	isComplete := attempt.missingCount == 0 && attempt.joiningCount == 0
+	if isComplete || !time.Now().Before(attempt.flushTime) || open.shareBytes >= flushShareBytes {
+		attempt.openSum, attempt.isForwarding = nil, true
+		go attempt.forwardSum(open, attempt.uploadDeadline)
+	}
+}
+
+// forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that
+// repeats any contributor.
+func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
+	relay, startTime := attempt.study.relay, time.Now()
+	ctx, cancel := context.WithDeadline(relay.lifetime, uploadDeadline.Add(lateReplyTimeout))
+	defer cancel()
+	response, err := transport.RetryValue(ctx, forwardRetryPolicy, func(ctx context.Context) (*pomonav1.UploadResponse, error) {
+		request, err := roundwire.NewUploadRequest(ctx, attempt.holder.address, &pomonav1.UploadHeader{Attempt: attempt.id, Contributors: closed.contributors}, closed.vector)
+		if err != nil {
+			return nil, err
+		}
+		return roundwire.SendUpload(relay.vectors, request)
+	})
+	duration := time.Since(startTime)
+	attempt.study.margin.addSample(duration)
+	attributes := []any{"study", attempt.study.name, "round", attempt.id.GetRound(), "attempt", attempt.id.GetAttempt(), "client_count", len(closed.contributors), "duration", duration}
+	if err == nil {
+		slog.Info("sum forwarded", append(attributes, "accepted_count", len(response.GetAcceptedClientIndexes()), "time_left", time.Until(uploadDeadline))...)
+	} else {
+		slog.Warn("sum was not accepted", append(attributes, "error", err)...)
+		// Only the end of the attempt also rules out the clients' direct uploads.
+		if apierror.GetReason(err) != apierror.Stale {
+			err = apierror.New(apierror.Unavailable, "forward the sum: %v", err)
+		}
+	}
+
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	closed.vector, closed.contributors = nil, nil
+	closed.acceptedIndexes, closed.err = response.GetAcceptedClientIndexes(), err
+	close(closed.done)
+	attempt.isForwarding = false
+	attempt.forwardIfDue()
+}
+
+// AwaitSum implements pomonav1connect.RelayServiceHandler.
+func (relay *relay) AwaitSum(ctx context.Context, request *pomonav1.AwaitSumRequest) (*pomonav1.AwaitSumResponse, error) {
+	attempt, err := relay.findAttempt(request.GetAttempt())
+	if err != nil {
+		return nil, err
+	}
+	attempt.mutex.Lock()
+	awaited := attempt.sumsByID[request.GetSumId()]
+	attempt.mutex.Unlock()
+	if awaited == nil {
+		return nil, apierror.New(apierror.Unavailable, "sum_id is %d, which the relay does not know in %s", request.GetSumId(), roundwire.FormatAttemptID(attempt.id))
+	}
+	select {
+	case <-awaited.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if awaited.err != nil {
+		return nil, awaited.err
+	}
+	return &pomonav1.AwaitSumResponse{AcceptedClientIndexes: awaited.acceptedIndexes}, nil
+}

@@ -1,0 +1,143 @@
+package roundwire
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const (
+	// maxClientHeaderBytes holds the attempt's ID and one contributor.
+	maxClientHeaderBytes = secagg.MaxSealedSharesSize + 1024
+	// MaxRelayHeaderBytes bounds the header of a relay's upload. It holds the sealed shares of about
+	// 4,000 clients with 32 neighbors and seven trustees.
+	MaxRelayHeaderBytes = 16 << 20
+	// A sender must deliver progressBytes in every progressTimeout, which bounds how long one that
+	// has stalled keeps its buffer.
+	progressBytes   = 64 << 10
+	progressTimeout = 3 * time.Second
+)
+
+// UploadTarget is the sum that an authorized upload goes to.
+type UploadTarget struct {
+	WordCount int
+	// Slot has capacity 1, and holds a value while the vector is being read. With one for each sender
+	// and attempt, a sender holds one buffer however many connections it opens.
+	Slot chan struct{}
+	// AddVector receives the complete vector, and must not retain it.
+	AddVector func(vector []uint32) (*pomonav1.UploadResponse, error)
+}
+
+// UploadAuthorizer decides on an upload before its vector is read.
+type UploadAuthorizer func(sender identity.Principal, header *pomonav1.UploadHeader) (*UploadTarget, error)
+
+// ServeUpload handles a request for UploadPattern that a transport.Server has authenticated.
+func ServeUpload(writer http.ResponseWriter, request *http.Request, buffers *BufferPool, authorizeUpload UploadAuthorizer) {
+	body := &uploadBody{body: request.Body, controller: http.NewResponseController(writer)}
+	response, err := receiveUpload(request, body, buffers, authorizeUpload)
+	var encoded []byte
+	if err == nil {
+		encoded, err = proto.Marshal(response)
+	}
+	if err == nil {
+		WriteBody(writer, encoded)
+		return
+	}
+	// Closing a connection with unread data resets it, and the sender would never see the reason.
+	if body.err == nil {
+		_, _ = io.Copy(io.Discard, body)
+	}
+	if body.hasFailed() {
+		writer.Header().Set("Connection", "close")
+		err = apierror.New(apierror.Unavailable, "the upload stalled or was interrupted: %v", body.err)
+	}
+	transport.WriteError(writer, request, err)
+}
+
+// receiveUpload reads the whole vector into a buffer before it adds any of it, so a sender that
+// fails halfway leaves the sum unchanged.
+func receiveUpload(request *http.Request, body *uploadBody, buffers *BufferPool, authorizeUpload UploadAuthorizer) (*pomonav1.UploadResponse, error) {
+	ctx := request.Context()
+	sender, maxHeaderBytes := transport.GetPrincipal(ctx), maxClientHeaderBytes
+	if sender.Role == identity.RoleRelay {
+		maxHeaderBytes = MaxRelayHeaderBytes
+	}
+	header, headerSize, err := ReadUploadHeader(body, maxHeaderBytes)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	target, err := authorizeUpload(sender, header)
+	if err != nil {
+		return nil, err
+	}
+	if expectedLength := int64(headerSize + target.WordCount*WordSize); request.ContentLength != expectedLength {
+		return nil, apierror.New(apierror.InvalidArgument, "Content-Length is %d, expected %d: a header of %d bytes and a vector of %d words", request.ContentLength, expectedLength, headerSize, target.WordCount)
+	}
+
+	body.suspendDeadline()
+	select {
+	case target.Slot <- struct{}{}:
+		defer func() { <-target.Slot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	buffer, err := buffers.acquireBuffer(ctx, target.WordCount)
+	if err != nil {
+		return nil, err
+	}
+	defer buffers.releaseBuffer(buffer)
+	if err := ReadWords(body, *buffer); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	return target.AddVector(*buffer)
+}
+
+// WriteBody answers a model download or an upload with body.
+func WriteBody(writer http.ResponseWriter, body []byte) {
+	writer.Header().Set("Content-Type", ContentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	// A failed write means that the client is gone.
+	_, _ = writer.Write(body)
+}
+
+// uploadBody reads a request's body, and fails if the sender stops making progress.
+type uploadBody struct {
+	body       io.Reader
+	controller *http.ResponseController
+	// bytesUntilRenewal is the progress that earns the next read deadline.
+	bytesUntilRenewal int
+	// err is the last read's error.
+	err error
+}
+
+func (body *uploadBody) Read(buffer []byte) (byteCount int, err error) {
+	if body.err != nil {
+		return 0, body.err
+	}
+	if body.bytesUntilRenewal <= 0 {
+		body.bytesUntilRenewal = progressBytes
+		// This fails only on a closed connection, and so does the read.
+		_ = body.controller.SetReadDeadline(time.Now().Add(progressTimeout))
+	}
+	byteCount, body.err = body.body.Read(buffer)
+	body.bytesUntilRenewal -= byteCount
+	return byteCount, body.err
+}
+
+// suspendDeadline keeps the time until the next read from counting against the sender.
+func (body *uploadBody) suspendDeadline() {
+	body.bytesUntilRenewal = 0
+	_ = body.controller.SetReadDeadline(time.Time{})
+}
+
+func (body *uploadBody) hasFailed() bool { return body.err != nil && !errors.Is(body.err, io.EOF) }

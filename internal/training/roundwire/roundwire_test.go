@@ -1,0 +1,138 @@
+package roundwire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
+)
+
+func TestUploadBodyHasDocumentedLayout(t *testing.T) {
+	header := &pomonav1.UploadHeader{Attempt: &pomonav1.AttemptID{Round: 7}}
+	request, err := NewUploadRequest(t.Context(), "127.0.0.1:1", header, []uint32{0x04030201, 0xfffffffe})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []byte{4, 0, 0, 0, 0x0a, 2, 0x10, 7, 1, 2, 3, 4, 0xfe, 0xff, 0xff, 0xff}
+	repeatedBody, _ := request.GetBody()
+	for _, body := range []io.Reader{request.Body, repeatedBody} {
+		if encoded, _ := io.ReadAll(body); !bytes.Equal(encoded, expected) || request.ContentLength != int64(len(expected)) {
+			t.Errorf("body is %x with Content-Length %d, expected %x", encoded, request.ContentLength, expected)
+		}
+	}
+
+	reader := bytes.NewReader(expected)
+	decoded, size, err := ReadUploadHeader(reader, 4)
+	if err != nil || size != 8 || !proto.Equal(decoded, header) {
+		t.Fatalf("header is %v of %d bytes with error %v, expected %v of 8 bytes", decoded, size, err, header)
+	}
+	words := make([]uint32, 2)
+	if err := ReadWords(reader, words); err != nil || !slices.Equal(words, []uint32{0x04030201, 0xfffffffe}) {
+		t.Errorf("words are %x with error %v", words, err)
+	}
+	if _, _, err := ReadUploadHeader(bytes.NewReader(expected), 3); err == nil {
+		t.Error("a header of 4 bytes passed a limit of 3")
+	}
+	if err := ReadWords(bytes.NewReader(expected[:7]), words); err == nil {
+		t.Error("7 bytes filled 2 words")
+	}
+}
+
+func FuzzReadUploadHeader(f *testing.F) {
+	f.Add([]byte{4, 0, 0, 0, 0x0a, 2, 0x10, 7, 1, 2, 3, 4})
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		reader := bytes.NewReader(body)
+		header, size, err := ReadUploadHeader(reader, 1024)
+		if err != nil {
+			return
+		}
+		if size != len(body)-reader.Len() {
+			t.Fatalf("size is %d, but %d bytes were consumed", size, len(body)-reader.Len())
+		}
+		encoded, err := EncodeUploadHeader(header)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if decoded, _, err := ReadUploadHeader(bytes.NewReader(encoded), len(encoded)); err != nil || !proto.Equal(decoded, header) {
+			t.Fatalf("round trip gives %v with error %v, expected %v", decoded, err, header)
+		}
+	})
+}
+
+func TestPositionMaskMatchesBooleans(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		flags := rapid.SliceOfN(rapid.Bool(), rapid.IntRange(0, 200).Draw(t, "minLength"), -1).Draw(t, "flags")
+		groupLength := rapid.IntRange(1, MaxAddedPositionCount).Draw(t, "groupLength")
+		added, grouped := NewPositionMask(len(flags)), NewPositionMask(len(flags))
+		var positions, expected []uint32
+		var groupBits uint64
+		for position, flag := range flags {
+			positions = append(positions, uint32(position))
+			if flag {
+				added.AddPosition(position)
+				expected, groupBits = append(expected, uint32(position)), groupBits|1<<(position%groupLength)
+			}
+			if added.HasPosition(position) != flag {
+				t.Fatalf("HasPosition(%d) is not %v", position, flag)
+			}
+			if (position+1)%groupLength == 0 || position == len(flags)-1 {
+				grouped.AddPositions(position-position%groupLength, groupBits)
+				groupBits = 0
+			}
+		}
+		parsed, err := ParsePositionMask(added, len(flags))
+		if err != nil || !bytes.Equal(added, grouped) || !slices.Equal(parsed.AppendSelected(positions[:0], positions), expected) {
+			t.Fatalf("masks are %x and %x with error %v, expected positions %v", added, grouped, err, expected)
+		}
+	})
+}
+
+func FuzzParsePositionMask(f *testing.F) {
+	f.Add([]byte{0xff, 0x01}, uint16(9))
+	f.Add([]byte{0xff, 0x02}, uint16(9))
+	f.Add([]byte{0xff, 0x01}, uint16(8))
+	f.Fuzz(func(t *testing.T, encoded []byte, positionCount uint16) {
+		mask, _ := ParsePositionMask(encoded, int(positionCount))
+		for position := range 8 * len(mask) {
+			if mask.HasPosition(position) && position >= int(positionCount) {
+				t.Fatalf("mask of %d positions has position %d", positionCount, position)
+			}
+		}
+	})
+}
+
+func TestFetchModelChecksHash(t *testing.T) {
+	deployment := identitytest.NewDeployment(t, identity.DeploymentOptions{})
+	mux := http.NewServeMux()
+	mux.HandleFunc(ModelPattern, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, request.PathValue("study")+" "+request.PathValue("version"))
+	})
+	server := transporttest.StartServer(t, transport.ServerOptions{
+		Identity:    identitytest.IssueIdentity(t, deployment, "aggregator/a"),
+		Handler:     mux,
+		Permissions: transport.Permissions{ModelPattern: {identity.RoleClient}},
+	})
+	client := transport.NewDialer(identitytest.IssueIdentity(t, deployment, "client/hospital-0/c"), nil).NewVectorClient(transport.Peer{Role: identity.RoleAggregator})
+	defer client.CloseIdleConnections()
+
+	hash := sha256.Sum256([]byte("sepsis 3"))
+	if file, err := FetchModel(t.Context(), client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}); err != nil || string(file) != "sepsis 3" {
+		t.Errorf("file is %q with error %v", file, err)
+	}
+	if _, err := FetchModel(t.Context(), client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil || !strings.Contains(err.Error(), "SHA-256") {
+		t.Errorf("error is %v, expected a hash mismatch", err)
+	}
+}

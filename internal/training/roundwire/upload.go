@@ -1,0 +1,117 @@
+package roundwire
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+const (
+	uploadPath = "/v1/uploads"
+	// UploadPattern is the http.ServeMux pattern of an upload.
+	UploadPattern = http.MethodPost + " " + uploadPath
+
+	// ContentType is the media type of the bodies in both directions.
+	ContentType = "application/octet-stream"
+
+	headerLengthSize       = 4
+	maxUploadResponseBytes = 1 << 20
+)
+
+// EncodeUploadHeader returns the part of an upload's body that precedes the vector.
+func EncodeUploadHeader(header *pomonav1.UploadHeader) ([]byte, error) {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerLengthSize), header)
+	if err != nil {
+		return nil, fmt.Errorf("upload header: %w", err)
+	}
+	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-headerLengthSize))
+	return encoded, nil
+}
+
+// ReadUploadHeader reads a header of at most maxHeaderBytes from body, which is then at the vector.
+// It also returns the number of bytes consumed.
+func ReadUploadHeader(body io.Reader, maxHeaderBytes int) (*pomonav1.UploadHeader, int, error) {
+	var encodedLength [headerLengthSize]byte
+	if _, err := io.ReadFull(body, encodedLength[:]); err != nil {
+		return nil, 0, fmt.Errorf("upload header length: %w", err)
+	}
+	length := binary.LittleEndian.Uint32(encodedLength[:])
+	if uint64(length) > uint64(maxHeaderBytes) {
+		return nil, 0, fmt.Errorf("upload header has %d bytes, expected at most %d", length, maxHeaderBytes)
+	}
+	encoded := make([]byte, length)
+	if byteCount, err := io.ReadFull(body, encoded); err != nil {
+		return nil, 0, fmt.Errorf("upload header ends after %d of %d bytes: %w", byteCount, length, err)
+	}
+	header := &pomonav1.UploadHeader{}
+	if err := transport.UnmarshalBounded(encoded, header); err != nil {
+		return nil, 0, fmt.Errorf("upload header: %w", err)
+	}
+	return header, headerLengthSize + len(encoded), nil
+}
+
+// NewUploadRequest returns the request that uploads vector to the server at host:port. vector must
+// not change until the transport has closed the request's body.
+func NewUploadRequest(ctx context.Context, address string, header *pomonav1.UploadHeader, vector []uint32) (*http.Request, error) {
+	encodedHeader, err := EncodeUploadHeader(header)
+	if err != nil {
+		return nil, err
+	}
+	encodedVector := EncodeWords(vector)
+	openBody := func() io.ReadCloser {
+		// Unlike io.MultiReader, one read spans both parts, and draining it allocates no buffer.
+		return io.NopCloser(&net.Buffers{encodedHeader, encodedVector})
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, transport.FormatURL(address)+uploadPath, openBody())
+	if err != nil {
+		return nil, err
+	}
+	request.GetBody = func() (io.ReadCloser, error) { return openBody(), nil }
+	request.ContentLength = int64(len(encodedHeader) + len(encodedVector))
+	request.Header.Set("Content-Type", ContentType)
+	return request, nil
+}
+
+// SendUpload sends a request from NewUploadRequest once. client comes from
+// transport.Dialer.NewVectorClient.
+func SendUpload(client *http.Client, request *http.Request) (*pomonav1.UploadResponse, error) {
+	encoded, err := fetchBody(nil, client, request, maxUploadResponseBytes)
+	if err != nil {
+		return nil, err
+	}
+	response := &pomonav1.UploadResponse{}
+	if err := proto.Unmarshal(encoded, response); err != nil {
+		return nil, fmt.Errorf("upload response: %w", err)
+	}
+	return response, nil
+}
+
+// fetchBody returns the body of a successful response, which must declare its length.
+// It reuses the capacity of buffer.
+func fetchBody(buffer []byte, client *http.Client, request *http.Request, maxBodyBytes int64) ([]byte, error) {
+	response, err := transport.DirectClient{Client: client}.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if err := transport.ReadError(response); err != nil {
+		return nil, err
+	}
+	if response.ContentLength < 0 || response.ContentLength > maxBodyBytes {
+		return nil, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxBodyBytes)
+	}
+	body := slices.Grow(buffer[:0], int(response.ContentLength))[:response.ContentLength]
+	if _, err := io.ReadFull(response.Body, body); err != nil {
+		return nil, err
+	}
+	return body, nil
+}

@@ -1,0 +1,74 @@
+package trustee
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+const (
+	ledgerTimeout    = 10 * time.Second
+	maxCachedStudies = 1 << 14
+)
+
+// ledgerReader reads the facts that a trustee must not take from an aggregator.
+// It is safe for concurrent use, and its errors are API errors.
+type ledgerReader struct {
+	client pomonav1connect.LedgerServiceClient
+
+	mutex         sync.Mutex
+	studiesByHash map[secagg.Hash]secagg.Study
+}
+
+// getStudy returns the cached study that has specificationHash, or else the
+// ledger's study called name. The caller must compare the result with its context.
+func (reader *ledgerReader) getStudy(ctx context.Context, name string, specificationHash secagg.Hash) (secagg.Study, error) {
+	reader.mutex.Lock()
+	study, found := reader.studiesByHash[specificationHash]
+	reader.mutex.Unlock()
+	if found {
+		return study, nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	response, err := reader.client.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
+	if err != nil {
+		return secagg.Study{}, convertLedgerError("GetStudy", err)
+	}
+	if study, err = secagg.ParseStudy(response.GetStudy().GetSpec()); err != nil {
+		return secagg.Study{}, reportRefusal(ctx, err)
+	}
+	reader.mutex.Lock()
+	defer reader.mutex.Unlock()
+	if reader.studiesByHash == nil || len(reader.studiesByHash) == maxCachedStudies {
+		reader.studiesByHash = map[secagg.Hash]secagg.Study{}
+	}
+	reader.studiesByHash[study.SpecificationHash] = study
+	return study, nil
+}
+
+// getCommit returns the commit of attempt's round, which may be of another attempt.
+func (reader *ledgerReader) getCommit(ctx context.Context, attempt *pomonav1.AttemptID) (*pomonav1.GetCommittedRoundResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	commit, err := reader.client.GetCommittedRound(ctx, &pomonav1.GetCommittedRoundRequest{Study: attempt.GetStudy(), Round: attempt.GetRound()})
+	if err != nil {
+		return nil, convertLedgerError("GetCommittedRound", err)
+	}
+	return commit, nil
+}
+
+// convertLedgerError keeps the reason of a ledger's answer. Any other failure
+// says nothing about the request, so the caller may retry.
+func convertLedgerError(procedure string, err error) error {
+	if detail := apierror.GetDetail(err); detail != nil {
+		return apierror.New(detail.GetReason(), "ledger %s: %s", procedure, detail.GetMessage())
+	}
+	return apierror.New(apierror.Unavailable, "ledger %s: %v", procedure, err)
+}

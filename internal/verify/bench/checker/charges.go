@@ -1,0 +1,174 @@
+package checker
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+)
+
+const (
+	// maxOvercharge bounds a charge relative to the cost of the requested mechanism.
+	maxOvercharge = 1.01
+	// maxOrphanTime bounds how long a reservation may outlive its owner.
+	maxOrphanTime = 60 * time.Second
+)
+
+// findCostOutside returns a class with an allowance whose cost in rho is not within the bounds.
+func (checker *checker) findCostOutside(outcome history.Outcome, minRho, maxRho float64) (class int, rho float64, found bool) {
+	for class, row := range checker.workload.AllowanceClasses {
+		rho = float64(getCostUnits(outcome, class)) / workload.UnitsPerRho
+		// The margin is float64's error in computing a bound.
+		if row.Allowance > 0 && !(rho >= minRho*(1-1e-14) && rho <= maxRho) {
+			return class, rho, true
+		}
+	}
+	return 0, 0, false
+}
+
+func isSameCharge(a, b history.Outcome) bool {
+	return a.IsCharged() == b.IsCharged() && (!a.IsCharged() || a.ChargedCount == b.ChargedCount && slices.Equal(a.CostUnits, b.CostUnits))
+}
+
+// measureOrphanTime returns how long a reservation lasted after its owner stopped, or after a group
+// that was down meanwhile had recovered.
+func (checker *checker) measureOrphanTime(stopTime, decisionTime time.Duration) time.Duration {
+	start := stopTime
+	for index, fault := range checker.history.Faults {
+		if checker.workload.Faults[index].Target.IsWholeGroup() && fault.IsActiveDuring(stopTime, decisionTime) {
+			start = max(start, fault.End)
+		}
+	}
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	checker.result.MaxOrphanTime = max(checker.result.MaxOrphanTime, decisionTime-start)
+	return decisionTime - start
+}
+
+func (checker *checker) checkTransactions() {
+	cost := checker.workload.DirectTransactions.Cost
+	for index := range checker.history.Transactions {
+		transaction := &checker.history.Transactions[index]
+		decision := transaction.Decision
+		switch {
+		case transaction.DecisionTime == 0:
+			checker.addViolation(CheckReservation, "transaction %d never ended", index)
+			continue
+		case transaction.ReserveTime != 0 && !decision.IsDecided():
+			checker.addViolation(CheckAllowance, "transaction %d was reserved, and then unknown to the ledger", index)
+		}
+		if orphanTime := checker.measureOrphanTime(transaction.FinishTime, transaction.DecisionTime); orphanTime > maxOrphanTime {
+			checker.addViolation(CheckReservation, "transaction %d ended %v after its owner stopped, expected at most %v", index, orphanTime, maxOrphanTime)
+		}
+		if replay := transaction.Replay; replay != nil && (replay.IsDecided() || decision.IsCharged()) && !isSameCharge(*replay, decision) {
+			checker.addViolation(CheckCharge, "transaction %d has outcome %+v, but its replay returned %+v", index, decision, *replay)
+		}
+		if !decision.IsCharged() {
+			continue
+		}
+		if !transaction.IsCommitSent {
+			checker.addViolation(CheckCharge, "transaction %d was charged without a commit", index)
+		}
+		if decision.ChargedCount != uint64(len(transaction.Admitted)) {
+			checker.addViolation(CheckCharge, "transaction %d charged %d patients, expected the %d admitted", index, decision.ChargedCount, len(transaction.Admitted))
+		}
+		if class, rho, found := checker.findCostOutside(decision, cost, maxOvercharge*cost); found {
+			checker.addViolation(CheckCharge, "transaction %d charged class %d rho %v, expected %v", index, class, rho, cost)
+		}
+	}
+}
+
+func (checker modelChecker) checkAttempts() {
+	chargedByNumber, chargedByIndex := map[uint64]bool{}, map[int]bool{}
+	for index := range checker.record.Attempts {
+		attempt := &checker.record.Attempts[index]
+		checker.checkReservationEnd(attempt)
+		checker.checkAssignment(attempt)
+		checker.checkVectors(attempt)
+		if attempt.Decision.IsDecided() && !isSameCharge(attempt.Decision, attempt.Final) {
+			checker.addAttemptViolation(CheckAllowance, attempt.ID, "the outcome %+v became %+v", attempt.Decision, attempt.Final)
+		}
+		if !attempt.IsCharged() {
+			continue
+		}
+		if chargedByNumber[attempt.ID.Round] || chargedByIndex[attempt.RoundIndex] {
+			checker.addAttemptViolation(CheckCharge, attempt.ID, "another attempt of the same round or scheduled start was charged too")
+		}
+		chargedByNumber[attempt.ID.Round], chargedByIndex[attempt.RoundIndex] = true, true
+		checker.checkCharge(attempt)
+	}
+}
+
+func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
+	if !attempt.Final.IsDecided() {
+		checker.addAttemptViolation(CheckReservation, attempt.ID, "the final state is %v", attempt.Final.State)
+		return
+	}
+	// An attempt counts as abandoned once its uploads have closed. Its owner is not recorded, so the
+	// fault of any aggregator counts as the owner's, unless the attempt went on to commit.
+	stopTime := attempt.OpenTime + checker.model.GetPeriodFraction(workload.UploadFraction)
+	for index, fault := range checker.history.Faults {
+		isAggregator := checker.workload.Faults[index].Target.Kind == workload.TargetAggregator
+		if isAggregator && !attempt.IsCharged() && fault.HasOnsetDuring(attempt.OpenTime, stopTime) {
+			stopTime = fault.Onset
+		}
+	}
+	if orphanTime := checker.measureOrphanTime(stopTime, attempt.DecisionTime); orphanTime > maxOrphanTime {
+		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation ended %v after its owner stopped, expected at most %v", orphanTime, maxOrphanTime)
+	}
+}
+
+// checkAssignment checks that no patient was given to two clients, and no upload was added twice.
+func (checker modelChecker) checkAssignment(attempt *history.Attempt) {
+	var listedCount uint64
+	for index := range attempt.Clients {
+		listedCount += uint64(attempt.Clients[index].AdmittedCount)
+	}
+	if distinctCount := attempt.Contributed.GetCardinality() + attempt.Unused.GetCardinality(); listedCount != distinctCount {
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "the clients were given %d patients, of which %d are distinct", listedCount, distinctCount)
+	}
+	if attempt.ReplayAddedCount > 0 {
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "%d accepted uploads were added again when replayed", attempt.ReplayAddedCount)
+	}
+}
+
+func (checker modelChecker) checkCharge(attempt *history.Attempt) {
+	charge := getCharge(attempt)
+	if contributedCount := attempt.Contributed.GetCardinality(); charge.ChargedCount != contributedCount {
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "%d patients were charged, expected the %d that contributed", charge.ChargedCount, contributedCount)
+	}
+	honestVariance := computeHonestVariance(attempt)
+	if honestVariance == 0 {
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "no survivor outside the largest hospital added noise")
+		return
+	}
+	// One patient moves the encoded vector by at most G, and rounding moves each coordinate by less
+	// than 1 more. With Δ and s both in encoded units, (Δ/G)² / (2 (s/G)²) is Δ² / (2 s²).
+	sensitivity := float64(attempt.Parameters.Scale) + math.Sqrt(float64(checker.getVectorLength()))
+	minRho, maxRho := sensitivity*sensitivity/(2*honestVariance), maxOvercharge*checker.model.GetMaxRho()
+	if class, rho, found := checker.findCostOutside(charge, minRho, maxRho); found {
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "class %d was charged rho %v, expected %v to %v", class, rho, minRho, maxRho)
+	}
+}
+
+// getVectorLength counts the parameters and the count coordinate.
+func (checker modelChecker) getVectorLength() int { return checker.model.ParameterCount + 1 }
+
+// computeHonestVariance returns the survivors' noise variance, in encoded units, without the
+// hospital that added the most.
+func computeHonestVariance(attempt *history.Attempt) float64 {
+	hospitalVariances := map[uint16]float64{}
+	for index := range attempt.Clients {
+		if client := &attempt.Clients[index]; client.IsSurvivor {
+			hospitalVariances[client.Hospital] += float64(client.Sigma) * float64(client.Sigma)
+		}
+	}
+	variances, sum := slices.Sorted(maps.Values(hospitalVariances)), 0.0
+	for _, variance := range variances[:max(len(variances)-1, 0)] {
+		sum += variance
+	}
+	return sum
+}

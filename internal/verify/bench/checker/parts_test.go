@@ -1,0 +1,73 @@
+package checker_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+)
+
+// splitModel returns a model as a coordinator and two generators would have recorded it.
+func splitModel(model *history.Model) (observed history.Model, parts []history.Model) {
+	observed = history.Model{Rounds: make([]history.Round, len(model.Rounds)), Versions: model.Versions}
+	parts = []history.Model{{Rounds: slices.Clone(model.Rounds)}, {Rounds: slices.Clone(model.Rounds)}}
+	for _, attempt := range model.Attempts {
+		observed.Attempts = append(observed.Attempts, history.Attempt{ID: attempt.ID, OpenTime: attempt.OpenTime, DecisionTime: attempt.DecisionTime, Decision: attempt.Decision, Final: attempt.Final})
+		first, second := attempt, attempt
+		first.Clients, second.Clients = attempt.Clients[:2], attempt.Clients[2:]
+		first.Contributed = roaring.BitmapOf(attempt.Contributed.Minimum())
+		second.Contributed = roaring.AndNot(attempt.Contributed, first.Contributed)
+		first.Sum, second.Sum = slices.Repeat([]uint32{1 << 31}, len(attempt.Sum)), slices.Clone(attempt.Sum)
+		for coordinate := range second.Sum {
+			second.Sum[coordinate] += 1 << 31
+		}
+		// The first generator also names patients that go to the second.
+		round := &parts[0].Rounds[attempt.RoundIndex]
+		round.Denied = roaring.Or(round.Denied, second.Contributed)
+		parts[0].Attempts, parts[1].Attempts = append(parts[0].Attempts, first), append(parts[1].Attempts, second)
+	}
+	return observed, parts
+}
+
+func checkInParts(f fixture) checker.Result {
+	observed, parts := splitModel(f.model)
+	merged := *f.History
+	merged.Models = []history.Model{history.MergeModel(f.workload, f.Faults, observed, parts)}
+	result := checker.CheckScope(f.workload, &merged, checker.Scope{HasRun: true, ModelIndexes: []int{0}, AreRevealsUnobserved: true})
+	patientCount := uint32(f.workload.PatientCount)
+	for _, bounds := range [][2]uint32{{0, patientCount / 3}, {patientCount / 3, patientCount}} {
+		begin, end := bounds[0], bounds[1]
+		selected := merged.SelectAccounts(begin, end)
+		selected.Directory, selected.Final.Time, selected.Final.RemainingUnits = f.Directory, f.Final.Time, f.Final.RemainingUnits[begin:end]
+		selected.Models = []history.Model{merged.Models[0].SelectAccounts(begin, end)}
+		result.AddResult(checker.CheckScope(f.workload, &selected, checker.Scope{BeginPosition: begin, EndPosition: end}))
+	}
+	return result
+}
+
+func TestCheckingInPartsEqualsCheckingTheWhole(t *testing.T) {
+	for name, modify := range map[string]func(fixture){
+		"unchanged":               nil,
+		"lost charge":             func(f fixture) { f.Final.RemainingUnits[len(f.Final.RemainingUnits)-1]++ },
+		"uncaused charge":         func(f fixture) { f.Final.RemainingUnits[f.read.Position]-- },
+		"stale read":              func(f fixture) { f.read.RemainingUnits += 1e15 },
+		"changed sum":             func(f fixture) { f.attempt.Sum[1]++ },
+		"patient in two clients":  func(f fixture) { f.client.AdmittedCount++ },
+		"charge without a commit": func(f fixture) { f.transaction.IsCommitSent = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			if modify != nil {
+				modify(f)
+			}
+			expected := checker.Check(f.workload, f.History)
+			if difference := cmp.Diff(expected, checkInParts(f)); difference != "" || (expected.ViolationCount > 0) != (modify != nil) {
+				t.Errorf("the whole has violations %v, and the parts differ (-whole +parts):\n%s", expected.Violations, difference)
+			}
+		})
+	}
+}

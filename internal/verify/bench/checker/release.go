@@ -1,0 +1,137 @@
+package checker
+
+import (
+	"math"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+)
+
+// checkVersions checks that versions and charges correspond, and that a version never changes or
+// disappears.
+func (checker modelChecker) checkVersions() {
+	addViolation := func(check CheckID, number uint64, format string, arguments ...any) {
+		checker.addViolation(check, "model %d, version %d: "+format, append([]any{checker.model.Index, number}, arguments...)...)
+	}
+	released := map[uint64]*history.Attempt{}
+	for index := range checker.record.Attempts {
+		attempt := &checker.record.Attempts[index]
+		if attempt.Final.State == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
+			released[attempt.ID.Round] = attempt
+		}
+		if attempt.IsCharged() && checker.record.FindFirstRead(attempt.ID.Round) == nil {
+			checker.addAttemptViolation(CheckRelease, attempt.ID, "the round was charged, and its version never became readable; the final state is %v %s", attempt.Final.State, attempt.Final.Reason)
+		}
+	}
+	var latestNumber, finalNumber uint64
+	for _, version := range checker.record.Versions {
+		if version.IsFinalRead {
+			finalNumber = max(finalNumber, version.Number)
+		} else if version.Number < latestNumber {
+			addViolation(CheckRelease, version.Number, "it was the latest at %v, after version %d had been read", version.Time, latestNumber)
+		}
+		latestNumber = max(latestNumber, version.Number)
+		first := checker.record.FindFirstRead(version.Number)
+		if version.FileHash != first.FileHash || version.SumHash != first.SumHash || version.WeightsHash != first.WeightsHash {
+			addViolation(CheckSum, version.Number, "the reads at %v and %v differ", first.Time, version.Time)
+		}
+		switch attempt := released[version.Number]; {
+		case version.Number == 0:
+		case version.IsUncommitted:
+			addViolation(CheckRelease, version.Number, "it was readable at %v, before its round was charged", version.Time)
+		case attempt == nil:
+			addViolation(CheckRelease, version.Number, "it was readable at %v, but the ledger ends with no released attempt of its round", version.Time)
+		case attempt.Final.ModelHash != version.FileHash:
+			addViolation(CheckSum, version.Number, "the file read at %v is not the one in the round's outcome", version.Time)
+		}
+	}
+	if finalNumber != latestNumber {
+		addViolation(CheckRelease, latestNumber, "it was readable, but the latest version at the end is %d", finalNumber)
+	}
+}
+
+// checkSums rebuilds every version from the survivors' plaintext vectors. The studies start at zero
+// and use SGD with learning rate 1 and divisor 1, so a version is its predecessor less the decoded sum.
+func (checker modelChecker) checkSums() {
+	weights := make([]float32, checker.model.ParameterCount)
+	isChainIntact := true
+	for index := range checker.record.Attempts {
+		attempt := &checker.record.Attempts[index]
+		version := checker.record.FindFirstRead(attempt.ID.Round)
+		if !attempt.IsCharged() || version == nil {
+			continue
+		}
+		checker.checkSurvivors(attempt)
+		if history.HashWords(attempt.Sum) != version.SumHash {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "sum_sha256 is not the hash of the sum of the survivors' vectors")
+		}
+		if parameters := attempt.Parameters; parameters.ParameterCount != len(weights) || parameters.ClipNorm != 1 {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "the clients' parameters are %+v, expected parameter_count %d and clip_norm 1", parameters, len(weights))
+			return
+		}
+		decoded, err := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed).Decode(attempt.Sum)
+		if err != nil {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "decode the sum: %v", err)
+			return
+		}
+		checker.checkDistance(attempt, decoded.Gradient)
+		for coordinate, value := range decoded.Gradient {
+			weights[coordinate] = float32(float64(weights[coordinate]) - value)
+		}
+		// Every later version builds on this one, so only the first difference is reported.
+		if isChainIntact && history.HashWords(weights) != version.WeightsHash {
+			isChainIntact = false
+			checker.addAttemptViolation(CheckSum, attempt.ID, "the released weights are not the previous version less the decoded sum")
+		}
+	}
+}
+
+// checkSurvivors compares the service's list of survivors with what the clients sent and were told.
+func (checker modelChecker) checkSurvivors(attempt *history.Attempt) {
+	if attempt.UnknownSurvivorCount > 0 {
+		checker.addAttemptViolation(CheckSum, attempt.ID, "%d survivors never joined", attempt.UnknownSurvivorCount)
+	}
+	for index := range attempt.Clients {
+		if client := &attempt.Clients[index]; client.IsSurvivor != client.IsInSum {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "client %d/%d has upload state %v, but its listing as a survivor is %t", client.Hospital, client.Index, client.Upload, client.IsSurvivor)
+		}
+	}
+}
+
+// checkDistance checks that the decoded sum is the noiseless sum plus independent noise of every
+// survivor's sigma. checkCharge has related that noise to the charge.
+func (checker modelChecker) checkDistance(attempt *history.Attempt, decoded []float64) {
+	var noiseless [workload.SignalCoordinateCount]float64
+	for positions := range patient.IterateBatches(attempt.Contributed) {
+		for _, position := range positions {
+			noiseless[checker.history.Directory.PatientIndexes[position]%workload.SignalCoordinateCount]++
+		}
+	}
+	var variance, survivorCount float64
+	for index := range attempt.Clients {
+		if client := &attempt.Clients[index]; client.IsSurvivor {
+			variance += float64(client.Sigma) * float64(client.Sigma)
+			survivorCount++
+		}
+	}
+	// All distances below are in standard deviations of the summed noise.
+	deviationsPerClipNorm := float64(attempt.Parameters.Scale) / maxPatientNorm / math.Sqrt(variance)
+	maxRoundingDistance := survivorCount / 2 * math.Sqrt(float64(checker.getVectorLength())/variance)
+	// The signal's coordinates are also tested alone, where the others cannot dilute an error.
+	for _, coordinates := range [][]float64{decoded[:len(noiseless)], decoded} {
+		residual := squareSum{sampleCount: float64(len(coordinates))}
+		for coordinate, value := range coordinates {
+			if coordinate < len(noiseless) {
+				value -= noiseless[coordinate]
+			}
+			residual.sum += value * value * deviationsPerClipNorm * deviationsPerClipNorm
+		}
+		low, high := residual.getBounds()
+		if distance := math.Sqrt(residual.sum); !(math.Sqrt(low)-maxRoundingDistance <= distance && distance <= math.Sqrt(high)+maxRoundingDistance) {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "over the first %d coordinates, the squared distance from the noiseless sum is %.4f times the survivors' noise", len(coordinates), residual.getVariance())
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
+)
+
+func (local *member) runGenerator(ctx context.Context) error {
+	share := local.layout.getShare(local.MemberIndex)
+	relays, err := local.startRelays(share)
+	if err != nil {
+		return err
+	}
+	// A relay's failure during the run is in the history.
+	defer func() { _ = relays.Close() }()
+	if err := local.openLoad(share, relays.ListRelayAddresses); err != nil {
+		return err
+	}
+	defer local.load.Close()
+	record, err := local.runClients(ctx, relays)
+	if err != nil {
+		return err
+	}
+	local.exchange.publishValue(itemFinished, history.History{Usage: record.Usage, SchedulingLag: record.SchedulingLag, RequestErrorCounts: record.RequestErrorCounts, Failures: record.Failures})
+	local.publishModels(record)
+	checked, err := local.checkModels(ctx, record)
+	if err != nil {
+		return err
+	}
+	local.Logger.Info("checked the models")
+	if err := local.checkAccounts(ctx, record, &checked.Result); err != nil {
+		return err
+	}
+	local.exchange.publishValue(itemVerdict, checked)
+	// Other members may still need this one's items. The coordinator's exit also means that none does.
+	for found := false; !found && err == nil; {
+		_, found, err = fetchOnce[bool](ctx, local.exchange, local.MemberAddresses[0], itemDone)
+	}
+	return nil
+}
+
+func (local *member) runClients(ctx context.Context, relays *localcluster.Cluster) (*history.History, error) {
+	local.exchange.publishFunc(itemContributors, func(int) any { return local.load.GetRecentContributors() })
+	if err := local.setUpClients(ctx); err != nil {
+		return nil, err
+	}
+	var relayCPUTime time.Duration
+	cpuTime, err := local.runWorkload(ctx, func() { relayCPUTime = relays.GetUsage().CPUTime })
+	if err != nil {
+		return nil, err
+	}
+	record := local.load.GetHistory()
+	record.Usage.GeneratorCPUTime, record.Usage.RelayCPUTime = cpuTime, relays.GetUsage().CPUTime-relayCPUTime
+	if err := relays.CheckProcesses(); err != nil {
+		record.Failures = append(record.Failures, err.Error())
+	}
+	local.Logger.Info("finished", "cpu_time", cpuTime, "relay_cpu_time", record.Usage.RelayCPUTime, "lag_p99", record.SchedulingLag.GetQuantile(0.99))
+	return record, nil
+}
+
+func (local *member) startRelays(share *generator.Share) (*localcluster.Cluster, error) {
+	var hospitals []string
+	for index, isOwn := range share.HasHospital {
+		if isOwn && local.RelayBinaryPath != "" {
+			hospitals = append(hospitals, identity.FormatHospitalName(index))
+		}
+	}
+	return localcluster.StartRelays(localcluster.Options{Directory: local.RelayDirectory, BinaryPath: local.RelayBinaryPath}, local.Deployment, local.LedgerAddresses, hospitals)
+}
+
+func (local *member) setUpClients(ctx context.Context) error {
+	plan, err := fetchItem[history.Hash](ctx, local.exchange, local.MemberAddresses[0], itemPlan)
+	if err != nil {
+		return err
+	}
+	if plan != local.hashPlan() {
+		return fmt.Errorf("member %d differs from the coordinator in its workload, members, hospital groups or relays, expected the same", local.MemberIndex)
+	}
+	begin, end := local.layout.splitRange(local.Workload.PatientCount, local.layout.enrollerCount, local.MemberIndex)
+	ledgerIndexes, err := local.load.EnrollPatients(ctx, begin, end)
+	if err != nil {
+		return fmt.Errorf("enroll the patients: %w", err)
+	}
+	local.Logger.Info("enrolled own patients", "patients", end-begin)
+	local.exchange.publishValue(itemEnrolled, ledgerIndexes)
+	if err := local.prepareCohorts(ctx); err != nil {
+		return err
+	}
+	local.exchange.publishValue(itemPrepared, local.load.EstimateConnectTime())
+	schedule, err := fetchItem[generator.Schedule](ctx, local.exchange, local.MemberAddresses[0], itemSchedule)
+	if err != nil {
+		return err
+	}
+	if err := local.load.ConnectClients(ctx, schedule); err != nil {
+		return fmt.Errorf("connect the clients: %w", err)
+	}
+	local.Logger.Info("set up", "time_until_start", time.Until(schedule.StartTime).Round(time.Millisecond))
+	return nil
+}
+
+// checkModels merges this member's models from the coordinator and its column, checks them, and
+// publishes their patients for checkAccounts.
+func (local *member) checkModels(ctx context.Context, own *history.History) (verdict, error) {
+	indexes := local.layout.listCheckedModels(local.MemberIndex)
+	if len(indexes) == 0 {
+		return verdict{}, nil
+	}
+	addresses := []string{local.MemberAddresses[0]}
+	for index := 1 + local.layout.getColumn(local.MemberIndex); index < len(local.MemberAddresses); index += local.layout.columnCount {
+		addresses = append(addresses, local.MemberAddresses[index])
+	}
+	fetched, err := fetchItems[map[int]history.Model](ctx, local.exchange, addresses, itemModels)
+	if err != nil {
+		return verdict{}, err
+	}
+	record := &history.History{Directory: own.Directory, Faults: own.Faults, Models: make([]history.Model, len(own.Models))}
+	var models []*population.Model
+	for _, index := range indexes {
+		var parts []history.Model
+		for _, byIndex := range fetched {
+			parts = append(parts, byIndex[index])
+			delete(byIndex, index)
+		}
+		record.Models[index], models = history.MergeModel(local.Workload, own.Faults, parts[0], parts[1:]), append(models, local.layout.models[index])
+	}
+	local.exchange.publishFunc(itemAccounts, func(recipient int) any {
+		_, _, scope := local.getCheckedShards(recipient)
+		selected := map[int]history.Model{}
+		for _, index := range indexes {
+			selected[index] = record.Models[index].SelectAccounts(scope.BeginPosition, scope.EndPosition)
+		}
+		return selected
+	})
+	return verdict{checker.CheckScope(local.Workload, record, checker.Scope{ModelIndexes: indexes, AreRevealsUnobserved: true}), report.ListRounds(local.Workload, record, models)}, nil
+}
+
+// checkAccounts replays every charge on this member's shards, and adds to result.
+func (local *member) checkAccounts(ctx context.Context, own *history.History, result *checker.Result) error {
+	beginShard, endShard, scope := local.getCheckedShards(local.MemberIndex)
+	if beginShard == endShard {
+		return nil
+	}
+	record, err := fetchItem[history.History](ctx, local.exchange, local.MemberAddresses[0], itemAccounts)
+	if err != nil {
+		return err
+	}
+	if record.Final, err = local.load.ReadFinalBalances(ctx, beginShard, endShard); err != nil {
+		return fmt.Errorf("read the final balances: %w", err)
+	}
+	fetched, err := fetchItems[map[int]history.Model](ctx, local.exchange, local.listGenerators(len(own.Models)), itemAccounts)
+	if err != nil {
+		return err
+	}
+	record.Directory, record.Faults, record.Models = own.Directory, own.Faults, make([]history.Model, len(own.Models))
+	for _, byIndex := range fetched {
+		for index, model := range byIndex {
+			record.Models[index] = model
+		}
+	}
+	result.AddResult(checker.CheckScope(local.Workload, &record, scope))
+	return nil
+}

@@ -1,0 +1,84 @@
+package generator
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// maxReplayBytes bounds the uploads that are kept whole for a replay. At a fault every round in
+// flight is replayed, which at the ceiling is over 100 GB. Past the bound, a replay has the original's
+// header and length, and zeros for its vector.
+const maxReplayBytes = 2 << 30
+
+// mayBeReplayed reports whether the round's requests must be kept. A fault can begin at any time
+// from its at_s on.
+func (round *round) mayBeReplayed() bool {
+	for index, fault := range round.generator.Faults.ListFaults() {
+		if !fault.HasFired && round.generator.Workload.Faults[index].At.ToDuration() <= round.deadline {
+			return true
+		}
+	}
+	return round.isReplayed()
+}
+
+// isReplayed is final from the round's deadline on.
+func (round *round) isReplayed() bool {
+	return round.IsRoundReplayed(round.index) || round.generator.hasFaultOnset(round.start, round.deadline)
+}
+
+// scheduleReplay copies request, and sends the copy one period later if the round turns out to be replayed.
+func (transport *tracingTransport) scheduleReplay(trace *requestTrace, request *http.Request) error {
+	generator, round := transport.generator, trace.round
+	keptBytes := request.ContentLength
+	if isUpload(request) && generator.replayBytes.Load() > maxReplayBytes {
+		keptBytes -= int64(roundwire.WordSize * (round.ParameterCount + 1 + secagg.CheckCoordinateCount))
+	}
+	kept := make([]byte, keptBytes)
+	if _, err := io.ReadFull(request.Body, kept); err != nil {
+		return err
+	}
+	request.Body = readCloser{io.MultiReader(bytes.NewReader(kept), request.Body), request.Body}
+
+	replay, replayTime := request.Clone(trace.replayCtx), generator.getTime()+round.Period.ToDuration()
+	replay.Body = io.NopCloser(io.LimitReader(io.MultiReader(bytes.NewReader(kept), zeroReader{}), request.ContentLength))
+	replay.GetBody = nil
+	generator.replayBytes.Add(keptBytes)
+	round.scheduleTask(trace.replayCtx, &round.replays, replayTime, func() {
+		defer generator.replayBytes.Add(-keptBytes)
+		if round.isReplayed() {
+			defer generator.acquireUploadSlot()()
+			transport.sendReplay(trace, replay)
+		}
+	})
+	return nil
+}
+
+func (transport *tracingTransport) sendReplay(trace *requestTrace, request *http.Request) {
+	const maxResponseBytes = 1 << 20
+	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	defer cancel()
+	response, err := transport.next.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	var result pomonav1.UploadResponse
+	isAdded := err == nil && isUpload(request) && response.StatusCode == http.StatusOK && proto.Unmarshal(body, &result) == nil && result.GetAdded()
+	trace.attempt.recordReplay(isAdded && trace.isUploadAccepted.Load())
+}
+
+type zeroReader struct{}
+
+func (zeroReader) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	return len(buffer), nil
+}

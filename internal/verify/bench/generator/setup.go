@@ -1,0 +1,287 @@
+package generator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/subprocess"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+)
+
+const (
+	policyDelta           = 1e-6
+	retainedVersionCount  = 3
+	enrollmentBatchLength = 1 << 15
+	parallelRequestCount  = 12
+	// A study's start time is part of its specification, so time zero is fixed before the studies
+	// are created. These leave time to create them and to connect the clients.
+	baseStartDelay, startDelayPerStudy, connectCPUTimePerClient = 3 * time.Second, 50 * time.Millisecond, 50 * time.Millisecond
+	connectTimeout                                              = time.Minute
+)
+
+func formatPolicyName(class int) string { return fmt.Sprintf("class-%d", class) }
+
+// SetUp creates the policies, enrolls the patients and creates the studies, on an empty ledger.
+func (generator *Generator) SetUp(ctx context.Context) (err error) {
+	begin := time.Now()
+	if generator.transactionProcess, err = subprocess.Start(transactionProcessName); err != nil {
+		return err
+	}
+	if err := generator.CreatePolicies(ctx); err != nil {
+		return fmt.Errorf("create the policies: %w", err)
+	}
+	ledgerIndexes, err := generator.EnrollPatients(ctx, 0, generator.Workload.PatientCount)
+	if err != nil {
+		return fmt.Errorf("enroll the patients: %w", err)
+	}
+	generator.Logger.Info("enrolled", "patients", generator.Workload.PatientCount, "duration", time.Since(begin).Round(time.Millisecond))
+	if err := generator.PrepareCohorts(ctx, ledgerIndexes); err != nil {
+		return err
+	}
+	schedule, err := generator.SubmitStudies(ctx, baseStartDelay+time.Duration(len(generator.studies))*startDelayPerStudy+generator.EstimateConnectTime())
+	if err != nil {
+		return err
+	}
+	if err := generator.submitTransactionJob(ctx); err != nil {
+		return err
+	}
+	if err := generator.ConnectClients(ctx, schedule); err != nil {
+		return fmt.Errorf("connect the clients: %w", err)
+	}
+	generator.Logger.Info("set up", "models", len(generator.studies), "clients", len(generator.agents),
+		"duration", time.Since(begin).Round(time.Millisecond), "time_until_start", time.Until(generator.startTime).Round(time.Millisecond))
+	return nil
+}
+
+// EstimateConnectTime returns how long ConnectClients may take.
+func (generator *Generator) EstimateConnectTime() time.Duration {
+	return connectCPUTimePerClient * time.Duration(len(generator.agents)) / time.Duration(runtime.GOMAXPROCS(0))
+}
+
+// PrepareCohorts takes every patient's ledger index, by patient index.
+func (generator *Generator) PrepareCohorts(ctx context.Context, ledgerIndexes []uint32) error {
+	layout, err := callWithRetry(ctx, generator.operator.GetLayout, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return err
+	}
+	generator.enrollment, err = population.NewEnrollment(generator.patients, int(layout.GetShardCount()), ledgerIndexes)
+	if err != nil {
+		return err
+	}
+	generator.hotPatients, generator.decisionGroupCount = generator.listHotPatients(ledgerIndexes), int(layout.GetDecisionGroupCount())
+	if !generator.Share.hasClients() {
+		return nil
+	}
+	if generator.Share != nil {
+		generator.enrollment.RestrictToHospitals(generator.Share.HasHospital)
+	}
+	return generator.visitStudies(ctx, runtime.GOMAXPROCS(0), (*study).prepareCohort)
+}
+
+// Schedule is what clients need to know about the submitted studies.
+type Schedule struct {
+	// StartTime is time zero of the history.
+	StartTime time.Time
+	// Approvals is indexed by model index.
+	Approvals []client.Approval
+}
+
+// SubmitStudies creates every study, with time zero at startDelay from now.
+func (generator *Generator) SubmitStudies(ctx context.Context, startDelay time.Duration) (Schedule, error) {
+	generator.startTime = readClocks().Add(startDelay)
+	err := generator.visitStudies(ctx, parallelRequestCount, (*study).submitStudy)
+	schedule := Schedule{StartTime: generator.startTime}
+	for _, study := range generator.studies {
+		schedule.Approvals = append(schedule.Approvals, study.approval)
+	}
+	return schedule, err
+}
+
+func (generator *Generator) visitStudies(ctx context.Context, parallelCount int, visit func(*study, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCount)
+	for _, study := range generator.studies {
+		group.Go(func() error {
+			if err := visit(study, ctx); err != nil {
+				return fmt.Errorf("model %d: %w", study.Index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// CreatePolicies creates one policy for each allowance class.
+func (generator *Generator) CreatePolicies(ctx context.Context) error {
+	for class := range generator.Workload.AllowanceClasses {
+		response, err := generator.operator.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
+			Name:      formatPolicyName(class),
+			Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: generator.patients.GetCapacityUnits(class)},
+			Delta:     policyDelta,
+			Order:     workload.PolicyOrder,
+		})
+		if err != nil {
+			return err
+		}
+		if id := response.GetPolicy().GetId(); int(id) != class {
+			return fmt.Errorf("policy %q has ID %d, expected %d in a ledger without other policies", formatPolicyName(class), id, class)
+		}
+	}
+	return nil
+}
+
+// EnrollPatients enrolls each patient from index begin up to end once for each of its hospitals, and
+// returns their ledger indexes.
+func (generator *Generator) EnrollPatients(ctx context.Context, begin, end int) ([]uint32, error) {
+	ledgerIndexes := slices.Repeat([]uint32{unknownLedgerIndex}, end-begin)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRequestCount)
+	classCount := len(generator.Workload.AllowanceClasses)
+	batches := make([][]int, generator.Workload.HospitalCount*classCount)
+	sendBatch := func(key int) {
+		patientIndexes := batches[key]
+		batches[key] = nil
+		group.Go(func() error {
+			return generator.enrollBatch(ctx, key/classCount, key%classCount, patientIndexes, begin, ledgerIndexes)
+		})
+	}
+	var hospitals []uint16
+	for patientIndex := begin; patientIndex < end; patientIndex++ {
+		class := generator.patients.GetClass(patientIndex)
+		hospitals = generator.patients.AppendHospitals(hospitals[:0], patientIndex)
+		for _, hospital := range hospitals {
+			key := int(hospital)*classCount + class
+			if batches[key] = append(batches[key], patientIndex); len(batches[key]) == enrollmentBatchLength {
+				sendBatch(key)
+			}
+		}
+	}
+	for key := range batches {
+		if len(batches[key]) > 0 {
+			sendBatch(key)
+		}
+	}
+	return ledgerIndexes, group.Wait()
+}
+
+const unknownLedgerIndex = math.MaxUint32
+
+func (generator *Generator) enrollBatch(ctx context.Context, hospital, class int, patientIndexes []int, firstIndex int, ledgerIndexes []uint32) error {
+	enrollment := client.Enrollment{
+		Hospital:        identity.FormatHospitalName(hospital),
+		Policy:          formatPolicyName(class),
+		Tokens:          make([]client.Token, len(patientIndexes)),
+		PriorSpendUnits: make([]uint64, len(patientIndexes)),
+	}
+	for offset, patientIndex := range patientIndexes {
+		enrollment.Tokens[offset] = generator.tokens.GetToken(patientIndex)
+		enrollment.PriorSpendUnits[offset] = generator.patients.GetPriorSpendUnits(patientIndex, class)
+	}
+	result, err := generator.operator.EnrollTokens(ctx, enrollment)
+	if err != nil {
+		return err
+	}
+	if len(result.ConflictPositions) > 0 {
+		return fmt.Errorf("%s has %d conflicts, expected none", enrollment.Hospital, len(result.ConflictPositions))
+	}
+	for offset, patientIndex := range patientIndexes {
+		index := result.Patients[offset]
+		if previous := atomic.SwapUint32(&ledgerIndexes[patientIndex-firstIndex], index); previous != unknownLedgerIndex && previous != index {
+			return fmt.Errorf("patient %d has ledger indexes %#x and %#x, expected one", patientIndex, previous, index)
+		}
+	}
+	return nil
+}
+
+func (study *study) prepareCohort(ctx context.Context) error {
+	study.cohort = population.NewCohort(study.Model, study.generator.enrollment)
+	return ctx.Err()
+}
+
+// submitStudy creates the study. Its optimizer subtracts the decoded sum unscaled, which lets the
+// checker reproduce each version.
+func (study *study) submitStudy(ctx context.Context) error {
+	initialModel, err := client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{study.ParameterCount}}})
+	if err != nil {
+		return err
+	}
+	study.approval, err = study.generator.operator.SubmitStudy(ctx, &pomonav1.StudySpec{
+		Name:                 study.name,
+		RoundCount:           uint64(study.RoundCount) + 1,
+		ClipNorm:             1,
+		NoiseMultiplier:      study.NoiseMultiplier,
+		SamplingRate:         1,
+		MaxDropout:           new(quantization.DefaultMaxDropout),
+		MaxCohortSize:        uint64(study.CohortSize),
+		MaxAllowanceShare:    1,
+		ClientCount:          uint32(study.ClientCount),
+		Period:               durationpb.New(study.Period.ToDuration()),
+		StartTime:            timestamppb.New(study.generator.startTime.Add(study.GetScheduledStart(0))),
+		JoinTimeout:          durationpb.New(study.GetPeriodFraction(workload.JoinFraction)),
+		UploadTimeout:        durationpb.New(study.GetPeriodFraction(workload.UploadFraction)),
+		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}}},
+		RetainedVersionCount: retainedVersionCount,
+	}, initialModel)
+	return err
+}
+
+// ConnectClients does what Agent.Run does before a study's first round: each hospital verifies the
+// specification, and each client connects to the aggregator.
+func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedule) error {
+	generator.startTime = addMonotonicReading(schedule.StartTime)
+	ctx, cancel := context.WithDeadline(ctx, generator.startTime.Add(connectTimeout))
+	defer cancel()
+	type route struct {
+		client     population.ClientID
+		aggregator string
+	}
+	isConnected := map[route]bool{}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRequestCount * runtime.GOMAXPROCS(0))
+	for _, study := range generator.studies {
+		study.approval = schedule.Approvals[study.Index]
+		aggregator, err := callWithRetry(groupCtx, generator.findAggregator, study.name)
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		for _, id := range study.Clients {
+			if !generator.Share.hasHospital(id.Hospital) || isConnected[route{id, aggregator}] && id.Index > 0 {
+				continue
+			}
+			isConnected[route{id, aggregator}] = true
+			group.Go(func() error {
+				handle, err := generator.agents[id].OpenStudy(groupCtx, study.approval)
+				if err != nil {
+					return err
+				}
+				return transport.Retry(groupCtx, transport.RetryPolicy{}, handle.Connect)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (generator *Generator) findAggregator(ctx context.Context, studyName string) (name string, err error) {
+	response, err := generator.operator.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: studyName})
+	if name = response.GetStudy().GetAggregatorName(); err == nil && name == "" {
+		err = apierror.New(apierror.Unavailable, "no aggregator runs study %q", studyName)
+	}
+	return name, err
+}

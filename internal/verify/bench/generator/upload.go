@@ -1,0 +1,148 @@
+package generator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+)
+
+const (
+	// uploadSlotTimeout is how long an upload without a reply keeps its slot. The wait for a slot counts as lag.
+	uploadSlotTimeout = 250 * time.Millisecond
+	// On a saturated machine a reply takes tens of milliseconds, so fewer slots would limit the upload rate.
+	uploadSlotsPerCPU = 12
+	// unansweredBytesPerSlot, times the number of seal slots, bounds the vectors of the uploads that await
+	// a reply. Past it, an overloaded run lags, and so is invalid, instead of exhausting the memory.
+	unansweredBytesPerSlot = 1 << 30
+	unansweredPollInterval = 10 * time.Millisecond
+)
+
+// plaintextPool holds the *[]uint32 in which a noised vector waits for its upload's reply.
+var plaintextPool = sync.Pool{New: func() any { return new([]uint32) }}
+
+// pendingUpload is an admitted client's update, from the end of its training until the reply.
+type pendingUpload struct {
+	*requestTrace
+	member      *participant
+	update      *client.Update
+	dueTime     time.Duration
+	isTruncated bool
+}
+
+// buildUpload returns nil if the client sends nothing.
+func (pending *pendingUpload) buildUpload(ctx context.Context, plaintext *[]uint32) *client.Upload {
+	round, generator, member := pending.round, pending.round.generator, pending.member
+	generator.sealSlots <- struct{}{}
+	defer func() { <-generator.sealSlots }()
+	// A semaphore's mutex would be shared by all clients, and so slow them most when they are behind.
+	for generator.unansweredBytes.Load() > int64(cap(generator.sealSlots))*unansweredBytesPerSlot {
+		if transport.Sleep(ctx, unansweredPollInterval) != nil {
+			return nil
+		}
+	}
+	generator.recordLag("upload", pending.dueTime)
+	if generator.skipBackloggedUpload(pending.dueTime, member.uploadDeadline) {
+		return nil
+	}
+	upload, err := round.sealUpdate(ctx, pending.update, &member.Client, plaintext)
+	if err != nil && ctx.Err() == nil {
+		generator.addFailure("model %d, client %s: build the upload: %v", round.Index, member.name, err)
+	}
+	return upload
+}
+
+func (pending *pendingUpload) sendUpload(ctx context.Context) {
+	generator, attempt, member := pending.round.generator, pending.attempt, pending.member
+	canRelayFail := generator.canRelayFail(identity.FormatHospitalName(int(member.Hospital)))
+	// A relay confirms an upload only after it has forwarded its sum, which can take until uploads close.
+	awaitsConfirmation := canRelayFail && len(generator.relayMeters) > 0
+	if !awaitsConfirmation {
+		defer generator.acquireUploadSlot()()
+	}
+	memory.GrowStack()
+	plaintext := plaintextPool.Get().(*[]uint32)
+	upload := pending.buildUpload(ctx, plaintext)
+	if upload == nil {
+		plaintextPool.Put(plaintext)
+		return
+	}
+	defer upload.Close()
+	vectorBytes := int64(2 * roundwire.WordSize * pending.round.ParameterCount)
+	generator.unansweredBytes.Add(vectorBytes)
+	defer generator.unansweredBytes.Add(-vectorBytes)
+
+	// The library retries until uploads close, and makes one try even if they have.
+	sendCtx, stopUpload := context.WithCancel(ctx)
+	defer stopUpload()
+	if pending.isTruncated {
+		pending.stopAfterHalf = stopUpload
+	}
+	var receipt *client.Receipt
+	var err error
+	if canRelayFail {
+		err = upload.Send(sendCtx)
+	} else {
+		receipt, err = upload.Submit(sendCtx)
+	}
+	sendTime := generator.getTime()
+	if receipt != nil {
+		attempt.recordRelayedUpload(member, receipt.GetSumID(), *plaintext)
+		plaintextPool.Put(plaintext)
+		pending.round.clients.Go(func() { pending.recordReply(sendTime, receipt.AwaitConfirmation(ctx)) })
+		return
+	}
+	pending.recordReply(sendTime, err)
+	if !attempt.recordUpload(member, *plaintext) {
+		plaintextPool.Put(plaintext)
+	}
+}
+
+func (pending *pendingUpload) recordReply(sendTime time.Duration, err error) {
+	generator, member := pending.round.generator, pending.member
+	switch {
+	case err == nil:
+		member.Upload, member.UploadTime = history.UploadAccepted, sendTime
+		pending.isUploadAccepted.Store(true)
+	case pending.isTruncated:
+		member.Upload = history.UploadTruncated
+	case pending.hasUnansweredUpload:
+		member.Upload = history.UploadUnacknowledged
+		generator.countError("upload", err)
+	default:
+		member.Upload = history.UploadRefused
+		generator.countError("upload", err)
+	}
+}
+
+// acquireUploadSlot waits for one of uploadSlots if replies are prompt, and returns its release.
+func (generator *Generator) acquireUploadSlot() (releaseSlot func()) {
+	if !generator.hasPromptReplies() {
+		return func() {}
+	}
+	generator.uploadSlots <- struct{}{}
+	timeout := time.AfterFunc(uploadSlotTimeout, func() { <-generator.uploadSlots })
+	return func() {
+		if timeout.Stop() {
+			<-generator.uploadSlots
+		}
+	}
+}
+
+// hasPromptReplies reports whether only a lack of CPU can delay the reply to an upload: the service is on
+// this machine, and no process that handles uploads has an open fault window.
+func (generator *Generator) hasPromptReplies() bool {
+	now := generator.getTime()
+	for index, fault := range generator.Faults.ListFaults() {
+		if generator.Workload.Faults[index].Target.HandlesUploads() && fault.IsWindowOpenDuring(now, now) {
+			return false
+		}
+	}
+	return generator.Share == nil
+}

@@ -1,0 +1,41 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+)
+
+// runOperations does the planned maintenance, which must end within the workload's duration. It is
+// no fault: the rounds meanwhile are judged like all others.
+func runOperations(ctx context.Context, options Options, cluster *localcluster.Cluster, startTime time.Time) error {
+	duration := options.Workload.Duration.ToDuration()
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(duration))
+	defer cancel()
+	var maxPeriod time.Duration
+	for _, group := range options.Workload.ModelGroups {
+		maxPeriod = max(maxPeriod, group.Period.ToDuration())
+	}
+	for _, operation := range []struct {
+		name      string
+		isPlanned bool
+		run       func(context.Context) error
+	}{
+		{"add ledger nodes", cluster.Topology.StandbyNodeCount > 0, cluster.AddStandbyNodes},
+		{"rolling restart", options.HasRollingRestart, func(ctx context.Context) error { return cluster.RestartOneAtATime(ctx, maxPeriod) }},
+	} {
+		if !operation.isPlanned {
+			continue
+		}
+		_ = transport.Sleep(ctx, time.Until(startTime.Add(duration/5))) // run returns ctx's error.
+		operationTime := time.Now()
+		if err := operation.run(ctx); err != nil {
+			return fmt.Errorf("%s within duration_s: %w", operation.name, err)
+		}
+		options.Logger.Info("operation finished", "name", operation.name, "duration", time.Since(operationTime).Round(time.Millisecond))
+	}
+	return nil
+}

@@ -1,0 +1,250 @@
+// Package report computes a run's figures from its history, and compares them with the workload's
+// pass criteria.
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/soak"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+)
+
+// Report is the JSON report. docs/benchmarks.md defines each key. A figure without samples is nil.
+type Report struct {
+	Passed bool `json:"passed"`
+	// Violations lists the failed checks, and UnmetCriteria the failed thresholds.
+	Violations     []string `json:"violations"`
+	ViolationCount int      `json:"violation_count"`
+	UnmetCriteria  []string `json:"unmet_criteria"`
+	// Omissions lists what a run on several machines could not check or measure.
+	Omissions []string `json:"omissions,omitempty"`
+
+	ScheduledRoundCount int `json:"scheduled_round_count"`
+	RequiredRoundCount  int `json:"required_round_count"`
+	ReleasedRoundCount  int `json:"released_round_count"`
+	TransactionCount    int `json:"transaction_count"`
+	BudgetReadCount     int `json:"budget_read_count"`
+	// ReplayCount counts the replayed joins, uploads and transactions that the service answered.
+	ReplayCount int `json:"replay_count"`
+
+	OnTimeFraction          *float64   `json:"on_time_fraction"`
+	FaultOnTimeFractions    []*float64 `json:"fault_on_time_fractions"`
+	AdmissionFraction       *float64   `json:"admission_fraction"`
+	P50OverheadSeconds      *float64   `json:"p50_overhead_s"`
+	P99OverheadSeconds      *float64   `json:"p99_overhead_s"`
+	DirectP99Millis         *float64   `json:"direct_p99_ms"`
+	FaultP99OverheadSeconds *float64   `json:"fault_p99_overhead_s"`
+	InterruptedRoundCount   int        `json:"interrupted_round_count"`
+	MaxOrphanSeconds        float64    `json:"max_orphan_reservation_s"`
+
+	PatientsPerServiceCPUSecond *float64           `json:"patients_per_service_cpu_s"`
+	ServiceCPUSecondsPerRound   *float64           `json:"service_cpu_s_per_round"`
+	ProcessCPUSeconds           map[string]float64 `json:"process_cpu_s"`
+	RelayCPUSeconds             float64            `json:"relay_cpu_s"`
+	GeneratorCPUSeconds         float64            `json:"generator_cpu_s"`
+	PeakServiceMemoryBytes      uint64             `json:"peak_service_memory_bytes"`
+	DiskBytesWritten            uint64             `json:"disk_bytes_written"`
+	WANBytesPerRound            *float64           `json:"wan_bytes_per_round"`
+	WANUploadBytesPerRound      *float64           `json:"wan_upload_bytes_per_round"`
+	WANModelBytesPerRound       *float64           `json:"wan_model_bytes_per_round"`
+	SchedulingLagP99Millis      float64            `json:"scheduling_lag_p99_ms"`
+
+	Soak *soak.Result `json:"soak,omitempty"`
+
+	// LateRounds describes the first required rounds that were not on time.
+	LateRounds         []string       `json:"late_rounds"`
+	RequestErrorCounts map[string]int `json:"request_error_counts"`
+}
+
+// Build checks a history and computes its report.
+func Build(definition *workload.Workload, record *history.History) *Report {
+	result := checker.Check(definition, record)
+	if result.HasRoom == nil {
+		return BuildFromParts(definition, record, result, nil)
+	}
+	return BuildFromParts(definition, record, result, ListRounds(definition, record, population.ListModels(definition)))
+}
+
+// BuildFromParts computes the report of a history that has been checked. It modifies rounds, and
+// reads no model of record except in a soak run.
+func BuildFromParts(definition *workload.Workload, record *history.History, result checker.Result, rounds []Round) *Report {
+	report := &Report{
+		Violations:             []string{},
+		ViolationCount:         result.ViolationCount,
+		UnmetCriteria:          []string{},
+		FaultOnTimeFractions:   []*float64{},
+		LateRounds:             []string{},
+		TransactionCount:       len(record.Transactions),
+		BudgetReadCount:        len(record.Reads),
+		MaxOrphanSeconds:       result.MaxOrphanTime.Seconds(),
+		ProcessCPUSeconds:      map[string]float64{},
+		RelayCPUSeconds:        record.Usage.RelayCPUTime.Seconds(),
+		GeneratorCPUSeconds:    record.Usage.GeneratorCPUTime.Seconds(),
+		PeakServiceMemoryBytes: record.Usage.PeakServiceMemoryBytes,
+		DiskBytesWritten:       record.Usage.DiskBytesWritten,
+		SchedulingLagP99Millis: convertToMillis(record.SchedulingLag.GetQuantile(history.SchedulingLagQuantile)),
+		RequestErrorCounts:     record.RequestErrorCounts,
+	}
+	for name, cpuTime := range record.Usage.ProcessCPUTimes {
+		report.ProcessCPUSeconds[name] = cpuTime.Seconds()
+	}
+	for _, violation := range result.Violations {
+		report.Violations = append(report.Violations, violation.String())
+	}
+	if result.HasRoom == nil {
+		// The history does not fit the workload.
+		return report
+	}
+	for _, count := range []checker.AdmissionCount{result.HotAdmission, result.OtherAdmission} {
+		if fraction := computeRatio(count.Admitted, count.WithRoom); fraction != nil && (report.AdmissionFraction == nil || *fraction < *report.AdmissionFraction) {
+			report.AdmissionFraction = fraction
+		}
+	}
+	for index, round := range rounds {
+		rounds[index].IsRequired = round.IsRequired && result.HasRoom[round.ModelIndex][round.RoundIndex]
+	}
+	report.addRoundFigures(record, rounds)
+	report.addTransactionFigures(record)
+	report.applyCriteria(definition.PassCriteria)
+	if record.Soak != nil {
+		result, failures := soak.Evaluate(record.Soak.Samples, definition.Duration.ToDuration(), report.ReleasedRoundCount, soak.ComputePermanentBytes(record))
+		report.Soak, report.UnmetCriteria = &result, append(report.UnmetCriteria, failures...)
+	}
+	report.Passed = report.ViolationCount == 0 && len(report.UnmetCriteria) == 0
+	return report
+}
+
+func isOutsideWindows(faults []history.Fault, begin, end time.Duration) bool {
+	return !slices.ContainsFunc(faults, func(fault history.Fault) bool { return fault.IsWindowOpenDuring(begin, end) })
+}
+
+// onTimeCount counts required rounds, and those of them that were on time.
+type onTimeCount struct{ required, onTime int }
+
+func (count *onTimeCount) addRound(round Round) {
+	if round.IsRequired {
+		count.required++
+		if round.isOnTime() {
+			count.onTime++
+		}
+	}
+}
+
+func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
+	const maxLateRoundCount = 50
+	var (
+		outside                   onTimeCount
+		inside                    = make([]onTimeCount, len(record.Faults))
+		overheads, faultOverheads []float64
+		onTimePatientCount        uint64
+	)
+	for _, round := range rounds {
+		report.ReplayCount += round.ReplayCount
+		isOutside, startsInside, isInterrupted := isOutsideWindows(record.Faults, round.Start, round.Deadline), false, false
+		if isOutside {
+			outside.addRound(round)
+		}
+		for index, fault := range record.Faults {
+			if fault.IsWindowOpenDuring(round.Start, round.Start) {
+				startsInside = true
+				inside[index].addRound(round)
+			}
+			isInterrupted = isInterrupted || fault.HasOnsetDuring(round.Start, round.Deadline) && !round.isOnTime()
+		}
+		if isInterrupted {
+			report.InterruptedRoundCount++
+		}
+		if round.IsRequired {
+			report.RequiredRoundCount++
+			if !round.isOnTime() && len(report.LateRounds) < maxLateRoundCount {
+				report.LateRounds = append(report.LateRounds, round.Description)
+			}
+		}
+		if round.isOnTime() {
+			onTimePatientCount += round.PatientCount
+		}
+		if round.ReadableTime == 0 {
+			continue
+		}
+		report.ReleasedRoundCount++
+		if isOutside {
+			overheads = append(overheads, round.Overhead.Seconds())
+		} else if startsInside {
+			faultOverheads = append(faultOverheads, round.Overhead.Seconds())
+		}
+	}
+	report.ScheduledRoundCount = len(rounds)
+	report.OnTimeFraction = computeRatio(outside.onTime, outside.required)
+	for _, count := range inside {
+		report.FaultOnTimeFractions = append(report.FaultOnTimeFractions, computeRatio(count.onTime, count.required))
+	}
+	report.P50OverheadSeconds, report.P99OverheadSeconds = computeQuantile(overheads, 0.5), computeQuantile(overheads, 0.99)
+	report.FaultP99OverheadSeconds = computeQuantile(faultOverheads, 0.99)
+	serviceSeconds, releasedCount := record.Usage.ServiceCPUTime.Seconds(), float64(report.ReleasedRoundCount)
+	report.PatientsPerServiceCPUSecond = computeRatio(float64(onTimePatientCount), serviceSeconds)
+	report.ServiceCPUSecondsPerRound = computeRatio(serviceSeconds, releasedCount)
+	report.WANBytesPerRound = computeRatio(float64(record.Usage.WANBytes), releasedCount)
+	report.WANUploadBytesPerRound = computeRatio(float64(record.Usage.WANUploadBytes), releasedCount)
+	report.WANModelBytesPerRound = computeRatio(float64(record.Usage.WANModelBytes), releasedCount)
+}
+
+// addTransactionFigures counts a transaction that failed with the time until its owner gave up.
+func (report *Report) addTransactionFigures(record *history.History) {
+	var latencies []float64
+	for _, transaction := range record.Transactions {
+		if transaction.Replay != nil {
+			report.ReplayCount++
+		}
+		if !transaction.IsAbandoned && isOutsideWindows(record.Faults, transaction.ScheduledTime, transaction.FinishTime) {
+			latencies = append(latencies, convertToMillis(transaction.FinishTime-transaction.ScheduledTime))
+		}
+	}
+	report.DirectP99Millis = computeQuantile(latencies, 0.99)
+}
+
+func (report *Report) applyCriteria(criteria workload.PassCriteria) {
+	requireAtLeast := func(key string, value, limit *float64) {
+		if value != nil && limit != nil && *value < *limit {
+			report.UnmetCriteria = append(report.UnmetCriteria, fmt.Sprintf("%s is %.6g, expected at least %v", key, *value, *limit))
+		}
+	}
+	requireAtMost := func(key string, value, limit *float64) {
+		if value != nil && limit != nil && *value > *limit {
+			report.UnmetCriteria = append(report.UnmetCriteria, fmt.Sprintf("%s is %.6g, expected at most %v", key, *value, *limit))
+		}
+	}
+	requireAtLeast("on_time_fraction", report.OnTimeFraction, criteria.MinOnTimeFraction)
+	for index, fraction := range report.FaultOnTimeFractions {
+		requireAtLeast(fmt.Sprintf("fault_on_time_fractions[%d]", index), fraction, criteria.MinFaultOnTimeFraction)
+	}
+	requireAtLeast("admission_fraction", report.AdmissionFraction, criteria.MinAdmissionFraction)
+	requireAtMost("p99_overhead_s", report.P99OverheadSeconds, criteria.MaxP99OverheadSeconds)
+	requireAtMost("direct_p99_ms", report.DirectP99Millis, criteria.MaxDirectP99Millis)
+	requireAtMost("the run is invalid: scheduling_lag_p99_ms", &report.SchedulingLagP99Millis, new(convertToMillis(history.MaxSchedulingLag)))
+}
+
+func computeRatio[Number int | uint64 | float64](numerator, denominator Number) *float64 {
+	if denominator == 0 {
+		return nil
+	}
+	return new(float64(numerator) / float64(denominator))
+}
+
+// computeQuantile sorts values and returns the one of nearest rank, or nil if there are none.
+func computeQuantile(values []float64, quantile float64) *float64 {
+	if len(values) == 0 {
+		return nil
+	}
+	slices.Sort(values)
+	return new(values[int(math.Ceil(quantile*float64(len(values))))-1])
+}
+
+func convertToMillis(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}

@@ -1,0 +1,46 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/fault"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/subprocess"
+)
+
+// usageSnapshot is the consumption of every process since its first start.
+type usageSnapshot struct {
+	// service is keyed by process name.
+	service                        map[string]localcluster.Usage
+	relayCPUTime, generatorCPUTime time.Duration
+}
+
+// readUsage counts the CPU time of the harness's subprocesses as the generator's.
+func readUsage(cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector) usageSnapshot {
+	injectorCPUTime, _ := injector.GetSubprocessCPUTime() // Injector.Finish reports the error.
+	snapshot := usageSnapshot{service: map[string]localcluster.Usage{}, generatorCPUTime: subprocess.ReadOwnCPUTime() + load.GetSubprocessCPUTime() + injectorCPUTime}
+	for _, process := range cluster.ListProcesses() {
+		if process.Principal.Role == identity.RoleRelay {
+			snapshot.relayCPUTime += process.GetUsage().CPUTime
+		} else {
+			snapshot.service[process.Name] = process.GetUsage()
+		}
+	}
+	return snapshot
+}
+
+// recordDifference stores in usage what was consumed between earlier and snapshot.
+func (snapshot usageSnapshot) recordDifference(earlier usageSnapshot, usage *history.Usage) {
+	usage.GeneratorCPUTime = snapshot.generatorCPUTime - earlier.generatorCPUTime
+	usage.RelayCPUTime = snapshot.relayCPUTime - earlier.relayCPUTime
+	usage.ProcessCPUTimes = map[string]time.Duration{}
+	for name, process := range snapshot.service {
+		usage.ProcessCPUTimes[name] = process.CPUTime - earlier.service[name].CPUTime
+		usage.ServiceCPUTime += usage.ProcessCPUTimes[name]
+		usage.DiskBytesWritten += process.DiskBytesWritten - earlier.service[name].DiskBytesWritten
+		usage.PeakServiceMemoryBytes += process.PeakMemoryBytes
+	}
+}

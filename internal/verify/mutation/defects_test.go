@@ -1,0 +1,81 @@
+package mutation
+
+// defect is a change to one file, whose path is relative to internal/.
+type defect struct {
+	name, path string
+	// replacements holds pairs of a text, which must occur in the file, and its replacement.
+	replacements []string
+	// checks are tried in order, until one reports the defect.
+	checks []check
+}
+
+const (
+	readPath     = "replication/replica/read.go"
+	recoveryPath = "replication/replica/recovery.go"
+	receiverPath = "replication/replica/receiver.go"
+)
+
+var (
+	ledgerChecks = []check{ledgerSimulation}
+	// Some of these defects need a schedule that a short simulation does not draw.
+	replicationChecks = []check{replicationSimulation, replicaTests}
+)
+
+var defects = []defect{
+	{"reveal_before_commit", "ledger/state/decision/round.go", []string{
+		"round := study.CommittedRound\n",
+		"round := study.CommittedRound\nif group.findUndecidedAttempt(study) != nil { round = &statev1.RoundCommit{} }\n",
+	}, ledgerChecks},
+	{"reveal_of_uncommitted_attempt", "training/secagg/trustee.go", []string{
+		"[]*pomonav1.AttemptID{commit.GetAttempt(), request.GetAttempt()}", "[]*pomonav1.AttemptID{}",
+	}, []check{trusteeTests}},
+	{"follower_stale_read", readPath, []string{
+		"case !replica.isLeader():", "case !replica.isLeader() && replica.HasRecovered() && replica.applier.machine != nil:\ndone(nil)\ncase !replica.isLeader():",
+	}, ledgerChecks},
+	{"no_recovery_at_start", recoveryPath, []string{
+		"replica.startRecoveryRound(nil)\n\t} else",
+		"replica.startRecoveryRound(nil)\nif replica.checkpoint.Position.Index != 0 { replica.recovery.pathCounter = new(uint64); replica.startEmptyTransfer() }\n} else",
+	}, ledgerChecks},
+	{"shard_expires_hold", "ledger/state/budget/reserve.go", []string{
+		"key := makeHoldKey(decisionGroup, sequence)\n",
+		`key := makeHoldKey(decisionGroup, sequence)
+		if old := shard.holds.Get(key - 16); old != nil { shard.refundHold(old, nil, patient.PackedSet{}); shard.holds.Delete(key - 16) }
+		`,
+	}, ledgerChecks},
+	{"late_reserve_accepted", "ledger/state/budget/settle.go", []string{
+		"return sequence < cursor.floorSequence || cursor.decided.Contains(sequence)", "return sequence < cursor.floorSequence",
+	}, ledgerChecks},
+	{"missing_fsync", "replication/replica/raftnode.go", []string{"Write(batch, true)", "Write(batch, false)"}, ledgerChecks},
+	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
+		"run.list.mask.AddPositions(position, pass.slots.claimPatients(indexes))",
+		"for offset, index := range indexes {\nif !denied.Contains(index) {\nrun.list.mask.AddPositions(position+offset, 1)\n}\n}",
+	}, []check{benchmarkRun}},
+	{"earlier_attempt_not_aborted", "ledger/state/decision/open.go", []string{
+		`group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")`, "",
+	}, ledgerChecks},
+	{"read_refunds_unresolved_hold", "ledger/coordinator/budget.go", []string{
+		"state == statev1.HoldState_HOLD_STATE_DECIDED", "state != statev1.HoldState_HOLD_STATE_UNDECIDED",
+		"resolutions[index].ChargedUnits", "resolutions[index].GetChargedUnits()",
+	}, ledgerChecks},
+
+	{"deposed_leader_stale_read", readPath, []string{"\tdefault:\n", "case replica.isReadyLeader():\ndone(nil)\ndefault:\n"}, replicationChecks},
+	{"recovery_awaits_one_reply_fewer", recoveryPath, []string{
+		"requiredPeers := replica.listRequiredPeers()\n",
+		"requiredPeers := slices.DeleteFunc(replica.listRequiredPeers(), func(nodeID uint64) bool { return recovery.responses[nodeID] == nil })\n",
+		"len(replica.listAwaitedPeers()) > 0", "len(replica.listAwaitedPeers()) > 1",
+	}, replicationChecks},
+	{"earlier_incarnation_not_fenced", "replication/replica/replica.go", []string{"message.EchoedToken != sender.issuedToken", "false"}, replicationChecks},
+	{"barrier_not_committed", recoveryPath, []string{"HasBarrier: replica.hasBarrier(recipient)", "HasBarrier: replica.isLeader()"}, replicationChecks},
+	{"recovery_keeps_vote", receiverPath, []string{"state.Vote = replica.nodeID", "state.Vote = 0"}, replicationChecks},
+	{"recovery_ignores_highest_term", receiverPath, []string{"max(state.Term, replica.recovery.maxTerm)", "state.Term"}, replicationChecks},
+	{"recovery_takes_one_round", recoveryPath, []string{"!maps.Equal(nonces, recovery.previousNonces)", "false && maps.Equal(nonces, recovery.previousNonces)"}, replicationChecks},
+	{"recovery_ignores_removed_voter", recoveryPath, []string{"[]uint64{membership.RemovedVoter}", "nil"}, replicationChecks},
+	{"recovery_ignores_proposed_membership", recoveryPath, []string{
+		"replica.recovery.committed, replica.recovery.latest}", "replica.recovery.committed}",
+	}, replicationChecks},
+	{"recovery_awaits_overwritten_membership", recoveryPath, []string{"!last.IsBefore(recovery.maxLast)", "latest.Index > recovery.latest.Index"}, replicationChecks},
+	{"removal_not_confirmed", "replication/replica/membership.go", []string{
+		"\treplica.proposals.add(proposal{kind: proposalEmpty",
+		"if change != nil { change.done(nil); return }\nreplica.proposals.add(proposal{kind: proposalEmpty",
+	}, replicationChecks},
+}

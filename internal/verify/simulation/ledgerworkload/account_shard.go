@@ -1,0 +1,150 @@
+package ledgerworkload
+
+import (
+	"fmt"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
+)
+
+var listBudgetsQuery = statestoretest.MarshalOperation(&statev1.ShardQuery{}, &pomonav1.ListBudgetsRequest{})
+
+func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedResult []byte, machine statestore.StateMachine) (err error) {
+	command, result := mustUnmarshal(encodedCommand, &statev1.ShardCommand{}), mustUnmarshal(encodedResult, &statev1.ShardResult{})
+	switch {
+	case command.GetReserve() != nil:
+		err = account.applyReserve(shard, command.GetReserve(), result)
+	case result.Error != nil:
+		err = fmt.Errorf("{%v} was rejected: %v", command, result.Error)
+	case command.GetEnroll() != nil:
+		account.applyEnroll(shard, command.GetEnroll())
+	case command.GetWithdrawConsent() != nil:
+		account.shards[shard].findPatient(command.GetWithdrawConsent().TokenDigest).isWithdrawn = true
+	default:
+		err = account.applySettle(shard, command.GetSettle())
+	}
+	if err != nil {
+		return err
+	}
+	return account.shards[shard].compareBudgets(mustUnmarshal(machine.Query(listBudgetsQuery), &statev1.ShardResult{}).Budgets)
+}
+
+func (shard *shardAccount) findPatient(digest []byte) *patientAccount {
+	if slot := slices.IndexFunc(shard.patients, func(enrolled *patientAccount) bool { return enrolled.digest == string(digest) }); slot >= 0 {
+		return shard.patients[slot]
+	}
+	return nil
+}
+
+func (shard *shardAccount) compareBudgets(budgets *pomonav1.ListBudgetsResponse) error {
+	if int(budgets.PatientCount) != len(shard.patients) || int(budgets.HoldCount) != shard.holdCount {
+		return fmt.Errorf("the shard has %d patients and %d holds, expected %d and %d", budgets.PatientCount, budgets.HoldCount, len(shard.patients), shard.holdCount)
+	}
+	for slot, enrolled := range shard.patients {
+		if budgets.RemainingUnits[slot] != enrolled.getUnheldUnits() || budgets.HeldUnits[slot] != enrolled.heldUnits {
+			return fmt.Errorf("patient %#x has remaining_units %d and held_units %d, expected %d and %d",
+				enrolled.index, budgets.RemainingUnits[slot], budgets.HeldUnits[slot], enrolled.getUnheldUnits(), enrolled.heldUnits)
+		}
+	}
+	return nil
+}
+
+func (account *account) applyEnroll(shardID uint32, command *statev1.Enroll) {
+	shard := &account.shards[shardID]
+	for position, priorUnits := range command.PriorSpendUnits {
+		digest := command.TokenDigests[position*patient.DigestSize:][:patient.DigestSize]
+		if shard.findPatient(digest) != nil {
+			account.run.IncrementCounter("enroll/repeated")
+			continue
+		}
+		shard.patients = append(shard.patients, &patientAccount{
+			digest: string(digest), index: patient.MakeIndex(shardID, uint32(len(shard.patients))), policyID: command.Policy.Id,
+			spentUnits: priorUnits, settledUnits: priorUnits,
+		})
+	}
+}
+
+func (account *account) applyReserve(shard uint32, command *statev1.Reserve, result *statev1.ShardResult) error {
+	opened := account.groups[command.Id.DecisionGroup].transactions[command.Id.Sequence]
+	switch {
+	case result.Error.GetReason() == apierror.Stale && opened.isDecided():
+		account.run.IncrementCounter("reserve/late_refused")
+		return nil
+	case result.Error != nil:
+		return fmt.Errorf("a reserve for %v was rejected: %v", opened, result.Error)
+	case opened.isDelivered[shard]:
+		return fmt.Errorf("a late reserve for %v was accepted, and no decision will end its hold", opened)
+	case opened.holds[shard] != nil:
+		account.run.IncrementCounter("reserve/repeated")
+	default:
+		opened.holds[shard] = account.addHold(shard, opened, decodeIndexes(command.PatientSet))
+	}
+	return opened.holds[shard].comparePatients(result.AdmittedPatientSet)
+}
+
+func (account *account) addHold(shard uint32, opened *transaction, named []patient.Index) *hold {
+	if opened.isDecided() {
+		account.run.IncrementCounter("reserve/between_decision_and_delivery")
+	}
+	added := &hold{startTime: account.run.GetTime()}
+	account.shards[shard].holdCount++
+	for _, index := range named {
+		enrolled := account.shards[shard].patients[patient.GetSlot(index)]
+		switch costUnits := opened.reservedUnits[enrolled.policyID]; {
+		case enrolled.isWithdrawn:
+			account.run.IncrementCounter("patient/denied_withdrawn")
+		case costUnits == 0:
+			account.run.IncrementCounter("patient/denied_policy")
+		case costUnits > enrolled.getUnheldUnits():
+			account.run.IncrementCounter("patient/denied_exhausted")
+		default:
+			enrolled.heldUnits += costUnits
+			added.patients = append(added.patients, enrolled)
+		}
+	}
+	return added
+}
+
+func (held *hold) comparePatients(encodedSet []byte) error {
+	var expected []patient.Index
+	for _, enrolled := range held.patients {
+		expected = append(expected, enrolled.index)
+	}
+	if actual := decodeIndexes(encodedSet); !slices.Equal(actual, expected) {
+		return fmt.Errorf("the admitted patients are %#x, expected %#x", actual, expected)
+	}
+	return nil
+}
+
+// applySettle takes only the sequence numbers from command, and the charges from the account.
+func (account *account) applySettle(shard uint32, command *statev1.Settle) error {
+	for _, delivered := range command.Decisions {
+		decided := account.groups[command.DecisionGroup].transactions[delivered.Sequence]
+		if !decided.isDecided() {
+			return fmt.Errorf("%v is settled before its decision", decided)
+		}
+		if decided.isDelivered[shard] {
+			account.run.IncrementCounter("settle/repeated")
+			continue
+		}
+		decided.isDelivered[shard] = true
+		if decided.holds[shard] == nil {
+			continue
+		}
+		if decided.state == stateCommitted && !decided.isAdmitted[shard] {
+			account.run.IncrementCounter("settle/shard_left_out")
+		}
+		for _, enrolled := range decided.holds[shard].patients {
+			enrolled.heldUnits -= decided.reservedUnits[enrolled.policyID]
+			enrolled.settledUnits += decided.chargedUnits[enrolled]
+		}
+		decided.holds[shard] = nil
+		account.shards[shard].holdCount--
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package ledgerworkload
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+const tokensPerShard = 8
+
+// capacityUnits is indexed by policy ID. A few transactions exhaust the second policy.
+var capacityUnits = []uint64{120, 30}
+
+func (workload *workload) startHospitals() {
+	for _, shard := range allShards {
+		workload.enrollPatients(shard)
+	}
+	run := workload.run
+	workload.scheduleRepeatedly([]time.Duration{60 * time.Millisecond, 200 * time.Millisecond}[run.Random.IntN(2)], func() bool {
+		shard := run.Random.Uint32N(shardCount)
+		patients := workload.account.shards[shard].patients
+		switch choice := run.Random.IntN(100); {
+		case choice < 10 || len(patients) == 0:
+			workload.enrollPatients(shard)
+		case choice < 12:
+			workload.proposeToShard(shard, &statev1.WithdrawConsent{TokenDigest: []byte(patients[run.Random.IntN(len(patients))].digest)}, ignoreResult)
+		case choice < 60:
+			workload.readBudget(patients[run.Random.IntN(1+run.Random.IntN(len(patients)))])
+		default:
+			workload.startTransaction(run.Random.Uint32N(decisionGroupCount))
+		}
+		return !workload.isDraining()
+	})
+}
+
+// enrollPatients often names enrolled patients again, with another policy and prior spend.
+func (workload *workload) enrollPatients(shard uint32) {
+	random := workload.run.Random
+	policyID := random.Uint32N(uint32(len(capacityUnits)))
+	enroll := &statev1.Enroll{
+		Hospital: fmt.Sprint("hospital-", random.IntN(2)), RequestId: workload.makeID(),
+		Policy: &pomonav1.Policy{Id: policyID, CapacityUnits: capacityUnits[policyID]},
+	}
+	for range 3 {
+		enroll.TokenDigests = append(enroll.TokenDigests, slices.Repeat([]byte{byte(random.IntN(tokensPerShard))}, patient.DigestSize)...)
+		enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, random.Uint64N(10))
+	}
+	workload.proposeToShard(shard, enroll, ignoreResult)
+}
+
+// startTransaction may run the same transaction through a second coordinator, at once or much later.
+func (workload *workload) startTransaction(group uint32) {
+	run := workload.run
+	cohort, isHealed := workload.drawCohort(), !run.HasFaults()
+	open := &statev1.OpenTransaction{
+		Id: &pomonav1.TransactionID{Key: fmt.Sprint(workload.makeID())}, CostUnits: workload.drawCosts(), Shards: allShards,
+		TimeoutMs: []uint64{300, 2000, 2000, 5000}[run.Random.IntN(4)],
+	}
+	if run.DrawChance(0.01) {
+		open.TimeoutMs = decision.MaxTransactionTimeoutMs
+	}
+	coordinateTransaction := func() {
+		workload.proposeDecision(group, open, func(opened *statev1.DecisionResult) {
+			workload.reserveCohort(group, opened, cohort, func(reserved *statev1.DecisionResult) {
+				// Some transactions are aborted, some committed, and for some the two race.
+				choice := run.Random.IntN(10)
+				if choice < 3 {
+					workload.runStep(func() {
+						workload.proposeDecision(group, &statev1.Abort{Subject: makeSubject(reserved.Outcome)}, ignoreResult)
+					})
+				}
+				if choice > 0 {
+					workload.commitReservation(group, reserved, func() { workload.hasCommitted[group] = workload.hasCommitted[group] || isHealed })
+				}
+			})
+		})
+	}
+	coordinateTransaction()
+	if workload.drawClientFault("second_coordinator", 4) {
+		run.Schedule(workload.drawStall()/time.Duration(1+run.Random.IntN(2)*100), coordinateTransaction)
+	}
+}

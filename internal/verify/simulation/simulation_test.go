@@ -1,0 +1,182 @@
+package simulation_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/testmachine"
+	"github.com/pomona-consortium/pomona/internal/verify/simulation"
+	"github.com/pomona-consortium/pomona/internal/verify/simulation/ledgerworkload"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "first seed; with -seeds 1, the run's events are logged")
+	seedCount = flag.Uint64("seeds", 150, "number of seeds")
+)
+
+const groupCount = 2
+
+// keyValueWorkload sets, deletes and reads random keys.
+type keyValueWorkload struct {
+	run *simulation.Simulation
+	// The counts below are of requests that started after the faults stopped.
+	commandCounts, queryCounts [groupCount]int
+	committedCounts            [groupCount]int
+}
+
+func (workload *keyValueWorkload) Start(run *simulation.Simulation) {
+	workload.run = run
+	for groupID := range uint32(groupCount) {
+		// A nearly idle group exposes different defects than a busy one.
+		workload.scheduleRequest(groupID, []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, time.Second}[run.Random.IntN(3)])
+	}
+}
+
+func (workload *keyValueWorkload) scheduleRequest(groupID uint32, meanInterval time.Duration) {
+	run := workload.run
+	run.Schedule(run.DrawDuration(0, 2*meanInterval), func() {
+		if workload.IsFinished() {
+			return
+		}
+		workload.scheduleRequest(groupID, meanInterval)
+		isHealed := !run.HasFaults()
+		countSuccess := func(count *int) func([]byte, error) {
+			return func(_ []byte, err error) {
+				if err == nil && isHealed {
+					*count++
+				}
+			}
+		}
+		key := strconv.Itoa(run.Random.IntN(30))
+		switch choice := run.Random.IntN(10); {
+		case choice < 3:
+			run.Query(groupID, []byte(key), countSuccess(&workload.queryCounts[groupID]))
+		case choice < 4:
+			run.ReadLeaders(groupID, func(leader simulation.Leader, machine statestore.StateMachine) {
+				if machine.Query([]byte(key)) != nil {
+					run.ProposeAt(leader.NodeID, groupID, []byte(key), countSuccess(&workload.commandCounts[groupID]))
+				}
+			})
+		default:
+			command := key + "=" + strings.Repeat(strconv.Itoa(run.Random.IntN(100)), 1+run.Random.IntN(40))
+			run.Propose(groupID, []byte(command), countSuccess(&workload.commandCounts[groupID]))
+		}
+	})
+}
+
+func (workload *keyValueWorkload) CheckCommand(groupID uint32, _, result []byte, _ statestore.StateMachine) error {
+	workload.committedCounts[groupID]++
+	if expected := strconv.Itoa(workload.committedCounts[groupID]); string(result) != expected {
+		return fmt.Errorf("result is %s, expected %s", result, expected)
+	}
+	return nil
+}
+
+func (workload *keyValueWorkload) IsFinished() bool {
+	return min(slices.Min(workload.commandCounts[:]), slices.Min(workload.queryCounts[:])) > 0
+}
+
+func makeConfig(seed uint64) simulation.Config {
+	return simulation.Config{
+		Seed:          seed,
+		Groups:        slices.Repeat([]statestore.OpenFunc{testmachine.Open}, groupCount),
+		Workload:      &keyValueWorkload{},
+		FaultDuration: 20 * time.Second,
+	}
+}
+
+// checkSeeds runs the seeds that the flags select. From 100 seeds on, each of the
+// space-separated expectedCounters must be positive.
+func checkSeeds(t *testing.T, makeConfig func(seed uint64) simulation.Config, expectedCounters string) {
+	counters, err := simulation.RunSeeds(*firstSeed, *seedCount, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		if *seedCount == 1 {
+			config.Log = t.Output()
+		}
+		return config
+	})
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		t.Logf("counter %-48s %d", name, counters[name])
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range strings.FieldsSeq(expectedCounters) {
+		if counters[name] == 0 && *seedCount >= 100 {
+			t.Errorf("no run exercised %s", name)
+		}
+	}
+}
+
+const replicationCounters = `
+		checkpoint election command/committed command/outcome_unknown command/overloaded query/answered
+		fault/clock_jump fault/crash fault/destroy fault/disk_stall fault/empty_disk fault/held_links fault/old_disk
+		fault/message_delayed fault/message_duplicated fault/message_lost fault/one_way_partition fault/partition
+		fault/pause fault/power_loss_everywhere fault/slow fault/unsynced_write_lost
+		fault_during/election fault_during/log_transfer fault_during/membership_change fault_during/recovery fault_during/snapshot
+		handover/preferred handover/slow membership/learner_added membership/learner_promoted membership/member_removed
+		recovery/all_voters recovery/barrier recovery/excused recovery/fenced_message
+		transfer/aborted transfer/log transfer/snapshot`
+
+func TestReplicationIsSafeAndLiveUnderFaults(t *testing.T) {
+	checkSeeds(t, makeConfig, replicationCounters)
+}
+
+func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
+	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
+		aborted/superseded_false aborted/superseded_true admit/partial
+		client_fault/aggregator_crash client_fault/aggregator_pause client_fault/aggregator_shutdown client_fault/crash
+		client_fault/early_release client_fault/replay client_fault/second_coordinator client_fault/stall client_fault/study_paused
+		commit/direct commit/repeated commit/round_retried_false commit/round_retried_true commit/staged_uncharged_set
+		enroll/repeated expired/deadline expired/lease open/repeated_decided_false open/repeated_decided_true
+		patient/charged patient/denied_exhausted patient/denied_policy patient/denied_withdrawn
+		read/budget_provisional_false read/budget_provisional_true read/model
+		rejected/commit_after_OUTCOME_STATE_ABORTED rejected/commit_after_OUTCOME_STATE_EXPIRED rejected/different_commit
+		rejected/not_lease_holder rejected/release reserve/between_decision_and_delivery reserve/late_refused reserve/repeated
+		round/ended_again round/failed round/released round/released_by_successor settle/repeated settle/shard_left_out`)
+}
+
+func TestSeedDeterminesRun(t *testing.T) {
+	var previousChecksum uint32
+	for seed := range uint64(8) {
+		makeSeedConfig := []func(uint64) simulation.Config{makeConfig, ledgerworkload.MakeConfig}[seed%2]
+		first, firstErr := simulation.Run(makeSeedConfig(seed))
+		second, secondErr := simulation.Run(makeSeedConfig(seed))
+		if firstErr != nil || secondErr != nil {
+			t.Fatal(firstErr, secondErr)
+		}
+		if first.TraceChecksum != second.TraceChecksum || !maps.Equal(first.Counters, second.Counters) {
+			t.Errorf("seed %d gave %+v, and then %+v", seed, first, second)
+		}
+		if first.TraceChecksum == previousChecksum {
+			t.Errorf("seed %d gave the same trace as the seed before", seed)
+		}
+		previousChecksum = first.TraceChecksum
+	}
+}
+
+// unflushedMachine loses its command count at every restart.
+type unflushedMachine struct{ statestore.StateMachine }
+
+func (unflushedMachine) Flush() {}
+
+func TestCheckerDetectsStateMachineThatDoesNotFlush(t *testing.T) {
+	_, err := simulation.RunSeeds(1, 20, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		config.Groups[0] = func(store statestore.Store) (statestore.StateMachine, error) {
+			machine, err := testmachine.Open(store)
+			return unflushedMachine{machine}, err
+		}
+		return config
+	})
+	if err == nil || !strings.Contains(err.Error(), "in the reference") {
+		t.Errorf("error is %v, expected a difference from the reference", err)
+	}
+}

@@ -85,11 +85,9 @@ type RenewLeaseRequest struct {
 	// The sum of load in the latest responses of the other decision groups.
 	OtherLoad uint64 `protobuf:"varint,5,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	// The group must not move a study here from another live aggregator.
-	DefersMoves bool `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
-	// This renewal may move here one study that has had no attempt.
-	AcceptsUnstartedStudy bool `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	DefersMoves   bool `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -160,13 +158,6 @@ func (x *RenewLeaseRequest) GetOtherLoad() uint64 {
 func (x *RenewLeaseRequest) GetDefersMoves() bool {
 	if x != nil {
 		return x.DefersMoves
-	}
-	return false
-}
-
-func (x *RenewLeaseRequest) GetAcceptsUnstartedStudy() bool {
-	if x != nil {
-		return x.AcceptsUnstartedStudy
 	}
 	return false
 }
@@ -1178,7 +1169,7 @@ var File_pomona_v1_round_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\x9a\x02\n" +
+	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\xe8\x01\n" +
 	"\x11RenewLeaseRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1186,8 +1177,7 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\x0e2\x14.pomona.v1.LeaseModeR\x04mode\x12\x1d\n" +
 	"\n" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
-	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
-	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\"p\n" +
+	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMovesJ\x04\b\a\x10\b\"p\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x1a\n" +

@@ -42,7 +42,13 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 	if err := checks.Wait(); err != nil {
 		return nil, err
 	}
-	updated, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_UpdateNodes{UpdateNodes: request}})
+	update := &statev1.UpdateNodes{
+		AddedNodes:     request.AddedNodes,
+		DrainedNodeIds: request.DrainedNodeIds,
+		RemovedNodeIds: request.RemovedNodeIds,
+		BaseVersion:    request.BaseVersion,
+	}
+	updated, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_UpdateNodes{UpdateNodes: update}})
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 	return next, nil
 }
 
-func updateNodes(next *statev1.Placement, request *pomonav1.UpdateNodesRequest) *pomonav1.Error {
+func updateNodes(next *statev1.Placement, request *statev1.UpdateNodes) *pomonav1.Error {
 	isNamed := map[uint64]bool{}
 	nodeIDs := slices.Concat(request.GetDrainedNodeIds(), request.GetRemovedNodeIds())
 	for _, added := range request.GetAddedNodes() {

@@ -86,7 +86,7 @@ func (model *model) applyCommand(command *statev1.CatalogCommand) *pomonav1.Erro
 	return nil
 }
 
-func (model *model) updateNodes(request *pomonav1.UpdateNodesRequest) *pomonav1.Error {
+func (model *model) updateNodes(request *statev1.UpdateNodes) *pomonav1.Error {
 	if request.BaseVersion == 0 {
 		request.BaseVersion = model.current.Version
 	}
@@ -163,15 +163,15 @@ func TestRebalancingEndsBalancedAfterAnyInterleaving(t *testing.T) {
 		model := newModel(t, rapid.IntRange(replicaCount, 12).Draw(t, "nodeCount"), rapid.IntRange(1, 6).Draw(t, "zoneCount"), replicaCount, drawLayout(t))
 		drawNode := func(t *rapid.T) *pomonav1.LedgerNode { return rapid.SampledFrom(model.current.Nodes).Draw(t, "node") }
 		t.Repeat(map[string]func(*rapid.T){
-			"add": func(*rapid.T) { model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(1)}) },
+			"add": func(*rapid.T) { model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1)}) },
 			"reactivate": func(t *rapid.T) {
-				model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{drawNode(t)}})
+				model.updateNodes(&statev1.UpdateNodes{AddedNodes: []*pomonav1.LedgerNode{drawNode(t)}})
 			},
 			"drain": func(t *rapid.T) {
-				model.updateNodes(&pomonav1.UpdateNodesRequest{DrainedNodeIds: []uint64{drawNode(t).Id}})
+				model.updateNodes(&statev1.UpdateNodes{DrainedNodeIds: []uint64{drawNode(t).Id}})
 			},
 			"remove": func(t *rapid.T) {
-				model.updateNodes(&pomonav1.UpdateNodesRequest{RemovedNodeIds: []uint64{drawNode(t).Id}})
+				model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{drawNode(t).Id}})
 			},
 			"plan":   func(*rapid.T) { model.planMoves() },
 			"finish": func(t *rapid.T) { model.finishMove(rapid.SampledFrom(model.current.Groups).Draw(t, "group")) },
@@ -187,10 +187,10 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 		nodeCount := replicaCount * rapid.IntRange(1, 3).Draw(t, "nodesPerZone")
 		model := newModel(t, nodeCount, rapid.SampledFrom([]int{1, replicaCount}).Draw(t, "zoneCount"), replicaCount, drawLayout(t))
 		added := model.makeNodes(nodeCount)
-		request := &pomonav1.UpdateNodesRequest{AddedNodes: added}
+		request := &statev1.UpdateNodes{AddedNodes: added}
 		if rapid.Bool().Draw(t, "isReplacement") {
 			added[0].Zone = ""
-			request = &pomonav1.UpdateNodesRequest{AddedNodes: added[:1], RemovedNodeIds: []uint64{rapid.Uint64Range(1, uint64(nodeCount)).Draw(t, "removedID")}}
+			request = &statev1.UpdateNodes{AddedNodes: added[:1], RemovedNodeIds: []uint64{rapid.Uint64Range(1, uint64(nodeCount)).Draw(t, "removedID")}}
 		}
 		if err := model.updateNodes(request); err != nil {
 			t.Fatal(err)
@@ -210,7 +210,7 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 
 func TestDoublingBalancesLeaders(t *testing.T) {
 	model := newModel(t, 5, 5, 5, sharding.Layout{ShardCount: 40, DecisionGroupCount: 10})
-	model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(5)})
+	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(5)})
 	model.rebalance()
 	leaderCounts := make([]int, 10)
 	for _, group := range model.current.Groups {
@@ -224,13 +224,13 @@ func TestDoublingBalancesLeaders(t *testing.T) {
 
 func TestOutdatedCommandsChangeNothing(t *testing.T) {
 	model := newModel(t, 3, 1, 3, sharding.Layout{ShardCount: 1, DecisionGroupCount: 1})
-	model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(1), RemovedNodeIds: []uint64{3}})
+	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1), RemovedNodeIds: []uint64{3}})
 	if err := model.applyPlan(model.current.Version-1, PlanMoves(model.current)); err.GetReason() != apierror.Stale {
 		t.Errorf("a plan for an earlier version returned %v, expected a stale error", err)
 	}
 	model.planMoves()
 	outdated := model.current.Groups[0]
-	model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(1), RemovedNodeIds: []uint64{4}})
+	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1), RemovedNodeIds: []uint64{4}})
 	model.planMoves()
 	model.finishMove(outdated)
 	if group := model.current.Groups[0]; !slices.Equal(group.Leaving, []uint64{4, 3}) || group.Incoming != 5 {
@@ -240,8 +240,8 @@ func TestOutdatedCommandsChangeNothing(t *testing.T) {
 
 func TestUpdateNodesRefusesInvalidChanges(t *testing.T) {
 	model := newModel(t, 4, 1, 3, sharding.Layout{ShardCount: 1, DecisionGroupCount: 1})
-	model.updateNodes(&pomonav1.UpdateNodesRequest{RemovedNodeIds: []uint64{4}})
-	for expected, request := range map[string]*pomonav1.UpdateNodesRequest{
+	model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{4}})
+	for expected, request := range map[string]*statev1.UpdateNodes{
 		"2 nodes would stay active":    {DrainedNodeIds: []uint64{1}},
 		"node 9 is not in the cluster": {RemovedNodeIds: []uint64{9}},
 		"its ID cannot be used again":  {AddedNodes: []*pomonav1.LedgerNode{{Id: 4}}},
@@ -255,11 +255,11 @@ func TestUpdateNodesRefusesInvalidChanges(t *testing.T) {
 
 func TestDelayedDuplicateDoesNotUndoLaterChange(t *testing.T) {
 	model := newModel(t, 3, 1, 3, sharding.Layout{ShardCount: 2, DecisionGroupCount: 1})
-	addition := &pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(1)}
-	drain := &pomonav1.UpdateNodesRequest{DrainedNodeIds: []uint64{4}}
+	addition := &statev1.UpdateNodes{AddedNodes: model.makeNodes(1)}
+	drain := &statev1.UpdateNodes{DrainedNodeIds: []uint64{4}}
 	reactivation := proto.CloneOf(addition)
 	for index, step := range []struct {
-		request       *pomonav1.UpdateNodesRequest
+		request       *statev1.UpdateNodes
 		isRefused     bool
 		expectedState pomonav1.NodeState
 	}{
@@ -277,7 +277,7 @@ func TestDelayedDuplicateDoesNotUndoLaterChange(t *testing.T) {
 
 func BenchmarkPlanMoves(b *testing.B) {
 	model := newModel(b, 500, 5, 5, sharding.Layout{ShardCount: 256, DecisionGroupCount: 1024})
-	model.updateNodes(&pomonav1.UpdateNodesRequest{AddedNodes: model.makeNodes(500)})
+	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(500)})
 	for b.Loop() {
 		PlanMoves(model.current)
 	}

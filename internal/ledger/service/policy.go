@@ -20,10 +20,22 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 	if err != nil {
 		return nil, asInvalidArgument(err)
 	}
-	if policy, err = service.policies.CreatePolicy(ctx, &statev1.CreatePolicy{Request: request, Policy: policy}); err != nil {
+	command := &statev1.CreatePolicy{Request: makePolicyParameters(request), Policy: policy}
+	if policy, err = service.policies.CreatePolicy(ctx, command); err != nil {
 		return nil, err
 	}
 	return &pomonav1.CreatePolicyResponse{Policy: policy}, nil
+}
+
+func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.PolicyParameters {
+	parameters := &statev1.PolicyParameters{Name: request.Name, Delta: request.Delta, Order: request.Order}
+	switch allowance := request.Allowance.(type) {
+	case *pomonav1.CreatePolicyRequest_Epsilon:
+		parameters.Allowance = &statev1.PolicyParameters_Epsilon{Epsilon: allowance.Epsilon}
+	case *pomonav1.CreatePolicyRequest_CapacityUnits:
+		parameters.Allowance = &statev1.PolicyParameters_CapacityUnits{CapacityUnits: allowance.CapacityUnits}
+	}
+	return parameters
 }
 
 func derivePolicy(request *pomonav1.CreatePolicyRequest) (*pomonav1.Policy, error) {

@@ -55,7 +55,15 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 	if _, isDefined := pomonav1.LeaseMode_name[int32(request.Mode)]; !isDefined {
 		return nil, apierror.New(apierror.InvalidArgument, "mode is %d, which is not defined", request.Mode)
 	}
-	renewal := &statev1.RenewLease{AggregatorName: transport.GetPrincipal(ctx).Name, Request: request}
+	renewal := &statev1.RenewLease{AggregatorName: transport.GetPrincipal(ctx).Name, Request: &statev1.LeaseRenewal{
+		DecisionGroup:         request.DecisionGroup,
+		Incarnation:           request.Incarnation,
+		Address:               request.Address,
+		Mode:                  request.Mode,
+		OtherLoad:             request.OtherLoad,
+		DefersMoves:           request.DefersMoves,
+		AcceptsUnstartedStudy: !request.DefersMoves,
+	}}
 	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request), &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined}, err
 }
@@ -75,7 +83,9 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 	}
 	now := time.Now()
 	open := &statev1.OpenAttempt{
-		Request:         request,
+		Request: &statev1.AttemptOpening{
+			Study: request.Study, Incarnation: request.Incarnation, RequestId: request.RequestId, Slot: request.Slot,
+		},
 		CostUnits:       costUnits,
 		SpendLimitUnits: computeSpendLimits(policies, study.Spec),
 		TimeoutMs:       uint64(study.getAttemptTimeout().Milliseconds()),
@@ -228,6 +238,7 @@ func (service *Service) FailRound(ctx context.Context, request *pomonav1.FailRou
 	if err = cmp.Or(err, checkExplanation(request.Reason, request.Detail)); err != nil {
 		return nil, err
 	}
-	_, err = service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_FailRound{FailRound: request}})
+	failure := &statev1.FailRound{Attempt: request.Attempt, Reason: request.Reason, Detail: request.Detail}
+	_, err = service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_FailRound{FailRound: failure}})
 	return &pomonav1.FailRoundResponse{}, err
 }

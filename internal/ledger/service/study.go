@@ -144,7 +144,8 @@ func (service *Service) SetStudyState(ctx context.Context, request *pomonav1.Set
 		return nil, err
 	}
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: request}})
+	change := &statev1.SetStudyState{Study: request.Study, State: request.State, RequestId: request.RequestId}
+	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}})
 	if err != nil {
 		return nil, err
 	}
@@ -217,6 +218,9 @@ func (service *Service) PinModel(ctx context.Context, request *pomonav1.PinModel
 		return nil, err
 	}
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	_, err = service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: request}})
+	pin := &statev1.PinModel{
+		Study: request.Study, Version: request.Version, Pinned: request.Pinned, RequestId: request.RequestId,
+	}
+	_, err = service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}})
 	return &pomonav1.PinModelResponse{}, err
 }

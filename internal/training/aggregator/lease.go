@@ -126,13 +126,12 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*pomonav1.RenewLeaseResponse, error) {
 	otherLoad, defersMoves := lease.set.describeOthers(lease.decisionGroup)
 	return lease.aggregator.ledger.RenewLease(ctx, &pomonav1.RenewLeaseRequest{
-		DecisionGroup:         lease.decisionGroup,
-		Incarnation:           lease.aggregator.incarnation,
-		Address:               lease.aggregator.address,
-		Mode:                  mode,
-		OtherLoad:             otherLoad,
-		DefersMoves:           defersMoves,
-		AcceptsUnstartedStudy: !defersMoves,
+		DecisionGroup: lease.decisionGroup,
+		Incarnation:   lease.aggregator.incarnation,
+		Address:       lease.aggregator.address,
+		Mode:          mode,
+		OtherLoad:     otherLoad,
+		DefersMoves:   defersMoves,
 	})
 }
 

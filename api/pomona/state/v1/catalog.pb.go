@@ -92,7 +92,7 @@ func (x *CatalogCommand) GetInitializePlacement() *Placement {
 	return nil
 }
 
-func (x *CatalogCommand) GetUpdateNodes() *v1.UpdateNodesRequest {
+func (x *CatalogCommand) GetUpdateNodes() *UpdateNodes {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_UpdateNodes); ok {
 			return x.UpdateNodes
@@ -143,7 +143,7 @@ type CatalogCommand_InitializePlacement struct {
 }
 
 type CatalogCommand_UpdateNodes struct {
-	UpdateNodes *v1.UpdateNodesRequest `protobuf:"bytes,3,opt,name=update_nodes,json=updateNodes,proto3,oneof"`
+	UpdateNodes *UpdateNodes `protobuf:"bytes,3,opt,name=update_nodes,json=updateNodes,proto3,oneof"`
 }
 
 type CatalogCommand_ApplyPlan struct {
@@ -322,7 +322,7 @@ type CreatePolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Retries are matched by request, because the derived values can differ in
 	// their last bits between processors.
-	Request *v1.CreatePolicyRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request *PolicyParameters `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// The catalog assigns its id.
 	Policy        *v1.Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -359,7 +359,7 @@ func (*CreatePolicy) Descriptor() ([]byte, []int) {
 	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *CreatePolicy) GetRequest() *v1.CreatePolicyRequest {
+func (x *CreatePolicy) GetRequest() *PolicyParameters {
 	if x != nil {
 		return x.Request
 	}
@@ -371,6 +371,182 @@ func (x *CreatePolicy) GetPolicy() *v1.Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+// PolicyParameters are the values from which the ledger derives a policy.
+type PolicyParameters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Types that are valid to be assigned to Allowance:
+	//
+	//	*PolicyParameters_Epsilon
+	//	*PolicyParameters_CapacityUnits
+	Allowance     isPolicyParameters_Allowance `protobuf_oneof:"allowance"`
+	Delta         float64                      `protobuf:"fixed64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Order         uint32                       `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyParameters) Reset() {
+	*x = PolicyParameters{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyParameters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyParameters) ProtoMessage() {}
+
+func (x *PolicyParameters) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyParameters.ProtoReflect.Descriptor instead.
+func (*PolicyParameters) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PolicyParameters) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PolicyParameters) GetAllowance() isPolicyParameters_Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+func (x *PolicyParameters) GetEpsilon() float64 {
+	if x != nil {
+		if x, ok := x.Allowance.(*PolicyParameters_Epsilon); ok {
+			return x.Epsilon
+		}
+	}
+	return 0
+}
+
+func (x *PolicyParameters) GetCapacityUnits() uint64 {
+	if x != nil {
+		if x, ok := x.Allowance.(*PolicyParameters_CapacityUnits); ok {
+			return x.CapacityUnits
+		}
+	}
+	return 0
+}
+
+func (x *PolicyParameters) GetDelta() float64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *PolicyParameters) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+type isPolicyParameters_Allowance interface {
+	isPolicyParameters_Allowance()
+}
+
+type PolicyParameters_Epsilon struct {
+	Epsilon float64 `protobuf:"fixed64,2,opt,name=epsilon,proto3,oneof"`
+}
+
+type PolicyParameters_CapacityUnits struct {
+	CapacityUnits uint64 `protobuf:"varint,3,opt,name=capacity_units,json=capacityUnits,proto3,oneof"`
+}
+
+func (*PolicyParameters_Epsilon) isPolicyParameters_Allowance() {}
+
+func (*PolicyParameters_CapacityUnits) isPolicyParameters_Allowance() {}
+
+// UpdateNodes has the fields of pomona.v1.UpdateNodesRequest.
+type UpdateNodes struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AddedNodes     []*v1.LedgerNode       `protobuf:"bytes,1,rep,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
+	DrainedNodeIds []uint64               `protobuf:"varint,2,rep,packed,name=drained_node_ids,json=drainedNodeIds,proto3" json:"drained_node_ids,omitempty"`
+	RemovedNodeIds []uint64               `protobuf:"varint,3,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
+	BaseVersion    uint64                 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateNodes) Reset() {
+	*x = UpdateNodes{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateNodes) ProtoMessage() {}
+
+func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateNodes.ProtoReflect.Descriptor instead.
+func (*UpdateNodes) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpdateNodes) GetAddedNodes() []*v1.LedgerNode {
+	if x != nil {
+		return x.AddedNodes
+	}
+	return nil
+}
+
+func (x *UpdateNodes) GetDrainedNodeIds() []uint64 {
+	if x != nil {
+		return x.DrainedNodeIds
+	}
+	return nil
+}
+
+func (x *UpdateNodes) GetRemovedNodeIds() []uint64 {
+	if x != nil {
+		return x.RemovedNodeIds
+	}
+	return nil
+}
+
+func (x *UpdateNodes) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
 }
 
 // CatalogRecord is the stored state of the catalog.
@@ -388,7 +564,7 @@ type CatalogRecord struct {
 
 func (x *CatalogRecord) Reset() {
 	*x = CatalogRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +576,7 @@ func (x *CatalogRecord) String() string {
 func (*CatalogRecord) ProtoMessage() {}
 
 func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +589,7 @@ func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecord.ProtoReflect.Descriptor instead.
 func (*CatalogRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogRecord) GetFormatVersion() uint32 {
@@ -455,7 +631,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +643,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +656,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordManifest) GetDigests() [][]byte {
@@ -502,7 +678,7 @@ type PolicyCacheRecord struct {
 
 func (x *PolicyCacheRecord) Reset() {
 	*x = PolicyCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +690,7 @@ func (x *PolicyCacheRecord) String() string {
 func (*PolicyCacheRecord) ProtoMessage() {}
 
 func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +703,7 @@ func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyCacheRecord.ProtoReflect.Descriptor instead.
 func (*PolicyCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PolicyCacheRecord) GetFormatVersion() uint32 {
@@ -555,7 +731,7 @@ type PlacementCacheRecord struct {
 
 func (x *PlacementCacheRecord) Reset() {
 	*x = PlacementCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +743,7 @@ func (x *PlacementCacheRecord) String() string {
 func (*PlacementCacheRecord) ProtoMessage() {}
 
 func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +756,7 @@ func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementCacheRecord.ProtoReflect.Descriptor instead.
 func (*PlacementCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlacementCacheRecord) GetFormatVersion() uint32 {
@@ -605,7 +781,7 @@ type GetPlacement struct {
 
 func (x *GetPlacement) Reset() {
 	*x = GetPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +793,7 @@ func (x *GetPlacement) String() string {
 func (*GetPlacement) ProtoMessage() {}
 
 func (x *GetPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +806,7 @@ func (x *GetPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlacement.ProtoReflect.Descriptor instead.
 func (*GetPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 // Placement lists the ledger nodes, and the nodes of each group.
@@ -652,7 +828,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +840,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +853,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -734,7 +910,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +922,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +935,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -810,7 +986,7 @@ type ApplyPlan struct {
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +998,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1011,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -864,7 +1040,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1052,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1065,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -910,11 +1086,11 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc1\x03\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc0\x03\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
-	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12B\n" +
-	"\fupdate_nodes\x18\x03 \x01(\v2\x1d.pomona.v1.UpdateNodesRequestH\x00R\vupdateNodes\x12;\n" +
+	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
+	"\fupdate_nodes\x18\x03 \x01(\v2\x1c.pomona.state.v1.UpdateNodesH\x00R\vupdateNodes\x12;\n" +
 	"\n" +
 	"apply_plan\x18\x04 \x01(\v2\x1a.pomona.state.v1.ApplyPlanH\x00R\tapplyPlan\x12>\n" +
 	"\vfinish_move\x18\x05 \x01(\v2\x1b.pomona.state.v1.FinishMoveH\x00R\n" +
@@ -928,10 +1104,23 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"s\n" +
-	"\fCreatePolicy\x128\n" +
-	"\arequest\x18\x01 \x01(\v2\x1e.pomona.v1.CreatePolicyRequestR\arequest\x12)\n" +
-	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\xd6\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"v\n" +
+	"\fCreatePolicy\x12;\n" +
+	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
+	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\xa4\x01\n" +
+	"\x10PolicyParameters\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\aepsilon\x18\x02 \x01(\x01H\x00R\aepsilon\x12'\n" +
+	"\x0ecapacity_units\x18\x03 \x01(\x04H\x00R\rcapacityUnits\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\x01R\x05delta\x12\x14\n" +
+	"\x05order\x18\x05 \x01(\rR\x05orderB\v\n" +
+	"\tallowance\"\xbc\x01\n" +
+	"\vUpdateNodes\x126\n" +
+	"\vadded_nodes\x18\x01 \x03(\v2\x15.pomona.v1.LedgerNodeR\n" +
+	"addedNodes\x12(\n" +
+	"\x10drained_node_ids\x18\x02 \x03(\x04R\x0edrainedNodeIds\x12(\n" +
+	"\x10removed_node_ids\x18\x03 \x03(\x04R\x0eremovedNodeIds\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\xd6\x01\n" +
 	"\rCatalogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1d.pomona.state.v1.CreatePolicyR\bpolicies\x128\n" +
@@ -978,54 +1167,55 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
 	(*CatalogResult)(nil),          // 2: pomona.state.v1.CatalogResult
 	(*CreatePolicy)(nil),           // 3: pomona.state.v1.CreatePolicy
-	(*CatalogRecord)(nil),          // 4: pomona.state.v1.CatalogRecord
-	(*RecordManifest)(nil),         // 5: pomona.state.v1.RecordManifest
-	(*PolicyCacheRecord)(nil),      // 6: pomona.state.v1.PolicyCacheRecord
-	(*PlacementCacheRecord)(nil),   // 7: pomona.state.v1.PlacementCacheRecord
-	(*GetPlacement)(nil),           // 8: pomona.state.v1.GetPlacement
-	(*Placement)(nil),              // 9: pomona.state.v1.Placement
-	(*GroupPlacement)(nil),         // 10: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 11: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 12: pomona.state.v1.FinishMove
-	(*v1.UpdateNodesRequest)(nil),  // 13: pomona.v1.UpdateNodesRequest
-	(*v1.ListPoliciesRequest)(nil), // 14: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 15: pomona.v1.Error
-	(*v1.Policy)(nil),              // 16: pomona.v1.Policy
-	(*v1.CreatePolicyRequest)(nil), // 17: pomona.v1.CreatePolicyRequest
+	(*PolicyParameters)(nil),       // 4: pomona.state.v1.PolicyParameters
+	(*UpdateNodes)(nil),            // 5: pomona.state.v1.UpdateNodes
+	(*CatalogRecord)(nil),          // 6: pomona.state.v1.CatalogRecord
+	(*RecordManifest)(nil),         // 7: pomona.state.v1.RecordManifest
+	(*PolicyCacheRecord)(nil),      // 8: pomona.state.v1.PolicyCacheRecord
+	(*PlacementCacheRecord)(nil),   // 9: pomona.state.v1.PlacementCacheRecord
+	(*GetPlacement)(nil),           // 10: pomona.state.v1.GetPlacement
+	(*Placement)(nil),              // 11: pomona.state.v1.Placement
+	(*GroupPlacement)(nil),         // 12: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 13: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 14: pomona.state.v1.FinishMove
+	(*v1.ListPoliciesRequest)(nil), // 15: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 16: pomona.v1.Error
+	(*v1.Policy)(nil),              // 17: pomona.v1.Policy
 	(*v1.LedgerNode)(nil),          // 18: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
-	9,  // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
-	13, // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.v1.UpdateNodesRequest
-	11, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	12, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
-	5,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	14, // 6: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	8,  // 7: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	15, // 8: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	16, // 9: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	9,  // 10: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	17, // 11: pomona.state.v1.CreatePolicy.request:type_name -> pomona.v1.CreatePolicyRequest
-	16, // 12: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	3,  // 13: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	9,  // 14: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	16, // 15: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	9,  // 16: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	18, // 17: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	10, // 18: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	10, // 19: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
+	5,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
+	13, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	14, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	7,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
+	15, // 6: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	10, // 7: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	16, // 8: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	17, // 9: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	11, // 10: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	4,  // 11: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	17, // 12: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	18, // 13: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 14: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	11, // 15: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	17, // 16: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	11, // 17: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	18, // 18: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	12, // 19: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	12, // 20: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1045,13 +1235,17 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogQuery_ListPolicies)(nil),
 		(*CatalogQuery_GetPlacement)(nil),
 	}
+	file_pomona_state_v1_catalog_proto_msgTypes[4].OneofWrappers = []any{
+		(*PolicyParameters_Epsilon)(nil),
+		(*PolicyParameters_CapacityUnits)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

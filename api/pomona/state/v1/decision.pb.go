@@ -225,7 +225,7 @@ func (x *DecisionCommand) GetCreateStudy() *CreateStudy {
 	return nil
 }
 
-func (x *DecisionCommand) GetSetStudyState() *v1.SetStudyStateRequest {
+func (x *DecisionCommand) GetSetStudyState() *SetStudyState {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_SetStudyState); ok {
 			return x.SetStudyState
@@ -243,7 +243,7 @@ func (x *DecisionCommand) GetReleaseModel() *ReleaseModel {
 	return nil
 }
 
-func (x *DecisionCommand) GetFailRound() *v1.FailRoundRequest {
+func (x *DecisionCommand) GetFailRound() *FailRound {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_FailRound); ok {
 			return x.FailRound
@@ -252,7 +252,7 @@ func (x *DecisionCommand) GetFailRound() *v1.FailRoundRequest {
 	return nil
 }
 
-func (x *DecisionCommand) GetPinModel() *v1.PinModelRequest {
+func (x *DecisionCommand) GetPinModel() *PinModel {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_PinModel); ok {
 			return x.PinModel
@@ -306,7 +306,7 @@ type DecisionCommand_CreateStudy struct {
 }
 
 type DecisionCommand_SetStudyState struct {
-	SetStudyState *v1.SetStudyStateRequest `protobuf:"bytes,11,opt,name=set_study_state,json=setStudyState,proto3,oneof"`
+	SetStudyState *SetStudyState `protobuf:"bytes,11,opt,name=set_study_state,json=setStudyState,proto3,oneof"`
 }
 
 type DecisionCommand_ReleaseModel struct {
@@ -314,11 +314,11 @@ type DecisionCommand_ReleaseModel struct {
 }
 
 type DecisionCommand_FailRound struct {
-	FailRound *v1.FailRoundRequest `protobuf:"bytes,13,opt,name=fail_round,json=failRound,proto3,oneof"`
+	FailRound *FailRound `protobuf:"bytes,13,opt,name=fail_round,json=failRound,proto3,oneof"`
 }
 
 type DecisionCommand_PinModel struct {
-	PinModel *v1.PinModelRequest `protobuf:"bytes,14,opt,name=pin_model,json=pinModel,proto3,oneof"`
+	PinModel *PinModel `protobuf:"bytes,14,opt,name=pin_model,json=pinModel,proto3,oneof"`
 }
 
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
@@ -1225,9 +1225,78 @@ func (x *OpenTransaction) GetWallTimeUnixMs() int64 {
 	return 0
 }
 
+// AttemptOpening has the fields of pomona.v1.OpenAttemptRequest.
+type AttemptOpening struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Study         string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Slot          uint64                 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptOpening) Reset() {
+	*x = AttemptOpening{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptOpening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptOpening) ProtoMessage() {}
+
+func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptOpening.ProtoReflect.Descriptor instead.
+func (*AttemptOpening) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AttemptOpening) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *AttemptOpening) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AttemptOpening) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AttemptOpening) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 type OpenAttempt struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Request   *v1.OpenAttemptRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request   *AttemptOpening        `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	CostUnits []uint64               `protobuf:"varint,2,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
 	// By policy ID: the most that the study may spend in all. A policy that the
 	// cost would take past its limit is denied. Empty means no limit.
@@ -1243,7 +1312,7 @@ type OpenAttempt struct {
 
 func (x *OpenAttempt) Reset() {
 	*x = OpenAttempt{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1324,7 @@ func (x *OpenAttempt) String() string {
 func (*OpenAttempt) ProtoMessage() {}
 
 func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,10 +1337,10 @@ func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttempt.ProtoReflect.Descriptor instead.
 func (*OpenAttempt) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *OpenAttempt) GetRequest() *v1.OpenAttemptRequest {
+func (x *OpenAttempt) GetRequest() *AttemptOpening {
 	if x != nil {
 		return x.Request
 	}
@@ -1338,7 +1407,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1419,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1432,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admit) GetSubject() *Subject {
@@ -1419,7 +1488,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1500,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1513,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetSubject() *Subject {
@@ -1505,7 +1574,7 @@ type RoundCommit struct {
 
 func (x *RoundCommit) Reset() {
 	*x = RoundCommit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1586,7 @@ func (x *RoundCommit) String() string {
 func (*RoundCommit) ProtoMessage() {}
 
 func (x *RoundCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1599,7 @@ func (x *RoundCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCommit.ProtoReflect.Descriptor instead.
 func (*RoundCommit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoundCommit) GetCertificate() *v1.SurvivorCertificate {
@@ -1592,7 +1661,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1673,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1686,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -1647,7 +1716,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1728,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1741,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -1706,7 +1775,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1787,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1800,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -1751,7 +1820,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1832,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1845,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -1796,14 +1865,14 @@ func (x *ShardCursor) GetCursor() uint64 {
 type RenewLease struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AggregatorName string                 `protobuf:"bytes,1,opt,name=aggregator_name,json=aggregatorName,proto3" json:"aggregator_name,omitempty"`
-	Request        *v1.RenewLeaseRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Request        *LeaseRenewal          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1884,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1897,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -1838,11 +1907,298 @@ func (x *RenewLease) GetAggregatorName() string {
 	return ""
 }
 
-func (x *RenewLease) GetRequest() *v1.RenewLeaseRequest {
+func (x *RenewLease) GetRequest() *LeaseRenewal {
 	if x != nil {
 		return x.Request
 	}
 	return nil
+}
+
+// LeaseRenewal has the fields of pomona.v1.RenewLeaseRequest.
+type LeaseRenewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DecisionGroup uint32                 `protobuf:"varint,1,opt,name=decision_group,json=decisionGroup,proto3" json:"decision_group,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Mode          v1.LeaseMode           `protobuf:"varint,4,opt,name=mode,proto3,enum=pomona.v1.LeaseMode" json:"mode,omitempty"`
+	OtherLoad     uint64                 `protobuf:"varint,5,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
+	DefersMoves   bool                   `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
+	// This renewal may move here one study that has had no attempt.
+	AcceptsUnstartedStudy bool `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *LeaseRenewal) Reset() {
+	*x = LeaseRenewal{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRenewal) ProtoMessage() {}
+
+func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
+func (*LeaseRenewal) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LeaseRenewal) GetDecisionGroup() uint32 {
+	if x != nil {
+		return x.DecisionGroup
+	}
+	return 0
+}
+
+func (x *LeaseRenewal) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LeaseRenewal) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LeaseRenewal) GetMode() v1.LeaseMode {
+	if x != nil {
+		return x.Mode
+	}
+	return v1.LeaseMode(0)
+}
+
+func (x *LeaseRenewal) GetOtherLoad() uint64 {
+	if x != nil {
+		return x.OtherLoad
+	}
+	return 0
+}
+
+func (x *LeaseRenewal) GetDefersMoves() bool {
+	if x != nil {
+		return x.DefersMoves
+	}
+	return false
+}
+
+func (x *LeaseRenewal) GetAcceptsUnstartedStudy() bool {
+	if x != nil {
+		return x.AcceptsUnstartedStudy
+	}
+	return false
+}
+
+// SetStudyState pauses, resumes or stops a study.
+type SetStudyState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	State v1.StudyState          `protobuf:"varint,2,opt,name=state,proto3,enum=pomona.v1.StudyState" json:"state,omitempty"`
+	// A command that repeats a recent nonzero value has no effect.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStudyState) Reset() {
+	*x = SetStudyState{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStudyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStudyState) ProtoMessage() {}
+
+func (x *SetStudyState) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
+func (*SetStudyState) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetStudyState) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *SetStudyState) GetState() v1.StudyState {
+	if x != nil {
+		return x.State
+	}
+	return v1.StudyState(0)
+}
+
+func (x *SetStudyState) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+// FailRound ends a charged round that cannot be released.
+type FailRound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *v1.AttemptID          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailRound) Reset() {
+	*x = FailRound{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailRound) ProtoMessage() {}
+
+func (x *FailRound) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
+func (*FailRound) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FailRound) GetAttempt() *v1.AttemptID {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *FailRound) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *FailRound) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+// PinModel exempts a version from the study's retention rule, or ends the exemption.
+type PinModel struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Study   string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Pinned  bool                   `protobuf:"varint,3,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// As in SetStudyState.
+	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinModel) Reset() {
+	*x = PinModel{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinModel) ProtoMessage() {}
+
+func (x *PinModel) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
+func (*PinModel) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PinModel) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *PinModel) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PinModel) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
+func (x *PinModel) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 // CreateStudy repeats, as integers, the parts of the specification that the
@@ -1864,7 +2220,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2232,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2245,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -1963,7 +2319,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2331,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2344,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -2052,7 +2408,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2420,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2433,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -2112,7 +2468,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2480,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2493,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -2166,7 +2522,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2534,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2547,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -2211,7 +2567,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2579,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2592,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -2264,7 +2620,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2632,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2645,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -2314,7 +2670,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2682,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2695,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 type DecisionStatistics struct {
@@ -2355,7 +2711,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2723,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2736,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -2435,7 +2791,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2803,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2816,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -2519,7 +2875,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2887,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2900,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -2594,7 +2950,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2962,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2975,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -2658,7 +3014,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +3026,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +3039,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -2747,7 +3103,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3115,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3128,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -2828,7 +3184,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3196,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3209,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -2979,7 +3335,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3347,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3360,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -3032,7 +3388,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xab\a\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xa8\a\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -3046,12 +3402,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vrenew_lease\x18\t \x01(\v2\x1b.pomona.state.v1.RenewLeaseH\x00R\n" +
 	"renewLease\x12A\n" +
 	"\fcreate_study\x18\n" +
-	" \x01(\v2\x1c.pomona.state.v1.CreateStudyH\x00R\vcreateStudy\x12I\n" +
-	"\x0fset_study_state\x18\v \x01(\v2\x1f.pomona.v1.SetStudyStateRequestH\x00R\rsetStudyState\x12D\n" +
-	"\rrelease_model\x18\f \x01(\v2\x1d.pomona.state.v1.ReleaseModelH\x00R\freleaseModel\x12<\n" +
+	" \x01(\v2\x1c.pomona.state.v1.CreateStudyH\x00R\vcreateStudy\x12H\n" +
+	"\x0fset_study_state\x18\v \x01(\v2\x1e.pomona.state.v1.SetStudyStateH\x00R\rsetStudyState\x12D\n" +
+	"\rrelease_model\x18\f \x01(\v2\x1d.pomona.state.v1.ReleaseModelH\x00R\freleaseModel\x12;\n" +
 	"\n" +
-	"fail_round\x18\r \x01(\v2\x1b.pomona.v1.FailRoundRequestH\x00R\tfailRound\x129\n" +
-	"\tpin_model\x18\x0e \x01(\v2\x1a.pomona.v1.PinModelRequestH\x00R\bpinModelB\v\n" +
+	"fail_round\x18\r \x01(\v2\x1a.pomona.state.v1.FailRoundH\x00R\tfailRound\x128\n" +
+	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModelB\v\n" +
 	"\toperation\"\xf6\x06\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
@@ -3125,9 +3481,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12)\n" +
-	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\"\x89\x02\n" +
-	"\vOpenAttempt\x127\n" +
-	"\arequest\x18\x01 \x01(\v2\x1d.pomona.v1.OpenAttemptRequestR\arequest\x12\x1d\n" +
+	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\"{\n" +
+	"\x0eAttemptOpening\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\x8b\x02\n" +
+	"\vOpenAttempt\x129\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.pomona.state.v1.AttemptOpeningR\arequest\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12*\n" +
 	"\x11spend_limit_units\x18\x03 \x03(\x04R\x0fspendLimitUnits\x12\x16\n" +
@@ -3171,11 +3533,35 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\";\n" +
 	"\vShardCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"m\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"n\n" +
 	"\n" +
 	"RenewLease\x12'\n" +
-	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x126\n" +
-	"\arequest\x18\x02 \x01(\v2\x1c.pomona.v1.RenewLeaseRequestR\arequest\"\xac\x02\n" +
+	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\"\x95\x02\n" +
+	"\fLeaseRenewal\x12%\n" +
+	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12(\n" +
+	"\x04mode\x18\x04 \x01(\x0e2\x14.pomona.v1.LeaseModeR\x04mode\x12\x1d\n" +
+	"\n" +
+	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
+	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
+	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\"q\n" +
+	"\rSetStudyState\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"k\n" +
+	"\tFailRound\x12.\n" +
+	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"q\n" +
+	"\bPinModel\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xac\x02\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -3297,7 +3683,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -3310,151 +3696,155 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*Blob)(nil),                         // 8: pomona.state.v1.Blob
 	(*StageChunk)(nil),                   // 9: pomona.state.v1.StageChunk
 	(*OpenTransaction)(nil),              // 10: pomona.state.v1.OpenTransaction
-	(*OpenAttempt)(nil),                  // 11: pomona.state.v1.OpenAttempt
-	(*Admit)(nil),                        // 12: pomona.state.v1.Admit
-	(*Commit)(nil),                       // 13: pomona.state.v1.Commit
-	(*RoundCommit)(nil),                  // 14: pomona.state.v1.RoundCommit
-	(*StagedPackage)(nil),                // 15: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 16: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 17: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 18: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 19: pomona.state.v1.RenewLease
-	(*CreateStudy)(nil),                  // 20: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 21: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 22: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 23: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 24: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 25: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 26: pomona.state.v1.GetCommittedRound
-	(*GetDecisionStatistics)(nil),        // 27: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 28: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 29: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 30: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 31: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 32: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 33: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 34: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 35: pomona.state.v1.ModelRecord
-	(*v1.SetStudyStateRequest)(nil),      // 36: pomona.v1.SetStudyStateRequest
-	(*v1.FailRoundRequest)(nil),          // 37: pomona.v1.FailRoundRequest
-	(*v1.PinModelRequest)(nil),           // 38: pomona.v1.PinModelRequest
-	(*v1.GetStudyRequest)(nil),           // 39: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 40: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 41: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 42: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 43: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 44: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 45: pomona.v1.GetReceiptRequest
-	(*v1.Error)(nil),                     // 46: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 47: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 48: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 49: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 50: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 51: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 52: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 53: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 54: pomona.v1.ListAuditRecordsResponse
-	(*v1.AttemptID)(nil),                 // 55: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 56: pomona.v1.TransactionID
-	(*v1.OpenAttemptRequest)(nil),        // 57: pomona.v1.OpenAttemptRequest
-	(*v1.SurvivorCertificate)(nil),       // 58: pomona.v1.SurvivorCertificate
-	(*v1.RenewLeaseRequest)(nil),         // 59: pomona.v1.RenewLeaseRequest
-	(*v1.Evaluation)(nil),                // 60: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 61: pomona.v1.StageTimings
-	(*Settle)(nil),                       // 62: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 63: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 64: pomona.state.v1.ShardDecision
-	(v1.StudyState)(0),                   // 65: pomona.v1.StudyState
-	(*v1.ModelVersion)(nil),              // 66: pomona.v1.ModelVersion
+	(*AttemptOpening)(nil),               // 11: pomona.state.v1.AttemptOpening
+	(*OpenAttempt)(nil),                  // 12: pomona.state.v1.OpenAttempt
+	(*Admit)(nil),                        // 13: pomona.state.v1.Admit
+	(*Commit)(nil),                       // 14: pomona.state.v1.Commit
+	(*RoundCommit)(nil),                  // 15: pomona.state.v1.RoundCommit
+	(*StagedPackage)(nil),                // 16: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 17: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 18: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 19: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 20: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 21: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 22: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 23: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 24: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 25: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 26: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 27: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 28: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 29: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 30: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 31: pomona.state.v1.GetCommittedRound
+	(*GetDecisionStatistics)(nil),        // 32: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 33: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 34: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 35: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 36: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 37: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 38: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 39: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 40: pomona.state.v1.ModelRecord
+	(*v1.GetStudyRequest)(nil),           // 41: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 42: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 43: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 44: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 45: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 46: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 47: pomona.v1.GetReceiptRequest
+	(*v1.Error)(nil),                     // 48: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 49: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 50: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 51: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 52: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 53: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 54: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 55: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 56: pomona.v1.ListAuditRecordsResponse
+	(*v1.AttemptID)(nil),                 // 57: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 58: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 59: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 60: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 61: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 62: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 63: pomona.v1.StageTimings
+	(*Settle)(nil),                       // 64: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 65: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 66: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 67: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	7,  // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
 	9,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
 	10, // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
-	11, // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
-	12, // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
-	13, // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	16, // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	17, // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	19, // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	20, // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	36, // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.v1.SetStudyStateRequest
-	21, // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	37, // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.v1.FailRoundRequest
-	38, // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.v1.PinModelRequest
+	12, // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
+	13, // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
+	14, // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
+	17, // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	18, // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	20, // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	25, // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	22, // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	26, // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	23, // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	24, // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
 	4,  // 14: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	22, // 15: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	24, // 16: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	39, // 17: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	40, // 18: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	41, // 19: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	42, // 20: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	43, // 21: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	26, // 22: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	27, // 23: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	44, // 24: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	45, // 25: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	46, // 26: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	47, // 27: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	27, // 15: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	29, // 16: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	41, // 17: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	42, // 18: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	43, // 19: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	44, // 20: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	45, // 21: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	31, // 22: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	32, // 23: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	46, // 24: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	47, // 25: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	48, // 26: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	49, // 27: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
 	5,  // 28: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	48, // 29: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	49, // 30: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	23, // 31: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	25, // 32: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	50, // 33: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	51, // 34: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	52, // 35: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	53, // 36: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	28, // 37: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	54, // 38: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	55, // 39: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	56, // 40: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	50, // 29: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	51, // 30: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	28, // 31: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	30, // 32: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	52, // 33: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	53, // 34: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	54, // 35: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	55, // 36: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	33, // 37: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	56, // 38: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	57, // 39: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	58, // 40: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
 	6,  // 41: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
 	8,  // 42: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	56, // 43: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	57, // 44: pomona.state.v1.OpenAttempt.request:type_name -> pomona.v1.OpenAttemptRequest
+	58, // 43: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	11, // 44: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
 	4,  // 45: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
 	6,  // 46: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
 	4,  // 47: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
 	8,  // 48: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	14, // 49: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	58, // 50: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	15, // 49: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	59, // 50: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
 	8,  // 51: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
 	8,  // 52: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	15, // 53: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	16, // 53: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
 	8,  // 54: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
 	8,  // 55: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
 	4,  // 56: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	18, // 57: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	59, // 58: pomona.state.v1.RenewLease.request:type_name -> pomona.v1.RenewLeaseRequest
-	8,  // 59: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	55, // 60: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 61: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,  // 62: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	60, // 63: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	61, // 64: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	0,  // 65: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	18, // 66: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	62, // 67: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	63, // 68: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	18, // 69: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	47, // 70: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,  // 71: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	64, // 72: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,  // 73: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	20, // 74: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	65, // 75: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	14, // 76: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	35, // 77: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,  // 78: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	66, // 79: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,  // 80: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,  // 81: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	19, // 57: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	21, // 58: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	60, // 59: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	61, // 60: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	57, // 61: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,  // 62: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	57, // 63: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,  // 64: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,  // 65: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	62, // 66: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	63, // 67: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	0,  // 68: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	19, // 69: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	64, // 70: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	65, // 71: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	19, // 72: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	49, // 73: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,  // 74: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	66, // 75: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,  // 76: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	25, // 77: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	61, // 78: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	15, // 79: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	40, // 80: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,  // 81: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	67, // 82: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,  // 83: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,  // 84: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -3503,7 +3893,7 @@ func file_pomona_state_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,7 @@ var listQuery = statestore.Marshal(&statev1.CatalogQuery{Operation: &statev1.Cat
 
 func encodeCreation(name string, delta float64, capacityUnits uint64) []byte {
 	return statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_CreatePolicy{CreatePolicy: &statev1.CreatePolicy{
-		Request: &pomonav1.CreatePolicyRequest{Name: name, Delta: delta},
+		Request: &statev1.PolicyParameters{Name: name, Delta: delta},
 		Policy:  &pomonav1.Policy{Name: name, Delta: delta, CapacityUnits: capacityUnits},
 	}}})
 }

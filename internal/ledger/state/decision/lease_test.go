@@ -63,7 +63,7 @@ func (model *leaseModel) renewLeases() (heldCount int) {
 	for _, group := range model.groups {
 		loads := group.sumLoads()
 		for _, incarnation := range model.incarnations {
-			group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{
+			group.renewLease(&statev1.RenewLease{Request: &statev1.LeaseRenewal{
 				Incarnation:           incarnation,
 				OtherLoad:             totals[incarnation] - loads[incarnation],
 				DefersMoves:           movingGroups[incarnation] != group,
@@ -111,7 +111,7 @@ func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
 	convergeTo("start", 5)
 
 	for _, group := range model.groups {
-		group.renewLease(&statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{Incarnation: model.incarnations[0], Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED}})
+		group.renewLease(&statev1.RenewLease{Request: &statev1.LeaseRenewal{Incarnation: model.incarnations[0], Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED}})
 		if unassignedLoad := group.sumLoads()[0]; unassignedLoad > 0 {
 			t.Errorf("group %d has %d studies without an aggregator, expected 0", group.id, unassignedLoad)
 		}

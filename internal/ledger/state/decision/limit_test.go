@@ -53,8 +53,8 @@ func TestPinnedVersionLimit(t *testing.T) {
 	for version := range uint64(MaxPinnedVersionCount) {
 		study.Models = append(study.Models, &statev1.ModelRecord{Metadata: &pomonav1.ModelVersion{Version: version + 1, Pinned: true}})
 	}
-	group.expectRejection(&pomonav1.PinModelRequest{Study: testStudy, Pinned: true}, apierror.InvalidArgument, "limit of 1000 pinned versions")
-	group.mustApply(&pomonav1.PinModelRequest{Study: testStudy, Version: MaxPinnedVersionCount, Pinned: true})
+	group.expectRejection(&statev1.PinModel{Study: testStudy, Pinned: true}, apierror.InvalidArgument, "limit of 1000 pinned versions")
+	group.mustApply(&statev1.PinModel{Study: testStudy, Version: MaxPinnedVersionCount, Pinned: true})
 }
 
 func TestLeaseLimit(t *testing.T) {

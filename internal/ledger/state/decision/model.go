@@ -47,7 +47,7 @@ func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 	study.Models = retained
 }
 
-func (group *Group) pinModel(command *pomonav1.PinModelRequest) *statev1.DecisionResult {
+func (group *Group) pinModel(command *statev1.PinModel) *statev1.DecisionResult {
 	study, model, rejection := group.findModel(command.Study, &command.Version)
 	if rejection != nil {
 		return rejection

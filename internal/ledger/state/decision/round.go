@@ -86,7 +86,7 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 	return result
 }
 
-func (group *Group) failRound(command *pomonav1.FailRoundRequest) *statev1.DecisionResult {
+func (group *Group) failRound(command *statev1.FailRound) *statev1.DecisionResult {
 	study, result := group.findPendingRound(command.Attempt, stateFailed)
 	if result != nil {
 		return result

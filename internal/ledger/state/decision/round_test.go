@@ -29,12 +29,12 @@ func (group *testGroup) addStudy(name string, roundCount uint64) {
 }
 
 func makeRenewal(incarnation uint64, mode pomonav1.LeaseMode) *statev1.RenewLease {
-	return &statev1.RenewLease{AggregatorName: fmt.Sprint("aggregator-", incarnation), Request: &pomonav1.RenewLeaseRequest{Incarnation: incarnation, Mode: mode}}
+	return &statev1.RenewLease{AggregatorName: fmt.Sprint("aggregator-", incarnation), Request: &statev1.LeaseRenewal{Incarnation: incarnation, Mode: mode}}
 }
 
 func makeOpenAttempt(incarnation, requestID uint64) *statev1.OpenAttempt {
 	return &statev1.OpenAttempt{
-		Request:   &pomonav1.OpenAttemptRequest{Study: testStudy, Incarnation: incarnation, RequestId: requestID},
+		Request:   &statev1.AttemptOpening{Study: testStudy, Incarnation: incarnation, RequestId: requestID},
 		CostUnits: []uint64{10, 20}, Shards: []uint32{0, 1}, TimeoutMs: 60_000,
 	}
 }
@@ -121,8 +121,8 @@ func TestOnlyTheLatestAttemptCommits(t *testing.T) {
 
 func TestDelayedRetryDoesNotUndoLaterCall(t *testing.T) {
 	group := newStudyGroup(t, 5)
-	pause, pin := &pomonav1.SetStudyStateRequest{Study: testStudy, State: studyPaused, RequestId: 1}, &pomonav1.PinModelRequest{Study: testStudy, Pinned: true, RequestId: 2}
-	resume, unpin := &pomonav1.SetStudyStateRequest{Study: testStudy, State: studyRunning, RequestId: 3}, &pomonav1.PinModelRequest{Study: testStudy, RequestId: 4}
+	pause, pin := &statev1.SetStudyState{Study: testStudy, State: studyPaused, RequestId: 1}, &statev1.PinModel{Study: testStudy, Pinned: true, RequestId: 2}
+	resume, unpin := &statev1.SetStudyState{Study: testStudy, State: studyRunning, RequestId: 3}, &statev1.PinModel{Study: testStudy, RequestId: 4}
 	for _, command := range []proto.Message{pause, pin, resume, unpin, pause, pin} {
 		group.mustApply(command)
 	}
@@ -159,7 +159,7 @@ func TestLeaseExpiryAbortsAttemptAndFencesItsAggregator(t *testing.T) {
 func TestCommittedRoundOutlivesItsAggregatorAndItsStudy(t *testing.T) {
 	group := newStudyGroup(t, 5)
 	attempt := group.commitRound(1)
-	group.mustApply(&pomonav1.SetStudyStateRequest{Study: testStudy, State: studyStopped})
+	group.mustApply(&statev1.SetStudyState{Study: testStudy, State: studyStopped})
 	group.mustApply(&statev1.AdvanceClock{NowMs: 1 << 30})
 	if studies := group.mustApply(makeRenewal(2, 0)).Studies; len(studies) != 1 || !studies[0].ReleasePending {
 		t.Fatalf("the successor holds %v, expected the pending release", studies)
@@ -171,19 +171,19 @@ func TestCommittedRoundOutlivesItsAggregatorAndItsStudy(t *testing.T) {
 	if study := group.getTestStudy(); study.State != studyStopped || study.LatestVersion != 1 || study.AggregatorName != "" {
 		t.Errorf("the study is %v, expected stopped at version 1 with no aggregator", study)
 	}
-	group.expectRejection(&pomonav1.SetStudyStateRequest{Study: testStudy, State: studyRunning}, apierror.StudyNotRunning, "is stopped")
+	group.expectRejection(&statev1.SetStudyState{Study: testStudy, State: studyRunning}, apierror.StudyNotRunning, "is stopped")
 }
 
 func TestFailedRoundStaysChargedAndPausesTheStudy(t *testing.T) {
 	group := newStudyGroup(t, 5)
 	attempt := group.commitRound(1)
-	group.mustApply(&pomonav1.FailRoundRequest{Attempt: attempt, Reason: "bad shares"})
+	group.mustApply(&statev1.FailRound{Attempt: attempt, Reason: "bad shares"})
 	group.expectState(MakeAttemptSubject(attempt), stateFailed)
 	if study := group.getTestStudy(); study.State != studyPaused || study.LatestVersion != 0 || study.SpentUnits[0] != 10 || group.countStoredChunks() != 1 {
 		t.Errorf("the study is %v with %d chunks, expected it paused and charged with only its initial weights", study, group.countStoredChunks())
 	}
 	group.expectRejection(group.makeRelease(attempt), apierror.Stale, "failed, because bad shares")
-	group.mustApply(&pomonav1.SetStudyStateRequest{Study: testStudy, State: studyRunning})
+	group.mustApply(&statev1.SetStudyState{Study: testStudy, State: studyRunning})
 	if next := group.commitRound(1); next.Round != 2 {
 		t.Errorf("the resumed study charged round %d, expected 2", next.Round)
 	}
@@ -210,7 +210,7 @@ func TestRetentionKeepsLatestAndPinnedVersions(t *testing.T) {
 	for round := uint64(1); round <= 5; round++ {
 		group.mustApply(group.makeRelease(group.commitRound(1)))
 		if round == 2 {
-			group.mustApply(&pomonav1.PinModelRequest{Study: testStudy, Version: 1, Pinned: true})
+			group.mustApply(&statev1.PinModel{Study: testStudy, Version: 1, Pinned: true})
 		}
 	}
 	for version, expectedWeights := range []string{"", "weights 1", "", "", "weights 4", "weights 5"} {
@@ -218,7 +218,7 @@ func TestRetentionKeepsLatestAndPinnedVersions(t *testing.T) {
 			t.Errorf("version %d reads %v, expected %q", version, result, expectedWeights)
 		}
 	}
-	group.mustApply(&pomonav1.PinModelRequest{Study: testStudy, Version: 1})
+	group.mustApply(&statev1.PinModel{Study: testStudy, Version: 1})
 	// Two versions with weights and survivors each, and one optimizer state.
 	if chunkCount := group.countStoredChunks(); chunkCount != 5 {
 		t.Errorf("the store has %d chunks, expected 5", chunkCount)

@@ -51,7 +51,7 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	return group.describeStudies(study)
 }
 
-func (group *Group) setStudyState(command *pomonav1.SetStudyStateRequest) *statev1.DecisionResult {
+func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.DecisionResult {
 	study, rejection := group.findStudy(command.Study)
 	switch {
 	case rejection != nil:

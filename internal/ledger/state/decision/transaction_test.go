@@ -145,7 +145,7 @@ func FuzzApply(f *testing.F) {
 	for _, operation := range []proto.Message{
 		open, makeAdmit(named), makeOpenAttempt(1, 2), makeRenewal(2, 0), &statev1.AdvanceClock{NowMs: 1 << 20},
 		&statev1.Commit{Subject: named, UnchargedPatientSet: makeSet(1)}, &statev1.Abort{Subject: named},
-		&statev1.ReleaseModel{Attempt: attempt}, &pomonav1.FailRoundRequest{Attempt: attempt},
+		&statev1.ReleaseModel{Attempt: attempt}, &statev1.FailRound{Attempt: attempt},
 		&statev1.StageChunk{Blob: &statev1.Blob{Id: 1, SizeBytes: 1}, Data: []byte{1}},
 	} {
 		f.Add(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation))

@@ -32,7 +32,7 @@ func (workload *workload) startResearcher(group uint32) {
 			if !isAccepted(result) {
 				return
 			}
-			change := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_RUNNING, RequestId: workload.makeID()}
+			change := &statev1.SetStudyState{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_RUNNING, RequestId: workload.makeID()}
 			if workload.drawClientFault("study_paused", 0.5) {
 				change.State = pomonav1.StudyState_STUDY_STATE_PAUSED
 			}
@@ -100,7 +100,7 @@ func (aggregator *aggregator) runWhenAwake(step func()) {
 }
 
 func (aggregator *aggregator) renewLease(group uint32) {
-	renewal := &statev1.RenewLease{Request: &pomonav1.RenewLeaseRequest{Incarnation: aggregator.incarnation, Mode: aggregator.mode}}
+	renewal := &statev1.RenewLease{Request: &statev1.LeaseRenewal{Incarnation: aggregator.incarnation, Mode: aggregator.mode}}
 	aggregator.proposeDecision(group, renewal, func(result *statev1.DecisionResult) {
 		now := aggregator.run.GetTime()
 		if len(result.GetStudies()) == 0 || now < aggregator.busyEnds[group] {
@@ -120,7 +120,7 @@ func (aggregator *aggregator) renewLease(group uint32) {
 func (aggregator *aggregator) runAttempt(group uint32) {
 	run := aggregator.run
 	open := &statev1.OpenAttempt{
-		Request:   &pomonav1.OpenAttemptRequest{Study: studyName, Incarnation: aggregator.incarnation, RequestId: aggregator.makeID()},
+		Request:   &statev1.AttemptOpening{Study: studyName, Incarnation: aggregator.incarnation, RequestId: aggregator.makeID()},
 		CostUnits: aggregator.drawCosts(), Shards: allShards, TimeoutMs: attemptTimeoutMs,
 	}
 	aggregator.proposeDecision(group, open, func(opened *statev1.DecisionResult) {
@@ -154,7 +154,7 @@ func (aggregator *aggregator) releaseRound(group uint32, round uint64) {
 		aggregator.run.Fail(aggregator.account.groups[group].study.checkSealedSum(result.CommittedRound))
 		aggregator.runWhenAwake(func() {
 			if aggregator.drawClientFault("unmask_failure", 0.5) {
-				aggregator.proposeDecision(group, &pomonav1.FailRoundRequest{Attempt: result.CommittedRound.Attempt}, ignoreResult)
+				aggregator.proposeDecision(group, &statev1.FailRound{Attempt: result.CommittedRound.Attempt}, ignoreResult)
 			} else {
 				aggregator.releaseModel(group, result.CommittedRound.Attempt)
 			}

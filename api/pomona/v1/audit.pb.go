@@ -31,8 +31,8 @@ type AuditRecord struct {
 	// Empty for the first record.
 	PreviousSha256 []byte   `protobuf:"bytes,2,opt,name=previous_sha256,json=previousSha256,proto3" json:"previous_sha256,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// Hashes of the requests that opened and committed it, by which retries are
-	// recognized.
+	// Salted hashes of the requests that opened and committed it, by which
+	// retries are recognized.
 	RequestDigest []byte `protobuf:"bytes,4,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	CommitDigest  []byte `protobuf:"bytes,5,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -173,10 +173,15 @@ type AuditHead struct {
 	DecisionGroupCount uint32                 `protobuf:"varint,2,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
 	RecordCount        uint64                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// The hash of the last record.
-	LastSha256    []byte       `protobuf:"bytes,4,opt,name=last_sha256,json=lastSha256,proto3" json:"last_sha256,omitempty"`
-	Attestation   *Attestation `protobuf:"bytes,5,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSha256  []byte       `protobuf:"bytes,4,opt,name=last_sha256,json=lastSha256,proto3" json:"last_sha256,omitempty"`
+	Attestation *Attestation `protobuf:"bytes,5,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The number of leading records that the caller may not read, because their
+	// digests have no salt. Zero for an auditor.
+	RestrictedCount uint64 `protobuf:"varint,6,opt,name=restricted_count,json=restrictedCount,proto3" json:"restricted_count,omitempty"`
+	// The hash of the last of those records.
+	LastRestrictedSha256 []byte `protobuf:"bytes,7,opt,name=last_restricted_sha256,json=lastRestrictedSha256,proto3" json:"last_restricted_sha256,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AuditHead) Reset() {
@@ -240,6 +245,20 @@ func (x *AuditHead) GetLastSha256() []byte {
 func (x *AuditHead) GetAttestation() *Attestation {
 	if x != nil {
 		return x.Attestation
+	}
+	return nil
+}
+
+func (x *AuditHead) GetRestrictedCount() uint64 {
+	if x != nil {
+		return x.RestrictedCount
+	}
+	return 0
+}
+
+func (x *AuditHead) GetLastRestrictedSha256() []byte {
+	if x != nil {
+		return x.LastRestrictedSha256
 	}
 	return nil
 }
@@ -462,9 +481,18 @@ func (x *Receipt) GetAttestation() *Attestation {
 type ListAuditRecordsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DecisionGroup uint32                 `protobuf:"varint,1,opt,name=decision_group,json=decisionGroup,proto3" json:"decision_group,omitempty"`
-	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// A position below the head's restricted_count is PERMISSION_DENIED, unless
+	// skip_restricted is set.
+	FirstPosition uint64 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// Zero, or more than 2,000, means 2,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Starts at the head's restricted_count, if first_position is below it.
+	SkipRestricted bool `protobuf:"varint,4,opt,name=skip_restricted,json=skipRestricted,proto3" json:"skip_restricted,omitempty"`
+	// Optional. The call is a CONFLICT if the record before first_position has
+	// another hash, also if that record is restricted.
+	ExpectedPreviousSha256 []byte `protobuf:"bytes,5,opt,name=expected_previous_sha256,json=expectedPreviousSha256,proto3" json:"expected_previous_sha256,omitempty"`
+	// For auditors.
+	IncludeSalts  bool `protobuf:"varint,6,opt,name=include_salts,json=includeSalts,proto3" json:"include_salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,12 +548,35 @@ func (x *ListAuditRecordsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListAuditRecordsRequest) GetSkipRestricted() bool {
+	if x != nil {
+		return x.SkipRestricted
+	}
+	return false
+}
+
+func (x *ListAuditRecordsRequest) GetExpectedPreviousSha256() []byte {
+	if x != nil {
+		return x.ExpectedPreviousSha256
+	}
+	return nil
+}
+
+func (x *ListAuditRecordsRequest) GetIncludeSalts() bool {
+	if x != nil {
+		return x.IncludeSalts
+	}
+	return false
+}
+
 type ListAuditRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Serialized AuditRecords, as they are stored and hashed.
 	Records [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Of the whole log, at the time of the call.
-	Head          *AuditHead `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Head *AuditHead `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	// With include_salts: the salt of each record's attempt or transaction.
+	Salts         [][]byte `protobuf:"bytes,3,rep,name=salts,proto3" json:"salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +621,13 @@ func (x *ListAuditRecordsResponse) GetRecords() [][]byte {
 func (x *ListAuditRecordsResponse) GetHead() *AuditHead {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+func (x *ListAuditRecordsResponse) GetSalts() [][]byte {
+	if x != nil {
+		return x.Salts
 	}
 	return nil
 }
@@ -686,14 +744,16 @@ const file_pomona_v1_audit_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe2\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc3\x02\n" +
 	"\tAuditHead\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x120\n" +
 	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12\x1f\n" +
 	"\vlast_sha256\x18\x04 \x01(\fR\n" +
 	"lastSha256\x128\n" +
-	"\vattestation\x18\x05 \x01(\v2\x16.pomona.v1.AttestationR\vattestation\"\xb3\x01\n" +
+	"\vattestation\x18\x05 \x01(\v2\x16.pomona.v1.AttestationR\vattestation\x12)\n" +
+	"\x10restricted_count\x18\x06 \x01(\x04R\x0frestrictedCount\x124\n" +
+	"\x16last_restricted_sha256\x18\a \x01(\fR\x14lastRestrictedSha256\"\xb3\x01\n" +
 	"\tAuditLine\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12*\n" +
 	"\x04head\x18\x02 \x01(\v2\x14.pomona.v1.AuditHeadH\x00R\x04head\x120\n" +
@@ -709,14 +769,18 @@ const file_pomona_v1_audit_proto_rawDesc = "" +
 	"\x0edecision_group\x18\x06 \x01(\rR\rdecisionGroup\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12#\n" +
 	"\rrecord_sha256\x18\b \x01(\fR\frecordSha256\x128\n" +
-	"\vattestation\x18\t \x01(\v2\x16.pomona.v1.AttestationR\vattestation\"}\n" +
+	"\vattestation\x18\t \x01(\v2\x16.pomona.v1.AttestationR\vattestation\"\x85\x02\n" +
 	"\x17ListAuditRecordsRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"^\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12'\n" +
+	"\x0fskip_restricted\x18\x04 \x01(\bR\x0eskipRestricted\x128\n" +
+	"\x18expected_previous_sha256\x18\x05 \x01(\fR\x16expectedPreviousSha256\x12#\n" +
+	"\rinclude_salts\x18\x06 \x01(\bR\fincludeSalts\"t\n" +
 	"\x18ListAuditRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12(\n" +
-	"\x04head\x18\x02 \x01(\v2\x14.pomona.v1.AuditHeadR\x04head\"C\n" +
+	"\x04head\x18\x02 \x01(\v2\x14.pomona.v1.AuditHeadR\x04head\x12\x14\n" +
+	"\x05salts\x18\x03 \x03(\fR\x05salts\"C\n" +
 	"\x11GetReceiptRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"B\n" +

@@ -875,7 +875,8 @@ type Statement struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	PriorSpendUnits        uint64                 `protobuf:"varint,1,opt,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	DirectTransactionUnits uint64                 `protobuf:"varint,2,opt,name=direct_transaction_units,json=directTransactionUnits,proto3" json:"direct_transaction_units,omitempty"`
-	// In order of name.
+	// For an auditor, each study in order of name. Any other caller gets at most
+	// one element, with the total of all studies and no name or round_count.
 	Studies       []*StudySpend `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

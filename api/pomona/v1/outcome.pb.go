@@ -231,7 +231,7 @@ type Outcome struct {
 	// By policy ID: reserved until the commit, and actual from then on. Zero
 	// means that the policy's patients are denied.
 	CostUnits []uint64 `protobuf:"varint,10,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
-	// SHA-256 over the admitted and uncharged sets of every shard.
+	// A salted SHA-256 over the admitted and uncharged sets of every shard.
 	ChargesSha256 []byte `protobuf:"bytes,11,opt,name=charges_sha256,json=chargesSha256,proto3" json:"charges_sha256,omitempty"`
 	// For a committed round: what the trustees signed, and their signatures.
 	Certificate       *SurvivorCertificate `protobuf:"bytes,12,opt,name=certificate,proto3" json:"certificate,omitempty"`

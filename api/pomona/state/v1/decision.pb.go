@@ -93,6 +93,7 @@ type DecisionCommand struct {
 	//	*DecisionCommand_ReleaseModel
 	//	*DecisionCommand_FailRound
 	//	*DecisionCommand_PinModel
+	//	*DecisionCommand_SetSaltKey
 	Operation     isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,6 +262,15 @@ func (x *DecisionCommand) GetPinModel() *PinModel {
 	return nil
 }
 
+func (x *DecisionCommand) GetSetSaltKey() *SetSaltKey {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_SetSaltKey); ok {
+			return x.SetSaltKey
+		}
+	}
+	return nil
+}
+
 type isDecisionCommand_Operation interface {
 	isDecisionCommand_Operation()
 }
@@ -321,6 +331,10 @@ type DecisionCommand_PinModel struct {
 	PinModel *PinModel `protobuf:"bytes,14,opt,name=pin_model,json=pinModel,proto3,oneof"`
 }
 
+type DecisionCommand_SetSaltKey struct {
+	SetSaltKey *SetSaltKey `protobuf:"bytes,30,opt,name=set_salt_key,json=setSaltKey,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -349,6 +363,8 @@ func (*DecisionCommand_FailRound) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_PinModel) isDecisionCommand_Operation() {}
 
+func (*DecisionCommand_SetSaltKey) isDecisionCommand_Operation() {}
+
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -365,6 +381,8 @@ type DecisionQuery struct {
 	//	*DecisionQuery_GetStatistics
 	//	*DecisionQuery_ListAuditRecords
 	//	*DecisionQuery_GetReleaseRecord
+	//	*DecisionQuery_ListAccessRecords
+	//	*DecisionQuery_ListUnrestrictedRecords
 	Operation     isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -515,6 +533,24 @@ func (x *DecisionQuery) GetGetReleaseRecord() *v1.GetReceiptRequest {
 	return nil
 }
 
+func (x *DecisionQuery) GetListAccessRecords() *ListAccessRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ListAccessRecords); ok {
+			return x.ListAccessRecords
+		}
+	}
+	return nil
+}
+
+func (x *DecisionQuery) GetListUnrestrictedRecords() *ListUnrestrictedRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ListUnrestrictedRecords); ok {
+			return x.ListUnrestrictedRecords
+		}
+	}
+	return nil
+}
+
 type isDecisionQuery_Operation interface {
 	isDecisionQuery_Operation()
 }
@@ -569,6 +605,15 @@ type DecisionQuery_GetReleaseRecord struct {
 	GetReleaseRecord *v1.GetReceiptRequest `protobuf:"bytes,12,opt,name=get_release_record,json=getReleaseRecord,proto3,oneof"`
 }
 
+type DecisionQuery_ListAccessRecords struct {
+	ListAccessRecords *ListAccessRecords `protobuf:"bytes,30,opt,name=list_access_records,json=listAccessRecords,proto3,oneof"`
+}
+
+type DecisionQuery_ListUnrestrictedRecords struct {
+	// Like list_audit_records, for a caller who is not an auditor.
+	ListUnrestrictedRecords *ListUnrestrictedRecords `protobuf:"bytes,31,opt,name=list_unrestricted_records,json=listUnrestrictedRecords,proto3,oneof"`
+}
+
 func (*DecisionQuery_GetOutcome) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ResolveHolds) isDecisionQuery_Operation() {}
@@ -592,6 +637,10 @@ func (*DecisionQuery_GetStatistics) isDecisionQuery_Operation() {}
 func (*DecisionQuery_ListAuditRecords) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_GetReleaseRecord) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ListAccessRecords) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ListUnrestrictedRecords) isDecisionQuery_Operation() {}
 
 // DecisionResult answers a command or a query.
 type DecisionResult struct {
@@ -624,7 +673,8 @@ type DecisionResult struct {
 	LeaseDeclined bool   `protobuf:"varint,15,opt,name=lease_declined,json=leaseDeclined,proto3" json:"lease_declined,omitempty"`
 	// For the final Admit, in place of reservation: the admitted set is exactly
 	// the answers of answered_shards.
-	AdmittedAsAnswered bool `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
+	AdmittedAsAnswered bool                          `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
+	AccessRecords      *v1.ListAccessRecordsResponse `protobuf:"bytes,30,opt,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -769,6 +819,13 @@ func (x *DecisionResult) GetAdmittedAsAnswered() bool {
 		return x.AdmittedAsAnswered
 	}
 	return false
+}
+
+func (x *DecisionResult) GetAccessRecords() *v1.ListAccessRecordsResponse {
+	if x != nil {
+		return x.AccessRecords
+	}
+	return nil
 }
 
 // Subject is what a transaction is for.
@@ -1149,8 +1206,10 @@ type OpenTransaction struct {
 	Shards         []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	TimeoutMs      uint64   `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	WallTimeUnixMs int64    `protobuf:"varint,6,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller's principal, for the access log.
+	Actor         string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenTransaction) Reset() {
@@ -1223,6 +1282,13 @@ func (x *OpenTransaction) GetWallTimeUnixMs() int64 {
 		return x.WallTimeUnixMs
 	}
 	return 0
+}
+
+func (x *OpenTransaction) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 // AttemptOpening has the fields of pomona.v1.OpenAttemptRequest.
@@ -1481,9 +1547,12 @@ type Commit struct {
 	UnchargedPatientSet       []byte `protobuf:"bytes,4,opt,name=uncharged_patient_set,json=unchargedPatientSet,proto3" json:"uncharged_patient_set,omitempty"`
 	StagedUnchargedPatientSet *Blob  `protobuf:"bytes,5,opt,name=staged_uncharged_patient_set,json=stagedUnchargedPatientSet,proto3" json:"staged_uncharged_patient_set,omitempty"`
 	// Required for an attempt.
-	Round         *RoundCommit `protobuf:"bytes,6,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round *RoundCommit `protobuf:"bytes,6,opt,name=round,proto3" json:"round,omitempty"`
+	// For a direct transaction's access record.
+	Actor          string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1556,6 +1625,20 @@ func (x *Commit) GetRound() *RoundCommit {
 		return x.Round
 	}
 	return nil
+}
+
+func (x *Commit) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Commit) GetWallTimeUnixMs() int64 {
+	if x != nil {
+		return x.WallTimeUnixMs
+	}
+	return 0
 }
 
 type RoundCommit struct {
@@ -1706,12 +1789,15 @@ func (x *StagedPackage) GetPackage() *Blob {
 // Abort ends an undecided transaction. It succeeds without effect on one that
 // already ended with no charge, and is stale for one that was charged.
 type Abort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail  string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For a direct transaction's access record.
+	Actor          string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Abort) Reset() {
@@ -1763,6 +1849,20 @@ func (x *Abort) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Abort) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Abort) GetWallTimeUnixMs() int64 {
+	if x != nil {
+		return x.WallTimeUnixMs
+	}
+	return 0
 }
 
 // ConfirmSettlement discards the decisions that shards have applied.
@@ -2662,6 +2762,97 @@ func (x *GetCommittedRound) GetTrustee() string {
 	return ""
 }
 
+// SetSaltKey gives the group the secret from which it derives the salts of its
+// audit records. Only the first such command has an effect.
+type SetSaltKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSaltKey) Reset() {
+	*x = SetSaltKey{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSaltKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSaltKey) ProtoMessage() {}
+
+func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
+func (*SetSaltKey) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SetSaltKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type ListUnrestrictedRecords struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Request       *v1.ListAuditRecordsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnrestrictedRecords) Reset() {
+	*x = ListUnrestrictedRecords{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnrestrictedRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnrestrictedRecords) ProtoMessage() {}
+
+func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
+func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type GetDecisionStatistics struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2670,7 +2861,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2873,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2886,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 type DecisionStatistics struct {
@@ -2711,7 +2902,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2914,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2927,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -2784,14 +2975,15 @@ type DecisionGroupRecord struct {
 	Cursors       []*ShardCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	HistoryLength uint64         `protobuf:"varint,5,opt,name=history_length,json=historyLength,proto3" json:"history_length,omitempty"`
 	// SHA-256 of the last stored AuditRecord.
-	HistoryHeadSha256 []byte `protobuf:"bytes,6,opt,name=history_head_sha256,json=historyHeadSha256,proto3" json:"history_head_sha256,omitempty"`
+	HistoryHeadSha256 []byte      `protobuf:"bytes,6,opt,name=history_head_sha256,json=historyHeadSha256,proto3" json:"history_head_sha256,omitempty"`
+	Salt              *SaltRecord `protobuf:"bytes,30,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2995,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +3008,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -2861,6 +3053,13 @@ func (x *DecisionGroupRecord) GetHistoryHeadSha256() []byte {
 	return nil
 }
 
+func (x *DecisionGroupRecord) GetSalt() *SaltRecord {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
 // TransactionRecord is an undecided transaction.
 type TransactionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2869,13 +3068,15 @@ type TransactionRecord struct {
 	RequestDigest []byte                 `protobuf:"bytes,3,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	OpenMs        uint64                 `protobuf:"varint,4,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
 	DeadlineMs    uint64                 `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The principal that opened a direct transaction.
+	Actor         string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3088,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3101,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -2938,6 +3139,13 @@ func (x *TransactionRecord) GetDeadlineMs() uint64 {
 	return 0
 }
 
+func (x *TransactionRecord) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 // QueuedDecisionRecord is a decision that its shard has not confirmed.
 type QueuedDecisionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2950,7 +3158,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3170,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3183,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -3014,7 +3222,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3234,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3247,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -3103,7 +3311,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3323,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3336,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -3184,7 +3392,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3404,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3417,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -3335,7 +3543,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3555,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3568,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -3384,11 +3592,163 @@ func (x *ModelRecord) GetSurvivors() *Blob {
 	return nil
 }
 
+// SaltRecord describes how a decision group salts its audit records.
+type SaltRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No query returns it.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The history's length when the key was set.
+	UnsaltedCount uint64 `protobuf:"varint,2,opt,name=unsalted_count,json=unsaltedCount,proto3" json:"unsalted_count,omitempty"`
+	// Only auditors read the records before this position.
+	RestrictedCount uint64 `protobuf:"varint,3,opt,name=restricted_count,json=restrictedCount,proto3" json:"restricted_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SaltRecord) Reset() {
+	*x = SaltRecord{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaltRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaltRecord) ProtoMessage() {}
+
+func (x *SaltRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
+func (*SaltRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SaltRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SaltRecord) GetUnsaltedCount() uint64 {
+	if x != nil {
+		return x.UnsaltedCount
+	}
+	return 0
+}
+
+func (x *SaltRecord) GetRestrictedCount() uint64 {
+	if x != nil {
+		return x.RestrictedCount
+	}
+	return 0
+}
+
+// TransactionAccessRecord is what the access log adds to the audit record of a
+// decided direct transaction.
+type TransactionAccessRecord struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	HistoryPosition     uint64                 `protobuf:"varint,1,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
+	Actor               string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	AdmittedPatientSet  []byte                 `protobuf:"bytes,3,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
+	UnchargedPatientSet []byte                 `protobuf:"bytes,4,opt,name=uncharged_patient_set,json=unchargedPatientSet,proto3" json:"uncharged_patient_set,omitempty"`
+	// Empty if it equals actor.
+	EndActor string `protobuf:"bytes,5,opt,name=end_actor,json=endActor,proto3" json:"end_actor,omitempty"`
+	// Zero if the transaction expired.
+	EndTimeUnixMs int64 `protobuf:"varint,6,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionAccessRecord) Reset() {
+	*x = TransactionAccessRecord{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionAccessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionAccessRecord) ProtoMessage() {}
+
+func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
+func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
+	if x != nil {
+		return x.HistoryPosition
+	}
+	return 0
+}
+
+func (x *TransactionAccessRecord) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *TransactionAccessRecord) GetAdmittedPatientSet() []byte {
+	if x != nil {
+		return x.AdmittedPatientSet
+	}
+	return nil
+}
+
+func (x *TransactionAccessRecord) GetUnchargedPatientSet() []byte {
+	if x != nil {
+		return x.UnchargedPatientSet
+	}
+	return nil
+}
+
+func (x *TransactionAccessRecord) GetEndActor() string {
+	if x != nil {
+		return x.EndActor
+	}
+	return ""
+}
+
+func (x *TransactionAccessRecord) GetEndTimeUnixMs() int64 {
+	if x != nil {
+		return x.EndTimeUnixMs
+	}
+	return 0
+}
+
 var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xa8\a\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xe9\a\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -3407,8 +3767,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\rrelease_model\x18\f \x01(\v2\x1d.pomona.state.v1.ReleaseModelH\x00R\freleaseModel\x12;\n" +
 	"\n" +
 	"fail_round\x18\r \x01(\v2\x1a.pomona.state.v1.FailRoundH\x00R\tfailRound\x128\n" +
-	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModelB\v\n" +
-	"\toperation\"\xf6\x06\n" +
+	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModel\x12?\n" +
+	"\fset_salt_key\x18\x1e \x01(\v2\x1b.pomona.state.v1.SetSaltKeyH\x00R\n" +
+	"setSaltKeyB\v\n" +
+	"\toperation\"\xb4\b\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -3424,8 +3786,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0eget_statistics\x18\n" +
 	" \x01(\v2&.pomona.state.v1.GetDecisionStatisticsH\x00R\rgetStatistics\x12R\n" +
 	"\x12list_audit_records\x18\v \x01(\v2\".pomona.v1.ListAuditRecordsRequestH\x00R\x10listAuditRecords\x12L\n" +
-	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecordB\v\n" +
-	"\toperation\"\x98\a\n" +
+	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecord\x12T\n" +
+	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x12f\n" +
+	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecordsB\v\n" +
+	"\toperation\"\xe5\a\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -3446,7 +3810,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"lease_load\x18\x0e \x01(\x04R\tleaseLoad\x12%\n" +
 	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x120\n" +
-	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\"\x81\x01\n" +
+	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\x12K\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -3472,7 +3837,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe3\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf9\x01\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -3481,7 +3846,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12)\n" +
-	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\"{\n" +
+	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\x12\x14\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\"{\n" +
 	"\x0eAttemptOpening\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3504,7 +3870,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12\x1f\n" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
 	"namedCount\x12'\n" +
-	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\"\xc2\x02\n" +
+	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\"\x83\x03\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -3512,7 +3878,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"cost_units\x18\x03 \x03(\x04R\tcostUnits\x122\n" +
 	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12V\n" +
 	"\x1cstaged_uncharged_patient_set\x18\x05 \x01(\v2\x15.pomona.state.v1.BlobR\x19stagedUnchargedPatientSet\x122\n" +
-	"\x05round\x18\x06 \x01(\v2\x1c.pomona.state.v1.RoundCommitR\x05round\"\x8f\x03\n" +
+	"\x05round\x18\x06 \x01(\v2\x1c.pomona.state.v1.RoundCommitR\x05round\x12\x14\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
+	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\"\x8f\x03\n" +
 	"\vRoundCommit\x12@\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x124\n" +
 	"\n" +
@@ -3524,11 +3892,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0esurvivor_count\x18\a \x01(\rR\rsurvivorCount\"Z\n" +
 	"\rStagedPackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12/\n" +
-	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"k\n" +
+	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"\xac\x01\n" +
 	"\x05Abort\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"K\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
+	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\"K\n" +
 	"\x11ConfirmSettlement\x126\n" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\";\n" +
 	"\vShardCursor\x12\x14\n" +
@@ -3598,28 +3968,35 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x06settle\x18\x02 \x01(\v2\x17.pomona.state.v1.SettleR\x06settle\"l\n" +
 	"\x11GetCommittedRound\x12=\n" +
 	"\arequest\x18\x01 \x01(\v2#.pomona.v1.GetCommittedRoundRequestR\arequest\x12\x18\n" +
-	"\atrustee\x18\x02 \x01(\tR\atrustee\"\x17\n" +
+	"\atrustee\x18\x02 \x01(\tR\atrustee\"\x1e\n" +
+	"\n" +
+	"SetSaltKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"W\n" +
+	"\x17ListUnrestrictedRecords\x12<\n" +
+	"\arequest\x18\x01 \x01(\v2\".pomona.v1.ListAuditRecordsRequestR\arequest\"\x17\n" +
 	"\x15GetDecisionStatistics\"\xe7\x01\n" +
 	"\x12DecisionStatistics\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x04R\x05nowMs\x12'\n" +
 	"\x0fundecided_count\x18\x02 \x01(\x04R\x0eundecidedCount\x125\n" +
 	"\x17oldest_undecided_age_ms\x18\x03 \x01(\x04R\x14oldestUndecidedAgeMs\x128\n" +
 	"\x18unsettled_decision_count\x18\x04 \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
-	"\vaggregators\x18\x05 \x03(\tR\vaggregators\"\x87\x02\n" +
+	"\vaggregators\x18\x05 \x03(\tR\vaggregators\"\xb8\x02\n" +
 	"\x13DecisionGroupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x04R\x05nowMs\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x126\n" +
 	"\acursors\x18\x04 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\x12%\n" +
 	"\x0ehistory_length\x18\x05 \x01(\x04R\rhistoryLength\x12.\n" +
-	"\x13history_head_sha256\x18\x06 \x01(\fR\x11historyHeadSha256\"\xe2\x01\n" +
+	"\x13history_head_sha256\x18\x06 \x01(\fR\x11historyHeadSha256\x12/\n" +
+	"\x04salt\x18\x1e \x01(\v2\x1b.pomona.state.v1.SaltRecordR\x04salt\"\xf8\x01\n" +
 	"\x11TransactionRecord\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
 	"\vreservation\x18\x02 \x01(\v2\x1c.pomona.state.v1.ReservationR\vreservation\x12%\n" +
 	"\x0erequest_digest\x18\x03 \x01(\fR\rrequestDigest\x12\x17\n" +
 	"\aopen_ms\x18\x04 \x01(\x04R\x06openMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x04R\n" +
-	"deadlineMs\"\x84\x01\n" +
+	"deadlineMs\x12\x14\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\"\x84\x01\n" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
@@ -3663,7 +4040,19 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
-	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors*q\n" +
+	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\"p\n" +
+	"\n" +
+	"SaltRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
+	"\x0eunsalted_count\x18\x02 \x01(\x04R\runsaltedCount\x12)\n" +
+	"\x10restricted_count\x18\x03 \x01(\x04R\x0frestrictedCount\"\x86\x02\n" +
+	"\x17TransactionAccessRecord\x12)\n" +
+	"\x10history_position\x18\x01 \x01(\x04R\x0fhistoryPosition\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x120\n" +
+	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\x122\n" +
+	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
+	"\tend_actor\x18\x05 \x01(\tR\bendActor\x12'\n" +
+	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs*q\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLD_STATE_UNDECIDED\x10\x01\x12\x16\n" +
@@ -3683,7 +4072,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -3717,42 +4106,48 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*GetSettlements)(nil),               // 29: pomona.state.v1.GetSettlements
 	(*Settlement)(nil),                   // 30: pomona.state.v1.Settlement
 	(*GetCommittedRound)(nil),            // 31: pomona.state.v1.GetCommittedRound
-	(*GetDecisionStatistics)(nil),        // 32: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 33: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 34: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 35: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 36: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 37: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 38: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 39: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 40: pomona.state.v1.ModelRecord
-	(*v1.GetStudyRequest)(nil),           // 41: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 42: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 43: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 44: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 45: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 46: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 47: pomona.v1.GetReceiptRequest
-	(*v1.Error)(nil),                     // 48: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 49: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 50: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 51: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 52: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 53: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 54: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 55: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 56: pomona.v1.ListAuditRecordsResponse
-	(*v1.AttemptID)(nil),                 // 57: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 58: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 59: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 60: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 61: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 62: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 63: pomona.v1.StageTimings
-	(*Settle)(nil),                       // 64: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 65: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 66: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 67: pomona.v1.ModelVersion
+	(*SetSaltKey)(nil),                   // 32: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 33: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 34: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 35: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 36: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 37: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 38: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 39: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 40: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 41: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 42: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 43: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 44: pomona.state.v1.TransactionAccessRecord
+	(*v1.GetStudyRequest)(nil),           // 45: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 46: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 47: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 48: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 49: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 50: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 51: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 52: pomona.state.v1.ListAccessRecords
+	(*v1.Error)(nil),                     // 53: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 54: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 55: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 56: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 57: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 58: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 59: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 60: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 61: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 62: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 63: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 64: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 65: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 66: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 67: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 68: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 69: pomona.v1.StageTimings
+	(*Settle)(nil),                       // 70: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 71: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 72: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 73: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	7,  // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -3769,82 +4164,88 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	26, // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
 	23, // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
 	24, // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	4,  // 14: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	27, // 15: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	29, // 16: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	41, // 17: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	42, // 18: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	43, // 19: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	44, // 20: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	45, // 21: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	31, // 22: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	32, // 23: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	46, // 24: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	47, // 25: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	48, // 26: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	49, // 27: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	5,  // 28: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	50, // 29: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	51, // 30: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	28, // 31: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	30, // 32: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	52, // 33: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	53, // 34: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	54, // 35: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	55, // 36: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	33, // 37: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	56, // 38: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	57, // 39: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	58, // 40: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	6,  // 41: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,  // 42: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	58, // 43: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	11, // 44: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	4,  // 45: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	6,  // 46: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	4,  // 47: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	8,  // 48: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	15, // 49: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	59, // 50: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,  // 51: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,  // 52: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	16, // 53: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,  // 54: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,  // 55: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,  // 56: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	19, // 57: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	21, // 58: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	60, // 59: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	61, // 60: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	57, // 61: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 62: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	57, // 63: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 64: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,  // 65: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	62, // 66: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	63, // 67: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	0,  // 68: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	19, // 69: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	64, // 70: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	65, // 71: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	19, // 72: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	49, // 73: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,  // 74: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	66, // 75: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,  // 76: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	25, // 77: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	61, // 78: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	15, // 79: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	40, // 80: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,  // 81: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	67, // 82: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,  // 83: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,  // 84: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	32, // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	4,  // 15: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	27, // 16: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	29, // 17: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	45, // 18: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	46, // 19: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	47, // 20: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	48, // 21: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	49, // 22: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	31, // 23: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	34, // 24: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	50, // 25: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	51, // 26: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	52, // 27: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	33, // 28: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	53, // 29: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	54, // 30: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	5,  // 31: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	55, // 32: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	56, // 33: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	28, // 34: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	30, // 35: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	57, // 36: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	58, // 37: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	59, // 38: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	60, // 39: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	35, // 40: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	61, // 41: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	62, // 42: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	63, // 43: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	64, // 44: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	6,  // 45: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,  // 46: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	64, // 47: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	11, // 48: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	4,  // 49: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	6,  // 50: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	4,  // 51: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	8,  // 52: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	15, // 53: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	65, // 54: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	8,  // 55: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	8,  // 56: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	16, // 57: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	8,  // 58: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	8,  // 59: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	4,  // 60: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	19, // 61: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	21, // 62: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	66, // 63: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	67, // 64: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	63, // 65: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,  // 66: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	63, // 67: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,  // 68: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,  // 69: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	68, // 70: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	69, // 71: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	0,  // 72: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	19, // 73: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	70, // 74: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	71, // 75: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	50, // 76: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	19, // 77: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	43, // 78: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	54, // 79: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,  // 80: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	72, // 81: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,  // 82: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	25, // 83: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	67, // 84: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	15, // 85: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	42, // 86: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,  // 87: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	73, // 88: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,  // 89: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,  // 90: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -3868,6 +4269,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_ReleaseModel)(nil),
 		(*DecisionCommand_FailRound)(nil),
 		(*DecisionCommand_PinModel)(nil),
+		(*DecisionCommand_SetSaltKey)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -3882,6 +4284,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_GetStatistics)(nil),
 		(*DecisionQuery_ListAuditRecords)(nil),
 		(*DecisionQuery_GetReleaseRecord)(nil),
+		(*DecisionQuery_ListAccessRecords)(nil),
+		(*DecisionQuery_ListUnrestrictedRecords)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[3].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),
@@ -3893,7 +4297,7 @@ func file_pomona_state_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ type ShardCommand struct {
 	//	*ShardCommand_WithdrawConsent
 	//	*ShardCommand_Reserve
 	//	*ShardCommand_Settle
+	//	*ShardCommand_RecordStatementRead
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *ShardCommand) GetSettle() *Settle {
 	return nil
 }
 
+func (x *ShardCommand) GetRecordStatementRead() *RecordStatementRead {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_RecordStatementRead); ok {
+			return x.RecordStatementRead
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -128,6 +138,10 @@ type ShardCommand_Settle struct {
 	Settle *Settle `protobuf:"bytes,4,opt,name=settle,proto3,oneof"`
 }
 
+type ShardCommand_RecordStatementRead struct {
+	RecordStatementRead *RecordStatementRead `protobuf:"bytes,30,opt,name=record_statement_read,json=recordStatementRead,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -135,6 +149,8 @@ func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
 func (*ShardCommand_Reserve) isShardCommand_Operation() {}
 
 func (*ShardCommand_Settle) isShardCommand_Operation() {}
+
+func (*ShardCommand_RecordStatementRead) isShardCommand_Operation() {}
 
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -146,6 +162,7 @@ type ShardQuery struct {
 	//	*ShardQuery_GetEnrollment
 	//	*ShardQuery_GetStatistics
 	//	*ShardQuery_GetAllowanceHistogram
+	//	*ShardQuery_ListAccessRecords
 	Operation     isShardQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +259,15 @@ func (x *ShardQuery) GetGetAllowanceHistogram() *v1.GetAllowanceHistogramRequest
 	return nil
 }
 
+func (x *ShardQuery) GetListAccessRecords() *ListAccessRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_ListAccessRecords); ok {
+			return x.ListAccessRecords
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Operation interface {
 	isShardQuery_Operation()
 }
@@ -270,6 +296,10 @@ type ShardQuery_GetAllowanceHistogram struct {
 	GetAllowanceHistogram *v1.GetAllowanceHistogramRequest `protobuf:"bytes,6,opt,name=get_allowance_histogram,json=getAllowanceHistogram,proto3,oneof"`
 }
 
+type ShardQuery_ListAccessRecords struct {
+	ListAccessRecords *ListAccessRecords `protobuf:"bytes,30,opt,name=list_access_records,json=listAccessRecords,proto3,oneof"`
+}
+
 func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
@@ -281,6 +311,8 @@ func (*ShardQuery_GetEnrollment) isShardQuery_Operation() {}
 func (*ShardQuery_GetStatistics) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetAllowanceHistogram) isShardQuery_Operation() {}
+
+func (*ShardQuery_ListAccessRecords) isShardQuery_Operation() {}
 
 // ShardResult answers a command or a query.
 type ShardResult struct {
@@ -301,6 +333,7 @@ type ShardResult struct {
 	EnrolledPatients    *v1.GetEnrollmentResponse         `protobuf:"bytes,8,opt,name=enrolled_patients,json=enrolledPatients,proto3" json:"enrolled_patients,omitempty"`
 	Statistics          *ShardStatistics                  `protobuf:"bytes,9,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	AllowanceHistograms *v1.GetAllowanceHistogramResponse `protobuf:"bytes,10,opt,name=allowance_histograms,json=allowanceHistograms,proto3" json:"allowance_histograms,omitempty"`
+	AccessRecords       *v1.ListAccessRecordsResponse     `protobuf:"bytes,30,opt,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -405,6 +438,13 @@ func (x *ShardResult) GetAllowanceHistograms() *v1.GetAllowanceHistogramResponse
 	return nil
 }
 
+func (x *ShardResult) GetAccessRecords() *v1.ListAccessRecordsResponse {
+	if x != nil {
+		return x.AccessRecords
+	}
+	return nil
+}
+
 type Enroll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty adds the patients to no hospital.
@@ -413,7 +453,8 @@ type Enroll struct {
 	TokenDigests    []byte     `protobuf:"bytes,3,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
 	PriorSpendUnits []uint64   `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Unique to the command, or zero.
-	RequestId     uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId     uint64  `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Caller        *Caller `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,10 +524,18 @@ func (x *Enroll) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *Enroll) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type WithdrawConsent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	TokenDigest   []byte                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +584,181 @@ func (x *WithdrawConsent) GetTokenDigest() []byte {
 	return nil
 }
 
+func (x *WithdrawConsent) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// Caller is the origin of a command. A command without one adds no access record.
+type Caller struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	TimeUnixNs    int64                  `protobuf:"varint,2,opt,name=time_unix_ns,json=timeUnixNs,proto3" json:"time_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Caller) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Caller) GetTimeUnixNs() int64 {
+	if x != nil {
+		return x.TimeUnixNs
+	}
+	return 0
+}
+
+// RecordStatementRead adds an access record, and changes nothing else.
+type RecordStatementRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	TokenDigest   []byte                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordStatementRead) Reset() {
+	*x = RecordStatementRead{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordStatementRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordStatementRead) ProtoMessage() {}
+
+func (x *RecordStatementRead) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordStatementRead.ProtoReflect.Descriptor instead.
+func (*RecordStatementRead) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordStatementRead) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *RecordStatementRead) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *RecordStatementRead) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// ListAccessRecords reads one page of a shard's or a decision group's access log.
+type ListAccessRecords struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Selects the records that name this patient.
+	PatientIndex  *uint32 `protobuf:"varint,2,opt,name=patient_index,json=patientIndex,proto3,oneof" json:"patient_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccessRecords) Reset() {
+	*x = ListAccessRecords{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccessRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccessRecords) ProtoMessage() {}
+
+func (x *ListAccessRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccessRecords.ProtoReflect.Descriptor instead.
+func (*ListAccessRecords) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListAccessRecords) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ListAccessRecords) GetPatientIndex() uint32 {
+	if x != nil && x.PatientIndex != nil {
+		return *x.PatientIndex
+	}
+	return 0
+}
+
 // HoldID names a transaction by its decision group and the sequence number
 // that the group gave it when it was opened.
 type HoldID struct {
@@ -547,7 +771,7 @@ type HoldID struct {
 
 func (x *HoldID) Reset() {
 	*x = HoldID{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +783,7 @@ func (x *HoldID) String() string {
 func (*HoldID) ProtoMessage() {}
 
 func (x *HoldID) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +796,7 @@ func (x *HoldID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldID.ProtoReflect.Descriptor instead.
 func (*HoldID) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldID) GetDecisionGroup() uint32 {
@@ -607,7 +831,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +843,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +856,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reserve) GetId() *HoldID {
@@ -679,7 +903,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +915,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +928,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settle) GetDecisionGroup() uint32 {
@@ -749,7 +973,7 @@ type ShardDecision struct {
 
 func (x *ShardDecision) Reset() {
 	*x = ShardDecision{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +985,7 @@ func (x *ShardDecision) String() string {
 func (*ShardDecision) ProtoMessage() {}
 
 func (x *ShardDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +998,7 @@ func (x *ShardDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDecision.ProtoReflect.Descriptor instead.
 func (*ShardDecision) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardDecision) GetSequence() uint64 {
@@ -808,7 +1032,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1044,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1057,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetHospital() string {
@@ -861,7 +1085,7 @@ type GetBalance struct {
 
 func (x *GetBalance) Reset() {
 	*x = GetBalance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1097,7 @@ func (x *GetBalance) String() string {
 func (*GetBalance) ProtoMessage() {}
 
 func (x *GetBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1110,7 @@ func (x *GetBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalance.ProtoReflect.Descriptor instead.
 func (*GetBalance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBalance) GetHospital() string {
@@ -927,7 +1151,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1163,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1176,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Balance) GetPatientIndex() uint32 {
@@ -1009,7 +1233,7 @@ type PatientHold struct {
 
 func (x *PatientHold) Reset() {
 	*x = PatientHold{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1245,7 @@ func (x *PatientHold) String() string {
 func (*PatientHold) ProtoMessage() {}
 
 func (x *PatientHold) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1258,7 @@ func (x *PatientHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientHold.ProtoReflect.Descriptor instead.
 func (*PatientHold) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PatientHold) GetId() *HoldID {
@@ -1066,7 +1290,7 @@ type GetShardStatistics struct {
 
 func (x *GetShardStatistics) Reset() {
 	*x = GetShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1302,7 @@ func (x *GetShardStatistics) String() string {
 func (*GetShardStatistics) ProtoMessage() {}
 
 func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1315,7 @@ func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardStatistics.ProtoReflect.Descriptor instead.
 func (*GetShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 type ShardStatistics struct {
@@ -1104,7 +1328,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1340,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1353,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatistics) GetPatientCount() uint64 {
@@ -1162,7 +1386,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1398,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1411,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -1235,7 +1459,7 @@ type RecentEnrollment struct {
 
 func (x *RecentEnrollment) Reset() {
 	*x = RecentEnrollment{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1471,7 @@ func (x *RecentEnrollment) String() string {
 func (*RecentEnrollment) ProtoMessage() {}
 
 func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1484,7 @@ func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentEnrollment.ProtoReflect.Descriptor instead.
 func (*RecentEnrollment) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecentEnrollment) GetRequestId() uint64 {
@@ -1291,7 +1515,7 @@ type DecisionCursorRecord struct {
 
 func (x *DecisionCursorRecord) Reset() {
 	*x = DecisionCursorRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1527,7 @@ func (x *DecisionCursorRecord) String() string {
 func (*DecisionCursorRecord) ProtoMessage() {}
 
 func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1540,7 @@ func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionCursorRecord.ProtoReflect.Descriptor instead.
 func (*DecisionCursorRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecisionCursorRecord) GetDecisionGroup() uint32 {
@@ -1357,7 +1581,7 @@ type HospitalRecord struct {
 
 func (x *HospitalRecord) Reset() {
 	*x = HospitalRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1593,7 @@ func (x *HospitalRecord) String() string {
 func (*HospitalRecord) ProtoMessage() {}
 
 func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1606,7 @@ func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRecord.ProtoReflect.Descriptor instead.
 func (*HospitalRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HospitalRecord) GetHospital() string {
@@ -1412,7 +1636,7 @@ type ChargingStudyRecord struct {
 
 func (x *ChargingStudyRecord) Reset() {
 	*x = ChargingStudyRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1648,7 @@ func (x *ChargingStudyRecord) String() string {
 func (*ChargingStudyRecord) ProtoMessage() {}
 
 func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1661,7 @@ func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingStudyRecord.ProtoReflect.Descriptor instead.
 func (*ChargingStudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChargingStudyRecord) GetStudy() string {
@@ -1473,7 +1697,7 @@ type RecentChargeRecord struct {
 
 func (x *RecentChargeRecord) Reset() {
 	*x = RecentChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1709,7 @@ func (x *RecentChargeRecord) String() string {
 func (*RecentChargeRecord) ProtoMessage() {}
 
 func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1722,7 @@ func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChargeRecord.ProtoReflect.Descriptor instead.
 func (*RecentChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecentChargeRecord) GetCostUnits() []uint64 {
@@ -1519,13 +1743,14 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\x86\x02\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xe2\x02\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
 	"\areserve\x18\x03 \x01(\v2\x18.pomona.state.v1.ReserveH\x00R\areserve\x121\n" +
-	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settleB\v\n" +
-	"\toperation\"\xce\x03\n" +
+	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settle\x12Z\n" +
+	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementReadB\v\n" +
+	"\toperation\"\xa4\x04\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
@@ -1534,8 +1759,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\flist_budgets\x18\x03 \x01(\v2\x1d.pomona.v1.ListBudgetsRequestH\x00R\vlistBudgets\x12H\n" +
 	"\x0eget_enrollment\x18\x04 \x01(\v2\x1f.pomona.v1.GetEnrollmentRequestH\x00R\rgetEnrollment\x12L\n" +
 	"\x0eget_statistics\x18\x05 \x01(\v2#.pomona.state.v1.GetShardStatisticsH\x00R\rgetStatistics\x12a\n" +
-	"\x17get_allowance_histogram\x18\x06 \x01(\v2'.pomona.v1.GetAllowanceHistogramRequestH\x00R\x15getAllowanceHistogramB\v\n" +
-	"\toperation\"\xe2\x04\n" +
+	"\x17get_allowance_histogram\x18\x06 \x01(\v2'.pomona.v1.GetAllowanceHistogramRequestH\x00R\x15getAllowanceHistogram\x12T\n" +
+	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecordsB\v\n" +
+	"\toperation\"\xaf\x05\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -1553,17 +1779,32 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"statistics\x18\t \x01(\v2 .pomona.state.v1.ShardStatisticsR\n" +
 	"statistics\x12[\n" +
 	"\x14allowance_histograms\x18\n" +
-	" \x01(\v2(.pomona.v1.GetAllowanceHistogramResponseR\x13allowanceHistograms\"\xbf\x01\n" +
+	" \x01(\v2(.pomona.v1.GetAllowanceHistogramResponseR\x13allowanceHistograms\x12K\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\xf0\x01\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
 	"\rtoken_digests\x18\x03 \x01(\fR\ftokenDigests\x12*\n" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x06R\trequestId\"P\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\x12/\n" +
+	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x81\x01\n" +
 	"\x0fWithdrawConsent\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
-	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\"K\n" +
+	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
+	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"@\n" +
+	"\x06Caller\x12\x14\n" +
+	"\x05actor\x18\x01 \x01(\tR\x05actor\x12 \n" +
+	"\ftime_unix_ns\x18\x02 \x01(\x03R\n" +
+	"timeUnixNs\"\x85\x01\n" +
+	"\x13RecordStatementRead\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
+	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"g\n" +
+	"\x11ListAccessRecords\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12(\n" +
+	"\rpatient_index\x18\x02 \x01(\rH\x00R\fpatientIndex\x88\x01\x01B\x10\n" +
+	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x88\x01\n" +
@@ -1651,74 +1892,84 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
 	(*ShardResult)(nil),                      // 2: pomona.state.v1.ShardResult
 	(*Enroll)(nil),                           // 3: pomona.state.v1.Enroll
 	(*WithdrawConsent)(nil),                  // 4: pomona.state.v1.WithdrawConsent
-	(*HoldID)(nil),                           // 5: pomona.state.v1.HoldID
-	(*Reserve)(nil),                          // 6: pomona.state.v1.Reserve
-	(*Settle)(nil),                           // 7: pomona.state.v1.Settle
-	(*ShardDecision)(nil),                    // 8: pomona.state.v1.ShardDecision
-	(*Resolve)(nil),                          // 9: pomona.state.v1.Resolve
-	(*GetBalance)(nil),                       // 10: pomona.state.v1.GetBalance
-	(*Balance)(nil),                          // 11: pomona.state.v1.Balance
-	(*PatientHold)(nil),                      // 12: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 13: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 14: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 15: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 16: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 17: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 18: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 19: pomona.state.v1.ChargingStudyRecord
-	(*RecentChargeRecord)(nil),               // 20: pomona.state.v1.RecentChargeRecord
-	(*v1.ListBudgetsRequest)(nil),            // 21: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 22: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 23: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 24: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 25: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 26: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 27: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 28: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 29: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.Policy)(nil),                        // 30: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 31: pomona.v1.Statement
+	(*Caller)(nil),                           // 5: pomona.state.v1.Caller
+	(*RecordStatementRead)(nil),              // 6: pomona.state.v1.RecordStatementRead
+	(*ListAccessRecords)(nil),                // 7: pomona.state.v1.ListAccessRecords
+	(*HoldID)(nil),                           // 8: pomona.state.v1.HoldID
+	(*Reserve)(nil),                          // 9: pomona.state.v1.Reserve
+	(*Settle)(nil),                           // 10: pomona.state.v1.Settle
+	(*ShardDecision)(nil),                    // 11: pomona.state.v1.ShardDecision
+	(*Resolve)(nil),                          // 12: pomona.state.v1.Resolve
+	(*GetBalance)(nil),                       // 13: pomona.state.v1.GetBalance
+	(*Balance)(nil),                          // 14: pomona.state.v1.Balance
+	(*PatientHold)(nil),                      // 15: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 16: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 17: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 18: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 19: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 20: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 21: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 22: pomona.state.v1.ChargingStudyRecord
+	(*RecentChargeRecord)(nil),               // 23: pomona.state.v1.RecentChargeRecord
+	(*v1.ListBudgetsRequest)(nil),            // 24: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 25: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 26: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 27: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 28: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 29: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 30: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 31: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 32: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 33: pomona.v1.ListAccessRecordsResponse
+	(*v1.Policy)(nil),                        // 34: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 35: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
 	4,  // 1: pomona.state.v1.ShardCommand.withdraw_consent:type_name -> pomona.state.v1.WithdrawConsent
-	6,  // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
-	7,  // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
-	9,  // 4: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	10, // 5: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	21, // 6: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	22, // 7: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	13, // 8: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	23, // 9: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	24, // 10: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	25, // 11: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	26, // 12: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	11, // 13: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	27, // 14: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	28, // 15: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	14, // 16: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	29, // 17: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	30, // 18: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 19: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	8,  // 20: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	30, // 21: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	12, // 22: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	31, // 23: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	5,  // 24: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	30, // 25: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	16, // 26: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
+	10, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
+	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
+	12, // 5: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	13, // 6: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	24, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	25, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	16, // 9: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	26, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	7,  // 11: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	27, // 12: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	28, // 13: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	29, // 14: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 15: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	30, // 16: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	31, // 17: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	17, // 18: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	32, // 19: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	33, // 20: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	34, // 21: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 22: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 23: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 24: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 25: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 26: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	34, // 27: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	15, // 28: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	35, // 29: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	8,  // 30: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	34, // 31: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	19, // 32: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -1731,6 +1982,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_WithdrawConsent)(nil),
 		(*ShardCommand_Reserve)(nil),
 		(*ShardCommand_Settle)(nil),
+		(*ShardCommand_RecordStatementRead)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),
@@ -1739,14 +1991,16 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_GetEnrollment)(nil),
 		(*ShardQuery_GetStatistics)(nil),
 		(*ShardQuery_GetAllowanceHistogram)(nil),
+		(*ShardQuery_ListAccessRecords)(nil),
 	}
+	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

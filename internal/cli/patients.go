@@ -30,6 +30,7 @@ func (app *application) newPatientsCommand() *cobra.Command {
 
 type importOptions struct {
 	policy, hospital, column string
+	ignoredColumns           []string
 	isDryRun                 bool
 }
 
@@ -68,6 +69,8 @@ conflict: it only adds the hospital, and the command lists its line and exits wi
 	flags.StringVar(&options.policy, "policy", "", "`NAME` of the policy of the patients who are new to the ledger")
 	flags.StringVar(&options.hospital, "hospital", "", "for the operator: `NAME` of the hospital that may then use these patients")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the file, and enroll nobody")
+	flags.StringArrayVar(&options.ignoredColumns, "ignore-column", nil,
+		"`NAME` of a column that is not the privacy spend, record ID or linkage rule that its name suggests; repeatable")
 	addColumnFlag(command, &options.column)
 	requireFlags(command, "policy")
 	return command
@@ -82,7 +85,10 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 		return err
 	}
 	progress := &progressPrinter{writer: app.stderr, lastTime: time.Now()}
-	fileOptions := tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: options.column, CapacityUnits: &policy.CapacityUnits}
+	fileOptions := tokenfile.Options{
+		Encoding: session.manifest.TokenEncoding, TokenColumn: options.column,
+		CapacityUnits: &policy.CapacityUnits, IgnoredColumns: options.ignoredColumns,
+	}
 	input, err := openTokenInput(ctx, path, fileOptions, func(rowCount int) { progress.printIfDue("Checked %d rows.", rowCount) })
 	if err != nil {
 		return fmt.Errorf("no patient was enrolled: %w", err)

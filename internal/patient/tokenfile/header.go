@@ -22,14 +22,12 @@ const (
 	// maxHeaderLine bounds the title and blank lines above the header.
 	maxHeaderLine = 100
 	delimiters    = ",;\t|"
+	// maxRecordColumnCount bounds the memory of Validate, which indexes each such column.
+	maxRecordColumnCount = 8
 )
 
-var (
-	// tokenLikePattern finds a token of either encoding within other text.
-	tokenLikePattern = regexp.MustCompile(`[0-9a-fA-F]{64}|[\w+/-]{43}=`)
-	// Ignoring a misspelled prior-spend column would grant allowance that is already spent.
-	priorSpendLikePattern = regexp.MustCompile(`^(prior|previous)(spen|eps|rdp|budget|cost)|^spen[dt]$`)
-)
+// tokenLikePattern finds a token of either encoding within other text.
+var tokenLikePattern = regexp.MustCompile(`[0-9a-fA-F]{64}|[\w+/-]{43}=`)
 
 // header describes the rows of a file.
 type header struct {
@@ -39,6 +37,9 @@ type header struct {
 	tokenIndex int
 	// priorSpendIndex is -1 without that column.
 	priorSpendIndex int
+	// An enrollment checks the columns that may state spend in another form, that identify a person's record, and
+	// that name the linkage rule which derived the token.
+	otherSpendIndexes, recordIndexes, ruleIndexes []int
 }
 
 // findHeader reads past any title, and returns the number and text of the line at which the table starts.
@@ -60,7 +61,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				}
 			}
 			if names := normalizeNames(fields); slices.Contains(names, tokenName) && (len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
-				found, err := newHeader(names, tokenName, delimiter)
+				found, err := newHeader(fields, delimiter, options)
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 				}
@@ -78,24 +79,46 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 	return nil, 0, "", fmt.Errorf("no header in the first %d lines has a column named %q: add a header, or name the column with --column", maxHeaderLine, options.TokenColumn)
 }
 
-func newHeader(names []string, tokenName string, delimiter rune) (*header, error) {
-	priorSpendName := normalizeName(PriorSpendColumn)
-	found := &header{delimiter, names, slices.Index(names, tokenName), slices.Index(names, priorSpendName)}
+func newHeader(fields []string, delimiter rune, options Options) (*header, error) {
+	names, ignored := normalizeNames(fields), normalizeNames(options.IgnoredColumns)
+	tokenName, priorSpendName := normalizeName(options.TokenColumn), normalizeName(PriorSpendColumn)
+	found := &header{
+		delimiter: delimiter, names: names,
+		tokenIndex: slices.Index(names, tokenName), priorSpendIndex: slices.Index(names, priorSpendName),
+	}
 	for index, name := range names {
 		switch {
 		case name == tokenName && index != found.tokenIndex:
 			return nil, fmt.Errorf("columns %d and %d are both the token column", found.tokenIndex+1, index+1)
 		case name == priorSpendName && index != found.priorSpendIndex:
 			return nil, fmt.Errorf("columns %d and %d are both named %s", found.priorSpendIndex+1, index+1, PriorSpendColumn)
-		case found.priorSpendIndex < 0 && priorSpendLikePattern.MatchString(name):
-			return nil, fmt.Errorf("column %d (%.20q) would be ignored: name it %s if it holds Rényi values that are already spent, or remove it", index+1, name, PriorSpendColumn)
+		case name == tokenName || name == priorSpendName || options.CapacityUnits == nil || slices.Contains(ignored, name):
+		case isSpendName(fields[index]):
+			// Ignoring the column would grant allowance that is already spent.
+			if found.priorSpendIndex < 0 {
+				return nil, fmt.Errorf("%s would be ignored: state privacy spend in a column named %s, as a Rényi value "+
+					"('pomona privacy cost') and not as an epsilon; if the column means something else, remove it %s",
+					found.describeColumn(index), PriorSpendColumn, ignoreColumnRemedy)
+			}
+			found.otherSpendIndexes = append(found.otherSpendIndexes, index)
+		case recordNamePattern.MatchString(name):
+			found.recordIndexes = append(found.recordIndexes, index)
+		case ruleNamePattern.MatchString(name):
+			found.ruleIndexes = append(found.ruleIndexes, index)
 		}
+	}
+	if count := len(found.recordIndexes); count > maxRecordColumnCount {
+		return nil, fmt.Errorf("%d columns identify a record, expected at most %d", count, maxRecordColumnCount)
 	}
 	// Delimiters at the end of the header add no column.
 	for found.names[len(found.names)-1] == "" {
 		found.names = found.names[:len(found.names)-1]
 	}
 	return found, nil
+}
+
+func (header *header) describeColumn(index int) string {
+	return fmt.Sprintf("column %d (%.20q)", index+1, header.names[index])
 }
 
 // isRepeatedBy reports whether fields are the header itself, which recurs in concatenated exports.

@@ -1,11 +1,8 @@
 package tokenfile
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -44,41 +41,13 @@ func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
 	return 0, fmt.Errorf("%s is %q, expected a number from 0 to the policy's capacity %v", PriorSpendColumn, text, capacity)
 }
 
-// priorSpendIndex finds tokens that are repeated with different prior spends, in 24 bytes a row.
-// The first byte of a token's digest selects the bucket, which keeps each reallocation and sort small.
-type priorSpendIndex [256][]priorSpendEntry
-
-type priorSpendEntry struct {
-	digestSuffix [12]byte
-	line         uint32
-	units        uint64
-}
-
-func (index *priorSpendIndex) addRow(row Row) {
-	digest := row.Token.GetDigest()
-	index[digest[0]] = append(index[digest[0]], priorSpendEntry{[12]byte(digest[4:]), uint32(row.Line), row.PriorSpendUnits})
-}
-
-func (index *priorSpendIndex) checkRepeatedTokens() error {
-	type conflict struct{ line, firstLine uint32 }
-	var conflicts []conflict
-	for _, entries := range index {
-		slices.SortFunc(entries, func(a, b priorSpendEntry) int {
-			return cmp.Or(bytes.Compare(a.digestSuffix[:], b.digestSuffix[:]), cmp.Compare(a.line, b.line))
-		})
-		var first priorSpendEntry
-		for position, entry := range entries {
-			if position == 0 || entry.digestSuffix != first.digestSuffix {
-				first = entry
-			} else if entry.units != first.units {
-				conflicts = append(conflicts, conflict{entry.line, first.line})
-			}
+// checkOtherSpends refuses a row without prior spend in which another column states some.
+func (header *header) checkOtherSpends(fields []string) error {
+	for _, index := range header.otherSpendIndexes {
+		if text := unwrapCell(getField(fields, index)); !isMissingValue(text) && strings.Trim(text, "0.,") != "" {
+			return fmt.Errorf("%s is empty or 0, but %s is not: state the spend as a Rényi value, or remove that column %s",
+				PriorSpendColumn, header.describeColumn(index), ignoreColumnRemedy)
 		}
 	}
-	slices.SortFunc(conflicts, func(a, b conflict) int { return cmp.Compare(a.line, b.line) })
-	var problems Problems
-	for _, found := range conflicts {
-		problems.Add(int(found.line), fmt.Errorf("token repeats line %d with a different %s", found.firstLine, PriorSpendColumn))
-	}
-	return problems.ToError()
+	return nil
 }

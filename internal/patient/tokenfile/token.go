@@ -22,6 +22,8 @@ const (
 )
 
 var (
+	errZeroToken = errors.New("token is all zeros, which linkage tools write for an invalid record")
+
 	standardBase64, urlBase64 = base64.RawStdEncoding.Strict(), base64.RawURLEncoding.Strict()
 
 	scientificNotationPattern = regexp.MustCompile(`^\d+([.,]\d+[eE][+-]?|[eE][+-])\d+$`)
@@ -39,7 +41,7 @@ func ParseToken(text string, encoding identity.TokenEncoding) (patient.Token, er
 	case !isValid:
 		return patient.Token{}, diagnoseToken(text, encoding)
 	case token.IsZero():
-		return patient.Token{}, errors.New("token is all zeros, which linkage tools write for an invalid record")
+		return patient.Token{}, errZeroToken
 	case strings.HasSuffix(text, "0000000000") && roundedNumberPattern.MatchString(text):
 		return patient.Token{}, errors.New("token is a number that a spreadsheet has rounded: " + spreadsheetRemedy)
 	}
@@ -105,7 +107,11 @@ func diagnoseToken(text string, encoding identity.TokenEncoding) error {
 	if encoding == identity.TokenEncodingBase64 {
 		otherEncoding, expectedLength, digits = identity.TokenEncodingHex, base64Length, strings.TrimSuffix(text, "=")
 	}
-	if _, isValid := decodeToken(text, otherEncoding); isValid && (len(text) >= hexLength || strings.Trim(text, "0123456789abcdefABCDEF") != "") {
+	token, isValid := decodeToken(text, otherEncoding)
+	if isValid && token.IsZero() {
+		return errZeroToken
+	}
+	if isValid && (len(text) >= hexLength || strings.Trim(text, "0123456789abcdefABCDEF") != "") {
 		return fmt.Errorf("token is in %s, but the manifest's token_encoding is %s", otherEncoding, encoding)
 	}
 	length := utf8.RuneCountInString(digits)

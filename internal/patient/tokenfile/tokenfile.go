@@ -39,8 +39,11 @@ type Options struct {
 	Encoding identity.TokenEncoding
 	// TokenColumn defaults to DefaultTokenColumn.
 	TokenColumn string
-	// CapacityUnits is the largest valid prior spend. If it is nil, that column's values are ignored.
+	// CapacityUnits is the largest valid prior spend. It is set for an enrollment; if it is nil, only the token
+	// column is read.
 	CapacityUnits *uint64
+	// IgnoredColumns names the columns that an enrollment does not check, whatever their names suggest.
+	IgnoredColumns []string
 }
 
 // Row is one row that is not blank. A repeated token yields one Row each time.
@@ -53,14 +56,14 @@ type Row struct {
 	PriorSpendUnits uint64
 }
 
-// Validate checks a whole file and returns its number of rows. Beyond the checks of Scan, it refuses a
-// token that is repeated with a different prior spend, because the ledger would keep either one.
+// Validate checks a whole file and returns its number of rows. Beyond the checks of Scan, it refuses an
+// enrollment that repeats a token with a different prior spend, or that has several tokens for one person.
 // It stops at the first error of checkProgress, which it calls once for each row.
 func Validate(input io.Reader, options Options, checkProgress func(rowCount int) error) (rowCount int, err error) {
-	var priorSpends priorSpendIndex
-	err = Scan(input, options, func(row Row) error {
-		if row.HasPriorSpend {
-			priorSpends.addRow(row)
+	var checker consistencyChecker
+	err = scanFields(input, options, func(header *header, row Row, fields []string) error {
+		if err := checker.addRow(header, row, fields); err != nil {
+			return err
 		}
 		rowCount++
 		return checkProgress(rowCount)
@@ -68,12 +71,17 @@ func Validate(input io.Reader, options Options, checkProgress func(rowCount int)
 	if err != nil {
 		return 0, err
 	}
-	return rowCount, priorSpends.checkRepeatedTokens()
+	return rowCount, checker.checkRows()
 }
 
 // Scan calls visit for each row in order, and stops at visit's first error. After an invalid row it
 // calls visit no more, and reads on to report the other invalid rows. A file without rows is an error.
 func Scan(input io.Reader, options Options, visit func(Row) error) error {
+	return scanFields(input, options, func(_ *header, row Row, _ []string) error { return visit(row) })
+}
+
+// scanFields is like Scan. The slice of fields is valid only during the call of visit.
+func scanFields(input io.Reader, options Options, visit func(header *header, row Row, fields []string) error) error {
 	options.TokenColumn = cmp.Or(options.TokenColumn, DefaultTokenColumn)
 	if normalizeName(options.TokenColumn) == "" {
 		return fmt.Errorf("column name is %q, expected a letter or a digit", options.TokenColumn)
@@ -104,7 +112,7 @@ func Scan(input io.Reader, options Options, visit func(Row) error) error {
 		switch {
 		case err == nil && problems.count == 0:
 			row.Line, hasRow = line, true
-			if err := visit(row); err != nil {
+			if err := visit(header, row, fields); err != nil {
 				return err
 			}
 		case err != nil && !isBlankRow(fields) && !header.isRepeatedBy(fields):
@@ -132,6 +140,9 @@ func (header *header) parseRow(fields []string, options Options) (row Row, err e
 	}
 	if row.HasPriorSpend = header.priorSpendIndex >= 0 && options.CapacityUnits != nil; row.HasPriorSpend {
 		row.PriorSpendUnits, err = parsePriorSpend(getField(fields, header.priorSpendIndex), *options.CapacityUnits)
+		if err == nil && row.PriorSpendUnits == 0 {
+			err = header.checkOtherSpends(fields)
+		}
 	}
 	return row, err
 }

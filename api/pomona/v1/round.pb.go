@@ -880,7 +880,9 @@ type GetCommittedRoundResponse struct {
 	Attempt     *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Certificate *SurvivorCertificate   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// A trustee receives only the unmasking record and its own package.
-	SealedSum     *SealedSum `protobuf:"bytes,3,opt,name=sealed_sum,json=sealedSum,proto3" json:"sealed_sum,omitempty"`
+	SealedSum *SealedSum `protobuf:"bytes,3,opt,name=sealed_sum,json=sealedSum,proto3" json:"sealed_sum,omitempty"`
+	// As in Outcome. Zero for a trustee.
+	ChargedCount  uint64 `protobuf:"varint,30,opt,name=charged_count,json=chargedCount,proto3" json:"charged_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,13 @@ func (x *GetCommittedRoundResponse) GetSealedSum() *SealedSum {
 	return nil
 }
 
+func (x *GetCommittedRoundResponse) GetChargedCount() uint64 {
+	if x != nil {
+		return x.ChargedCount
+	}
+	return 0
+}
+
 type ReleaseModelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -947,9 +956,16 @@ type ReleaseModelRequest struct {
 	// Set exactly for an evaluation round.
 	Evaluation *Evaluation `protobuf:"bytes,5,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
 	// Optional.
-	Timings       *StageTimings `protobuf:"bytes,6,opt,name=timings,proto3" json:"timings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timings *StageTimings `protobuf:"bytes,6,opt,name=timings,proto3" json:"timings,omitempty"`
+	// If set, replaces the study's noise_check.
+	NoiseCheck *NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
+	// If set, the sum was not applied, and the study pauses with this reason.
+	// Shown to researchers, so it must contain no counts or client names.
+	RejectionReason string `protobuf:"bytes,31,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
+	// The values behind rejection_reason.
+	RejectionDetail string `protobuf:"bytes,32,opt,name=rejection_detail,json=rejectionDetail,proto3" json:"rejection_detail,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseModelRequest) Reset() {
@@ -1022,6 +1038,27 @@ func (x *ReleaseModelRequest) GetTimings() *StageTimings {
 		return x.Timings
 	}
 	return nil
+}
+
+func (x *ReleaseModelRequest) GetNoiseCheck() *NoiseCheck {
+	if x != nil {
+		return x.NoiseCheck
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetRejectionReason() string {
+	if x != nil {
+		return x.RejectionReason
+	}
+	return ""
+}
+
+func (x *ReleaseModelRequest) GetRejectionDetail() string {
+	if x != nil {
+		return x.RejectionDetail
+	}
+	return ""
 }
 
 type ReleaseModelResponse struct {
@@ -1225,12 +1262,13 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"F\n" +
 	"\x18GetCommittedRoundRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xc2\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xe7\x01\n" +
 	"\x19GetCommittedRoundResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12@\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x123\n" +
 	"\n" +
-	"sealed_sum\x18\x03 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\"\x91\x02\n" +
+	"sealed_sum\x18\x03 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12#\n" +
+	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\x9f\x03\n" +
 	"\x13ReleaseModelRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
@@ -1240,7 +1278,11 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18\x05 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
 	"evaluation\x121\n" +
-	"\atimings\x18\x06 \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\"D\n" +
+	"\atimings\x18\x06 \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x126\n" +
+	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
+	"noiseCheck\x12)\n" +
+	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
+	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\"D\n" +
 	"\x14ReleaseModelResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"r\n" +
 	"\x10FailRoundRequest\x12.\n" +
@@ -1295,6 +1337,7 @@ var file_pomona_v1_round_proto_goTypes = []any{
 	(*Outcome)(nil),                   // 24: pomona.v1.Outcome
 	(*Evaluation)(nil),                // 25: pomona.v1.Evaluation
 	(*StageTimings)(nil),              // 26: pomona.v1.StageTimings
+	(*NoiseCheck)(nil),                // 27: pomona.v1.NoiseCheck
 }
 var file_pomona_v1_round_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.RenewLeaseRequest.mode:type_name -> pomona.v1.LeaseMode
@@ -1315,13 +1358,14 @@ var file_pomona_v1_round_proto_depIdxs = []int32{
 	20, // 15: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
 	25, // 16: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
 	26, // 17: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
-	24, // 18: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
-	20, // 19: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	27, // 18: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
+	24, // 19: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
+	20, // 20: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_round_proto_init() }

@@ -689,7 +689,7 @@ type Study struct {
 	// The role and name of the principal that created it.
 	Owner string     `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	State StudyState `protobuf:"varint,4,opt,name=state,proto3,enum=pomona.v1.StudyState" json:"state,omitempty"`
-	// Why the service paused the study.
+	// Why the service paused the study, or rejected the last round's sum.
 	StateReason string `protobuf:"bytes,5,opt,name=state_reason,json=stateReason,proto3" json:"state_reason,omitempty"`
 	// The round that is running or that runs next.
 	CurrentRound uint64 `protobuf:"varint,6,opt,name=current_round,json=currentRound,proto3" json:"current_round,omitempty"`
@@ -708,8 +708,12 @@ type Study struct {
 	LatestAttempt uint32 `protobuf:"varint,13,opt,name=latest_attempt,json=latestAttempt,proto3" json:"latest_attempt,omitempty"`
 	// OPEN or RESERVED while that attempt is undecided, and otherwise unspecified.
 	UndecidedState OutcomeState `protobuf:"varint,14,opt,name=undecided_state,json=undecidedState,proto3,enum=pomona.v1.OutcomeState" json:"undecided_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Every training round is applied, however noisy its sum is.
+	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
+	// For aggregators only. Unset until a training round has been checked.
+	NoiseCheck    *NoiseCheck `protobuf:"bytes,31,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -840,6 +844,87 @@ func (x *Study) GetUndecidedState() OutcomeState {
 	return OutcomeState_OUTCOME_STATE_UNSPECIFIED
 }
 
+func (x *Study) GetAllowNoisyRounds() bool {
+	if x != nil {
+		return x.AllowNoisyRounds
+	}
+	return false
+}
+
+func (x *Study) GetNoiseCheck() *NoiseCheck {
+	if x != nil {
+		return x.NoiseCheck
+	}
+	return nil
+}
+
+// NoiseCheck is what the check for rounds of nearly pure noise keeps between
+// a study's training rounds.
+type NoiseCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The largest estimated number of patients in an applied round.
+	PeakPatientCount float64 `protobuf:"fixed64,1,opt,name=peak_patient_count,json=peakPatientCount,proto3" json:"peak_patient_count,omitempty"`
+	// The log-likelihood ratio that the rounds after last_good_version held no
+	// patient, against their expected number. Never negative.
+	EmptySumEvidence float64 `protobuf:"fixed64,2,opt,name=empty_sum_evidence,json=emptySumEvidence,proto3" json:"empty_sum_evidence,omitempty"`
+	// The version whose weights a rejected round repeats. It is exempt from the
+	// study's retention rule.
+	LastGoodVersion uint64 `protobuf:"varint,3,opt,name=last_good_version,json=lastGoodVersion,proto3" json:"last_good_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NoiseCheck) Reset() {
+	*x = NoiseCheck{}
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoiseCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoiseCheck) ProtoMessage() {}
+
+func (x *NoiseCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoiseCheck.ProtoReflect.Descriptor instead.
+func (*NoiseCheck) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NoiseCheck) GetPeakPatientCount() float64 {
+	if x != nil {
+		return x.PeakPatientCount
+	}
+	return 0
+}
+
+func (x *NoiseCheck) GetEmptySumEvidence() float64 {
+	if x != nil {
+		return x.EmptySumEvidence
+	}
+	return 0
+}
+
+func (x *NoiseCheck) GetLastGoodVersion() uint64 {
+	if x != nil {
+		return x.LastGoodVersion
+	}
+	return 0
+}
+
 type ModelVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round that produced it, or 0 for the initial weights.
@@ -860,7 +945,7 @@ type ModelVersion struct {
 
 func (x *ModelVersion) Reset() {
 	*x = ModelVersion{}
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +957,7 @@ func (x *ModelVersion) String() string {
 func (*ModelVersion) ProtoMessage() {}
 
 func (x *ModelVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +970,7 @@ func (x *ModelVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelVersion.ProtoReflect.Descriptor instead.
 func (*ModelVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ModelVersion) GetVersion() uint64 {
@@ -935,13 +1020,17 @@ type CreateStudyRequest struct {
 	Spec  *StudySpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// A safetensors file.
 	InitialWeights []byte `protobuf:"bytes,2,opt,name=initial_weights,json=initialWeights,proto3" json:"initial_weights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Applies every training round. By default a round whose sum is nearly pure
+	// noise repeats the last good weights, and pauses the study. The setting has
+	// no effect on privacy, so it is outside the specification and its hash.
+	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateStudyRequest) Reset() {
 	*x = CreateStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1042,7 @@ func (x *CreateStudyRequest) String() string {
 func (*CreateStudyRequest) ProtoMessage() {}
 
 func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1055,7 @@ func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyRequest.ProtoReflect.Descriptor instead.
 func (*CreateStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateStudyRequest) GetSpec() *StudySpec {
@@ -983,6 +1072,13 @@ func (x *CreateStudyRequest) GetInitialWeights() []byte {
 	return nil
 }
 
+func (x *CreateStudyRequest) GetAllowNoisyRounds() bool {
+	if x != nil {
+		return x.AllowNoisyRounds
+	}
+	return false
+}
+
 type CreateStudyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -992,7 +1088,7 @@ type CreateStudyResponse struct {
 
 func (x *CreateStudyResponse) Reset() {
 	*x = CreateStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1100,7 @@ func (x *CreateStudyResponse) String() string {
 func (*CreateStudyResponse) ProtoMessage() {}
 
 func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1113,7 @@ func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyResponse.ProtoReflect.Descriptor instead.
 func (*CreateStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateStudyResponse) GetStudy() *Study {
@@ -1036,7 +1132,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1144,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1157,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStudyRequest) GetStudy() string {
@@ -1080,7 +1176,7 @@ type GetStudyResponse struct {
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1188,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1201,7 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
@@ -1123,7 +1219,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1231,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1244,7 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
 type ListStudiesResponse struct {
@@ -1163,7 +1259,7 @@ type ListStudiesResponse struct {
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1271,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1284,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -1213,14 +1309,16 @@ type SetStudyStateRequest struct {
 	State StudyState `protobuf:"varint,2,opt,name=state,proto3,enum=pomona.v1.StudyState" json:"state,omitempty"`
 	// Optional and random. A delayed retry with the same value has no effect, so
 	// it cannot undo a later call.
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, replaces the study's allow_noisy_rounds.
+	AllowNoisyRounds *bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3,oneof" json:"allow_noisy_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1330,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1343,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetStudyStateRequest) GetStudy() string {
@@ -1269,6 +1367,13 @@ func (x *SetStudyStateRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *SetStudyStateRequest) GetAllowNoisyRounds() bool {
+	if x != nil && x.AllowNoisyRounds != nil {
+		return *x.AllowNoisyRounds
+	}
+	return false
+}
+
 type SetStudyStateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -1278,7 +1383,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1395,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1408,7 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
@@ -1327,7 +1432,7 @@ type ListAttemptsRequest struct {
 
 func (x *ListAttemptsRequest) Reset() {
 	*x = ListAttemptsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1444,7 @@ func (x *ListAttemptsRequest) String() string {
 func (*ListAttemptsRequest) ProtoMessage() {}
 
 func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1457,7 @@ func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsRequest.ProtoReflect.Descriptor instead.
 func (*ListAttemptsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAttemptsRequest) GetStudy() string {
@@ -1393,7 +1498,7 @@ type ListAttemptsResponse struct {
 
 func (x *ListAttemptsResponse) Reset() {
 	*x = ListAttemptsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1510,7 @@ func (x *ListAttemptsResponse) String() string {
 func (*ListAttemptsResponse) ProtoMessage() {}
 
 func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1523,7 @@ func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsResponse.ProtoReflect.Descriptor instead.
 func (*ListAttemptsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAttemptsResponse) GetAttempts() []*Outcome {
@@ -1445,7 +1550,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1562,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1575,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetModelRequest) GetStudy() string {
@@ -1523,7 +1628,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1640,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1653,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetModelResponse) GetModel() *ModelVersion {
@@ -1588,7 +1693,7 @@ type ListModelsRequest struct {
 
 func (x *ListModelsRequest) Reset() {
 	*x = ListModelsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1705,7 @@ func (x *ListModelsRequest) String() string {
 func (*ListModelsRequest) ProtoMessage() {}
 
 func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1718,7 @@ func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListModelsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListModelsRequest) GetStudy() string {
@@ -1633,7 +1738,7 @@ type ListModelsResponse struct {
 
 func (x *ListModelsResponse) Reset() {
 	*x = ListModelsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1750,7 @@ func (x *ListModelsResponse) String() string {
 func (*ListModelsResponse) ProtoMessage() {}
 
 func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1763,7 @@ func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListModelsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListModelsResponse) GetModels() []*ModelVersion {
@@ -1682,7 +1787,7 @@ type PinModelRequest struct {
 
 func (x *PinModelRequest) Reset() {
 	*x = PinModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1799,7 @@ func (x *PinModelRequest) String() string {
 func (*PinModelRequest) ProtoMessage() {}
 
 func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1812,7 @@ func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelRequest.ProtoReflect.Descriptor instead.
 func (*PinModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PinModelRequest) GetStudy() string {
@@ -1746,7 +1851,7 @@ type PinModelResponse struct {
 
 func (x *PinModelResponse) Reset() {
 	*x = PinModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1863,7 @@ func (x *PinModelResponse) String() string {
 func (*PinModelResponse) ProtoMessage() {}
 
 func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1876,7 @@ func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelResponse.ProtoReflect.Descriptor instead.
 func (*PinModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
 }
 
 var File_pomona_v1_study_proto protoreflect.FileDescriptor
@@ -1828,7 +1933,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\x8f\x04\n" +
+	"\x06_beta2\"\xf5\x04\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -1845,7 +1950,15 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"spentUnits\x12!\n" +
 	"\fcharged_slot\x18\f \x01(\x04R\vchargedSlot\x12%\n" +
 	"\x0elatest_attempt\x18\r \x01(\rR\rlatestAttempt\x12@\n" +
-	"\x0fundecided_state\x18\x0e \x01(\x0e2\x17.pomona.v1.OutcomeStateR\x0eundecidedState\"\xcd\x01\n" +
+	"\x0fundecided_state\x18\x0e \x01(\x0e2\x17.pomona.v1.OutcomeStateR\x0eundecidedState\x12,\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x126\n" +
+	"\vnoise_check\x18\x1f \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
+	"noiseCheck\"\x94\x01\n" +
+	"\n" +
+	"NoiseCheck\x12,\n" +
+	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +
+	"\x12empty_sum_evidence\x18\x02 \x01(\x01R\x10emptySumEvidence\x12*\n" +
+	"\x11last_good_version\x18\x03 \x01(\x04R\x0flastGoodVersion\"\xcd\x01\n" +
 	"\fModelVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1d\n" +
@@ -1856,10 +1969,11 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"sum_sha256\x18\x05 \x01(\fR\tsumSha256\x125\n" +
 	"\n" +
 	"evaluation\x18\x06 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
-	"evaluation\"g\n" +
+	"evaluation\"\x95\x01\n" +
 	"\x12CreateStudyRequest\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.pomona.v1.StudySpecR\x04spec\x12'\n" +
-	"\x0finitial_weights\x18\x02 \x01(\fR\x0einitialWeights\"=\n" +
+	"\x0finitial_weights\x18\x02 \x01(\fR\x0einitialWeights\x12,\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\"=\n" +
 	"\x13CreateStudyResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"'\n" +
 	"\x0fGetStudyRequest\x12\x14\n" +
@@ -1869,12 +1983,14 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x12ListStudiesRequest\"\x81\x01\n" +
 	"\x13ListStudiesResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12>\n" +
-	"\x1bunavailable_decision_groups\x18\x02 \x03(\rR\x19unavailableDecisionGroups\"x\n" +
+	"\x1bunavailable_decision_groups\x18\x02 \x03(\rR\x19unavailableDecisionGroups\"\xc2\x01\n" +
 	"\x14SetStudyStateRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"?\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x121\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01B\x15\n" +
+	"\x13_allow_noisy_rounds\"?\n" +
 	"\x15SetStudyStateResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"\x87\x01\n" +
 	"\x13ListAttemptsRequest\x12\x14\n" +
@@ -1935,7 +2051,7 @@ func file_pomona_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_pomona_v1_study_proto_goTypes = []any{
 	(EvaluationTask)(0),           // 0: pomona.v1.EvaluationTask
 	(StudyState)(0),               // 1: pomona.v1.StudyState
@@ -1946,57 +2062,59 @@ var file_pomona_v1_study_proto_goTypes = []any{
 	(*SGDSpec)(nil),               // 6: pomona.v1.SGDSpec
 	(*AdamSpec)(nil),              // 7: pomona.v1.AdamSpec
 	(*Study)(nil),                 // 8: pomona.v1.Study
-	(*ModelVersion)(nil),          // 9: pomona.v1.ModelVersion
-	(*CreateStudyRequest)(nil),    // 10: pomona.v1.CreateStudyRequest
-	(*CreateStudyResponse)(nil),   // 11: pomona.v1.CreateStudyResponse
-	(*GetStudyRequest)(nil),       // 12: pomona.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),      // 13: pomona.v1.GetStudyResponse
-	(*ListStudiesRequest)(nil),    // 14: pomona.v1.ListStudiesRequest
-	(*ListStudiesResponse)(nil),   // 15: pomona.v1.ListStudiesResponse
-	(*SetStudyStateRequest)(nil),  // 16: pomona.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil), // 17: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsRequest)(nil),   // 18: pomona.v1.ListAttemptsRequest
-	(*ListAttemptsResponse)(nil),  // 19: pomona.v1.ListAttemptsResponse
-	(*GetModelRequest)(nil),       // 20: pomona.v1.GetModelRequest
-	(*GetModelResponse)(nil),      // 21: pomona.v1.GetModelResponse
-	(*ListModelsRequest)(nil),     // 22: pomona.v1.ListModelsRequest
-	(*ListModelsResponse)(nil),    // 23: pomona.v1.ListModelsResponse
-	(*PinModelRequest)(nil),       // 24: pomona.v1.PinModelRequest
-	(*PinModelResponse)(nil),      // 25: pomona.v1.PinModelResponse
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(OutcomeState)(0),             // 28: pomona.v1.OutcomeState
-	(*Evaluation)(nil),            // 29: pomona.v1.Evaluation
-	(*Outcome)(nil),               // 30: pomona.v1.Outcome
+	(*NoiseCheck)(nil),            // 9: pomona.v1.NoiseCheck
+	(*ModelVersion)(nil),          // 10: pomona.v1.ModelVersion
+	(*CreateStudyRequest)(nil),    // 11: pomona.v1.CreateStudyRequest
+	(*CreateStudyResponse)(nil),   // 12: pomona.v1.CreateStudyResponse
+	(*GetStudyRequest)(nil),       // 13: pomona.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),      // 14: pomona.v1.GetStudyResponse
+	(*ListStudiesRequest)(nil),    // 15: pomona.v1.ListStudiesRequest
+	(*ListStudiesResponse)(nil),   // 16: pomona.v1.ListStudiesResponse
+	(*SetStudyStateRequest)(nil),  // 17: pomona.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil), // 18: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsRequest)(nil),   // 19: pomona.v1.ListAttemptsRequest
+	(*ListAttemptsResponse)(nil),  // 20: pomona.v1.ListAttemptsResponse
+	(*GetModelRequest)(nil),       // 21: pomona.v1.GetModelRequest
+	(*GetModelResponse)(nil),      // 22: pomona.v1.GetModelResponse
+	(*ListModelsRequest)(nil),     // 23: pomona.v1.ListModelsRequest
+	(*ListModelsResponse)(nil),    // 24: pomona.v1.ListModelsResponse
+	(*PinModelRequest)(nil),       // 25: pomona.v1.PinModelRequest
+	(*PinModelResponse)(nil),      // 26: pomona.v1.PinModelResponse
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(OutcomeState)(0),             // 29: pomona.v1.OutcomeState
+	(*Evaluation)(nil),            // 30: pomona.v1.Evaluation
+	(*Outcome)(nil),               // 31: pomona.v1.Outcome
 }
 var file_pomona_v1_study_proto_depIdxs = []int32{
 	4,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
-	26, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
-	27, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
-	26, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
-	26, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
+	27, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
+	28, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
+	27, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
+	27, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
 	5,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
 	3,  // 6: pomona.v1.StudySpec.evaluation:type_name -> pomona.v1.EvaluationSpec
 	0,  // 7: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
 	6,  // 8: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
 	7,  // 9: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
 	1,  // 10: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
-	28, // 11: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
-	29, // 12: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
-	2,  // 13: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
-	8,  // 14: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
-	8,  // 15: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
-	8,  // 16: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
-	1,  // 17: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
-	8,  // 18: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
-	30, // 19: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
-	9,  // 20: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
-	9,  // 21: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	29, // 11: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
+	9,  // 12: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
+	30, // 13: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
+	2,  // 14: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
+	8,  // 15: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
+	8,  // 16: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
+	8,  // 17: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
+	1,  // 18: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
+	8,  // 19: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
+	31, // 20: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
+	10, // 21: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
+	10, // 22: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_study_proto_init() }
@@ -2011,14 +2129,15 @@ func file_pomona_v1_study_proto_init() {
 		(*OptimizerSpec_Adam)(nil),
 	}
 	file_pomona_v1_study_proto_msgTypes[5].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[18].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[15].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_study_proto_rawDesc), len(file_pomona_v1_study_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2114,9 +2114,10 @@ type SetStudyState struct {
 	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
 	State v1.StudyState          `protobuf:"varint,2,opt,name=state,proto3,enum=pomona.v1.StudyState" json:"state,omitempty"`
 	// A command that repeats a recent nonzero value has no effect.
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId        uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AllowNoisyRounds *bool  `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3,oneof" json:"allow_noisy_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetStudyState) Reset() {
@@ -2168,6 +2169,13 @@ func (x *SetStudyState) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *SetStudyState) GetAllowNoisyRounds() bool {
+	if x != nil && x.AllowNoisyRounds != nil {
+		return *x.AllowNoisyRounds
+	}
+	return false
 }
 
 // FailRound ends a charged round that cannot be released.
@@ -2314,8 +2322,10 @@ type CreateStudy struct {
 	Load                 uint64 `protobuf:"varint,6,opt,name=load,proto3" json:"load,omitempty"`
 	InitialWeights       *Blob  `protobuf:"bytes,7,opt,name=initial_weights,json=initialWeights,proto3" json:"initial_weights,omitempty"`
 	InitialWeightsSha256 []byte `protobuf:"bytes,8,opt,name=initial_weights_sha256,json=initialWeightsSha256,proto3" json:"initial_weights_sha256,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The one field that SetStudyState can change in a stored definition.
+	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateStudy) Reset() {
@@ -2404,6 +2414,13 @@ func (x *CreateStudy) GetInitialWeightsSha256() []byte {
 	return nil
 }
 
+func (x *CreateStudy) GetAllowNoisyRounds() bool {
+	if x != nil {
+		return x.AllowNoisyRounds
+	}
+	return false
+}
+
 type ReleaseModel struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Attempt        *v1.AttemptID          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2413,8 +2430,12 @@ type ReleaseModel struct {
 	SumSha256      []byte                 `protobuf:"bytes,5,opt,name=sum_sha256,json=sumSha256,proto3" json:"sum_sha256,omitempty"`
 	Evaluation     *v1.Evaluation         `protobuf:"bytes,6,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
 	Timings        *v1.StageTimings       `protobuf:"bytes,7,opt,name=timings,proto3" json:"timings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in pomona.v1.ReleaseModelRequest.
+	NoiseCheck      *v1.NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
+	RejectionReason string         `protobuf:"bytes,31,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
+	RejectionDetail string         `protobuf:"bytes,32,opt,name=rejection_detail,json=rejectionDetail,proto3" json:"rejection_detail,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseModel) Reset() {
@@ -2494,6 +2515,27 @@ func (x *ReleaseModel) GetTimings() *v1.StageTimings {
 		return x.Timings
 	}
 	return nil
+}
+
+func (x *ReleaseModel) GetNoiseCheck() *v1.NoiseCheck {
+	if x != nil {
+		return x.NoiseCheck
+	}
+	return nil
+}
+
+func (x *ReleaseModel) GetRejectionReason() string {
+	if x != nil {
+		return x.RejectionReason
+	}
+	return ""
+}
+
+func (x *ReleaseModel) GetRejectionDetail() string {
+	if x != nil {
+		return x.RejectionDetail
+	}
+	return ""
 }
 
 // ResolveHolds asks what became of holds that a shard reported for a patient.
@@ -3384,8 +3426,9 @@ type StudyRecord struct {
 	SpentUnits     []uint64 `protobuf:"varint,12,rep,packed,name=spent_units,json=spentUnits,proto3" json:"spent_units,omitempty"`
 	// The request IDs of the latest OpenAttempt commands, and of the latest
 	// changes of state and of pins. Oldest first.
-	RecentOpenRequestIds    []uint64 `protobuf:"fixed64,20,rep,packed,name=recent_open_request_ids,json=recentOpenRequestIds,proto3" json:"recent_open_request_ids,omitempty"`
-	RecentControlRequestIds []uint64 `protobuf:"fixed64,21,rep,packed,name=recent_control_request_ids,json=recentControlRequestIds,proto3" json:"recent_control_request_ids,omitempty"`
+	RecentOpenRequestIds    []uint64       `protobuf:"fixed64,20,rep,packed,name=recent_open_request_ids,json=recentOpenRequestIds,proto3" json:"recent_open_request_ids,omitempty"`
+	RecentControlRequestIds []uint64       `protobuf:"fixed64,21,rep,packed,name=recent_control_request_ids,json=recentControlRequestIds,proto3" json:"recent_control_request_ids,omitempty"`
+	NoiseCheck              *v1.NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -3528,6 +3571,13 @@ func (x *StudyRecord) GetRecentOpenRequestIds() []uint64 {
 func (x *StudyRecord) GetRecentControlRequestIds() []uint64 {
 	if x != nil {
 		return x.RecentControlRequestIds
+	}
+	return nil
+}
+
+func (x *StudyRecord) GetNoiseCheck() *v1.NoiseCheck {
+	if x != nil {
+		return x.NoiseCheck
 	}
 	return nil
 }
@@ -3916,12 +3966,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
-	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\"q\n" +
+	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\"\xbb\x01\n" +
 	"\rSetStudyState\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"k\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x121\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01B\x15\n" +
+	"\x13_allow_noisy_rounds\"k\n" +
 	"\tFailRound\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -3931,7 +3983,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xac\x02\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xda\x02\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -3941,7 +3993,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x16retained_version_count\x18\x05 \x01(\rR\x14retainedVersionCount\x12\x12\n" +
 	"\x04load\x18\x06 \x01(\x04R\x04load\x12>\n" +
 	"\x0finitial_weights\x18\a \x01(\v2\x15.pomona.state.v1.BlobR\x0einitialWeights\x124\n" +
-	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\"\xdf\x02\n" +
+	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\x12,\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\"\xed\x03\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -3952,7 +4005,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18\x06 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
 	"evaluation\x121\n" +
-	"\atimings\x18\a \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\"n\n" +
+	"\atimings\x18\a \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x126\n" +
+	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
+	"noiseCheck\x12)\n" +
+	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
+	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\"n\n" +
 	"\fResolveHolds\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12\x1b\n" +
 	"\tpolicy_id\x18\x02 \x01(\rR\bpolicyId\x12\x1c\n" +
@@ -4015,7 +4072,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +
 	"deadlineMs\x12\x1a\n" +
-	"\breceived\x18\x03 \x03(\bR\breceived\"\xd0\x05\n" +
+	"\breceived\x18\x03 \x03(\bR\breceived\"\x88\x06\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -4036,7 +4093,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vspent_units\x18\f \x03(\x04R\n" +
 	"spentUnits\x125\n" +
 	"\x17recent_open_request_ids\x18\x14 \x03(\x06R\x14recentOpenRequestIds\x12;\n" +
-	"\x1arecent_control_request_ids\x18\x15 \x03(\x06R\x17recentControlRequestIds\"\xa8\x01\n" +
+	"\x1arecent_control_request_ids\x18\x15 \x03(\x06R\x17recentControlRequestIds\x126\n" +
+	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
+	"noiseCheck\"\xa8\x01\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
@@ -4144,10 +4203,11 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(v1.StudyState)(0),                   // 67: pomona.v1.StudyState
 	(*v1.Evaluation)(nil),                // 68: pomona.v1.Evaluation
 	(*v1.StageTimings)(nil),              // 69: pomona.v1.StageTimings
-	(*Settle)(nil),                       // 70: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 71: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 72: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 73: pomona.v1.ModelVersion
+	(*v1.NoiseCheck)(nil),                // 70: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 71: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 72: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 73: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 74: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	7,  // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -4222,30 +4282,32 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	8,  // 69: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
 	68, // 70: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
 	69, // 71: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	0,  // 72: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	19, // 73: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	70, // 74: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	71, // 75: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	50, // 76: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	19, // 77: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	43, // 78: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	54, // 79: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,  // 80: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	72, // 81: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,  // 82: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	25, // 83: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	67, // 84: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	15, // 85: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	42, // 86: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,  // 87: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	73, // 88: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,  // 89: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,  // 90: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	70, // 72: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,  // 73: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	19, // 74: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	71, // 75: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	72, // 76: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	50, // 77: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	19, // 78: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	43, // 79: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	54, // 80: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,  // 81: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	73, // 82: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,  // 83: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	25, // 84: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	67, // 85: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	15, // 86: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	42, // 87: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,  // 88: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	70, // 89: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	74, // 90: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,  // 91: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,  // 92: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -4291,6 +4353,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
+	file_pomona_state_v1_decision_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -26,6 +26,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has a silent or recovering replica"}
 
+      - alert: PomonaReplicaDiverged
+        expr: pomona_replica_diverged == 1 or increase(pomona_replica_state_mismatches_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The replica of {{ $labels.group }} on {{ $labels.instance }} and a peer have different states"}
+
       - alert: PomonaDiskFilling
         expr: >
           pomona_disk_available_bytes / pomona_disk_size_bytes < 0.1

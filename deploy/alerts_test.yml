@@ -25,6 +25,20 @@ tests:
           - {labels: '{alertname="PomonaReservationStuck",group="unsettled"}', value: 1}
           - {labels: '{alertname="PomonaReservationStuck",group="frozen"}', value: 1}
 
+  - name: divergence
+    interval: 15s
+    input_series:
+      - {series: 'pomona_replica_diverged{group="stopped"}', values: 1x20}
+      - {series: 'pomona_replica_diverged{group="sound"}', values: 0x20}
+      - {series: 'pomona_replica_state_mismatches_total{group="tied"}', values: 0x5 1x15}
+      - {series: 'pomona_replica_state_mismatches_total{group="sound"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PomonaReplicaDiverged",group="stopped"}', value: 1}
+          - {labels: '{alertname="PomonaReplicaDiverged",group="tied"}', value: 1}
+
   - name: groups
     interval: 15s
     input_series:

@@ -53,8 +53,8 @@ func registerMonitoring(ctx context.Context, host *replication.Host, groups *rou
 // every node unready for the other groups too.
 func (collector *nodeCollector) checkRecovered() error {
 	for _, status := range collector.host.ListStatuses() {
-		if status.Role == replica.RoleRecovering {
-			return fmt.Errorf("the replica of %s is recovering", sharding.GroupID(status.GroupID))
+		if status.Role == replica.RoleRecovering || status.Role == replica.RoleDiverged {
+			return fmt.Errorf("the replica of %s is %s", sharding.GroupID(status.GroupID), status.Role)
 		}
 	}
 	return nil
@@ -100,6 +100,12 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 func emitReplica(emit emitFunc, status replication.Status) {
 	emit("pomona_replica_leader", "1 if this replica leads its group.", monitoring.ConvertBool(status.IsLeader))
 	emit("pomona_replica_recovering", "1 while this replica recovers, and does not vote.", monitoring.ConvertBool(status.Role == replica.RoleRecovering))
+	emit("pomona_replica_diverged", "1 if this replica has stopped because a majority of its group has another state.",
+		monitoring.ConvertBool(status.Role == replica.RoleDiverged))
+	emit("pomona_replica_state_hashes_total", "Hashes of its state that this replica has computed for a comparison.",
+		float64(status.Counters.StateHashes))
+	emit("pomona_replica_state_mismatches_total", "Those for which a peer had another hash.",
+		float64(status.Counters.StateMismatches))
 	emit("pomona_replica_term", "The Raft term.", float64(status.Term))
 	emit("pomona_replica_applied_index", "The index of the last applied log entry.", float64(status.AppliedIndex))
 	emit("pomona_replica_snapshot_installs_total", "Snapshots that this replica has installed.", float64(status.Counters.SnapshotInstalls))

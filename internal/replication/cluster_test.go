@@ -61,6 +61,8 @@ type testNode struct {
 	fileSystem *vfs.MemFS
 	// isSpare is true until a node that is not an initial voter first starts.
 	isSpare atomic.Bool
+	// store belongs to the state machine that was opened last.
+	store atomic.Pointer[statestore.Store]
 
 	// The fields below are faults.
 	isIsolated           atomic.Bool
@@ -160,6 +162,7 @@ func (cluster *testCluster) getConfig(nodeID uint64) replication.Config {
 		Logger:        slog.New(slog.NewTextHandler(cluster.t.Output(), nil)).With("node", nodeID),
 		GetOpenFunc: func(uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
+				node.store.Store(&store)
 				machine, err := cluster.openMachine(store)
 				return hookedMachine{StateMachine: machine, node: node}, err
 			}

@@ -53,6 +53,8 @@ func Open(config Config) (*Host, error) {
 		CheckpointEntryCount: cmp.Or(config.Limits.CheckpointEntryCount, replica.DefaultLimits.CheckpointEntryCount),
 		PendingBytes:         cmp.Or(config.Limits.PendingBytes, replica.DefaultLimits.PendingBytes),
 		MessageBytes:         cmp.Or(config.Limits.MessageBytes, replica.DefaultLimits.MessageBytes),
+		HashInterval:         cmp.Or(config.Limits.HashInterval, replica.DefaultLimits.HashInterval),
+		HashTableBytes:       cmp.Or(config.Limits.HashTableBytes, replica.DefaultLimits.HashTableBytes),
 	}
 	directory, err := openDirectory(config.StorageConfig, config.Logger)
 	if err != nil {

@@ -51,6 +51,7 @@ const (
 	RoleCandidate  = replica.RoleCandidate
 	RoleLeader     = replica.RoleLeader
 	RoleRemoved    = replica.RoleRemoved
+	RoleDiverged   = replica.RoleDiverged
 )
 
 // Errors that a [Host] returns, wrapped.

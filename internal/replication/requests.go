@@ -172,43 +172,6 @@ func (host *Host) ListStatuses() []Status {
 	return statuses
 }
 
-// ProposeStateHash makes every replica hash its key space at one log index,
-// which it returns. It must be called on the leader. The group applies nothing
-// else while it hashes.
-func (host *Host) ProposeStateHash(ctx context.Context, groupID uint32) (index uint64, err error) {
-	outcome, err := changeCore(ctx, host, groupID, (*replica.Replica).ProposeStateHash)
-	return outcome.Index, cmp.Or(err, outcome.Err)
-}
-
-// GetStateHash waits for the local hash at an index that
-// [Host.ProposeStateHash] returned. It fails if the replica received that index
-// in a snapshot, or has since computed a later hash.
-func (host *Host) GetStateHash(ctx context.Context, groupID uint32, index uint64) ([32]byte, error) {
-	runner, err := host.getRunner(groupID)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	for {
-		view, changed, err := runner.watchView(&runner.appliedChanged)
-		if err != nil {
-			return [32]byte{}, err
-		}
-		if view.appliedIndex >= index {
-			break
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return [32]byte{}, ctx.Err()
-		}
-	}
-	hash := runner.core.GetStateHash()
-	if hash.Index != index || index == 0 {
-		return [32]byte{}, fmt.Errorf("group %d has no state hash at index %d: the last is at index %d", groupID, index, hash.Index)
-	}
-	return hash.Digest, nil
-}
-
 func (host *Host) changeMembership(ctx context.Context, groupID uint32, kind replica.ChangeKind, nodeID uint64) error {
 	changeErr, err := changeCore(ctx, host, groupID, func(core *replica.Replica, done func(error)) {
 		core.ChangeMembership(kind, nodeID, done)

@@ -182,7 +182,8 @@ func (runner *runner) publishView(view runnerView) {
 		}
 	}
 	notify(&runner.leadershipChanged, view.leadership != runner.view.leadership)
-	notify(&runner.appliedChanged, view.appliedIndex != runner.view.appliedIndex || view.hasRecovered != runner.view.hasRecovered)
+	notify(&runner.appliedChanged, view.appliedIndex != runner.view.appliedIndex ||
+		view.hasRecovered != runner.view.hasRecovered)
 	runner.view = view
 }
 

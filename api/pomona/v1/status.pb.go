@@ -478,7 +478,10 @@ type ReplicaStatus struct {
 	// The voters that a recovering replica has not heard from.
 	AwaitedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
 	// The replica is moving to another node.
-	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The replica has stopped, because a majority of its group has another state.
+	// It also counts as recovering, since it does not vote.
+	Diverged      bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +565,13 @@ func (x *ReplicaStatus) GetLeaving() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
@@ -595,7 +605,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x11reservation_count\x18\x06 \x01(\x04R\x10reservationCount\x129\n" +
 	"\x19oldest_reservation_age_ms\x18\a \x01(\x04R\x16oldestReservationAgeMs\x128\n" +
 	"\x18unsettled_decision_count\x18\b \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
-	"\vaggregators\x18\t \x03(\tR\vaggregators\"\xe9\x01\n" +
+	"\vaggregators\x18\t \x03(\tR\vaggregators\"\x85\x02\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -605,7 +615,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"recovering\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x10awaited_node_ids\x18\x06 \x03(\x04R\x0eawaitedNodeIds\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving*u\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x1a\n" +
+	"\bdiverged\x18\b \x01(\bR\bdiverged*u\n" +
 	"\tGroupKind\x12\x1a\n" +
 	"\x16GROUP_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GROUP_KIND_CATALOG\x10\x01\x12\x1b\n" +

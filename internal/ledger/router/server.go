@@ -113,7 +113,8 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 			NodeId:         router.options.NodeID,
 			Reachable:      true,
 			Learner:        status.Role == replication.RoleLearner,
-			Recovering:     status.Role == replication.RoleRecovering,
+			Recovering:     status.Role == replication.RoleRecovering || status.Role == replication.RoleDiverged,
+			Diverged:       status.Role == replication.RoleDiverged,
 			AppliedIndex:   status.AppliedIndex,
 			AwaitedNodeIds: status.AwaitedPeers,
 		}})

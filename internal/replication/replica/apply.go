@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -11,12 +10,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
-
-// StateHash is the SHA-256 digest of a key space after the entry at Index.
-type StateHash struct {
-	Index  uint64
-	Digest [sha256.Size]byte
-}
 
 // applier owns the state machine. Only QueueApply changes it, under mutex;
 // any thread may read it under the read lock.
@@ -29,7 +22,8 @@ type applier struct {
 	store   *storage.BufferedStore
 	machine statestore.StateMachine
 	applied wire.Position
-	hash    StateHash
+	// captured has the states that QueueHash has not finished, oldest first.
+	captured []*capturedState
 	// isTorn stays set if a storage failure interrupts a change.
 	isTorn bool
 }
@@ -43,14 +37,6 @@ func (replica *Replica) ReadMachine(read func(machine statestore.StateMachine)) 
 		storage.Fail("state machine of group %d was interrupted by a storage failure", replica.group)
 	}
 	read(replica.applier.machine)
-}
-
-// GetStateHash returns the last hash that a [Replica.ProposeStateHash] caused
-// here. Any thread may call it.
-func (replica *Replica) GetStateHash() StateHash {
-	replica.applier.mutex.RLock()
-	defer replica.applier.mutex.RUnlock()
-	return replica.applier.hash
 }
 
 func (applier *applier) runExclusively(function func()) {
@@ -78,7 +64,8 @@ func (applier *applier) load(checkpoint storage.Checkpoint, installBatch storage
 	})
 }
 
-func (applier *applier) applyEntry(entry *raftpb.Entry) [][]byte {
+// applyEntry returns the result of each command, and the state after a hash entry.
+func (applier *applier) applyEntry(entry *raftpb.Entry) ([][]byte, *capturedState) {
 	var payload wire.Payload
 	if entry.GetType() == raftpb.EntryNormal {
 		var err error
@@ -94,35 +81,26 @@ func (applier *applier) applyEntry(entry *raftpb.Entry) [][]byte {
 		applier.applied = wire.GetPosition(entry)
 	})
 	if payload.RequestsHash {
-		applier.runExclusively(applier.machine.Flush)
-		hash := StateHash{Index: entry.GetIndex(), Digest: hashKeySpace(applier.store)}
-		applier.runExclusively(func() { applier.hash = hash })
+		return results, applier.captureState(payload.HashStartKeys)
 	}
-	return results
-}
-
-func hashKeySpace(reader statestore.Reader) [sha256.Size]byte {
-	hasher := sha256.New()
-	var buffer []byte
-	reader.Scan(nil, nil, func(key, value []byte) bool {
-		buffer = wire.AppendBytes(wire.AppendBytes(buffer[:0], key), value)
-		hasher.Write(buffer)
-		return true
-	})
-	return [sha256.Size]byte(hasher.Sum(nil))
+	return results, nil
 }
 
 func (replica *Replica) submitApply(entry *raftpb.Entry) {
 	var results [][]byte
+	var captured *capturedState
 	var bufferedBytes uint64
 	replica.submit(QueueApply, func() {
-		results = replica.applier.applyEntry(entry)
+		results, captured = replica.applier.applyEntry(entry)
 		bufferedBytes = replica.applier.store.GetBufferedBytes()
 	}, func() {
 		replica.applied = wire.GetPosition(entry)
 		replica.checkpointer.bufferedBytes = bufferedBytes
 		if entry.GetType() == raftpb.EntryConfChange {
 			replica.applyMembershipChange(entry)
+		}
+		if captured != nil {
+			replica.submitHash(entry.GetIndex(), captured)
 		}
 		replica.resolveProposals(replica.applied, results)
 		replica.releaseReads()

@@ -30,6 +30,8 @@ const (
 	QueueCheckpoint
 	// QueueTransfer reads snapshots for peers.
 	QueueTransfer
+	// QueueHash hashes captured states.
+	QueueHash
 	QueueCount
 )
 
@@ -75,6 +77,10 @@ type Limits struct {
 	// MessageBytes bounds an entry, an append message and a transfer's first chunk,
 	// except that each holds at least one command or value.
 	MessageBytes uint64
+	// HashInterval is the least time between two comparisons of the replicas' states.
+	HashInterval time.Duration
+	// HashTableBytes bounds what one comparison reads of each table that is not critical.
+	HashTableBytes uint64
 }
 
 // DefaultLimits suits a node with tens of groups.
@@ -83,4 +89,6 @@ var DefaultLimits = Limits{
 	CheckpointEntryCount: 20_000,
 	PendingBytes:         96 << 20,
 	MessageBytes:         1 << 20,
+	HashInterval:         3 * time.Minute,
+	HashTableBytes:       4 << 20,
 }

@@ -109,7 +109,7 @@ func (replica *Replica) flushProposals() {
 			}
 			count, size = count+1, size+proposal.getSize()
 			if proposal.kind != proposalCommand {
-				payload.RequestsHash = proposal.kind == proposalHash
+				payload.RequestsHash, payload.HashStartKeys = proposal.kind == proposalHash, replica.comparison.nextKeys
 				break
 			}
 			payload.Commands = append(payload.Commands, proposal.command)

@@ -48,6 +48,10 @@ func newRaftLogger(logger *slog.Logger) raft.Logger {
 }
 
 func (replica *Replica) startRaft() {
+	// A transfer that began before the divergence was found can still finish.
+	if replica.comparison.isDiverged {
+		return
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        replica.nodeID,
 		ElectionTick:              checkQuorumTicks,

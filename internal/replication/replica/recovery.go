@@ -167,7 +167,7 @@ func (replica *Replica) evaluateRecovery() {
 func (replica *Replica) handleRecoveryRequest(sender *peer, request wire.RecoveryRequest) {
 	if request.Nonce != sender.recoveryRequest.Nonce {
 		sender.issuedToken = replica.environment.DrawRandom()
-		sender.barrier, sender.activeUntilTick = wire.Position{}, 0
+		sender.barrier, sender.activeUntilTick, sender.stateHash = wire.Position{}, 0, StateHash{}
 		if replica.isLeader() {
 			replica.node.ReportUnreachable(sender.nodeID)
 			replica.processReady()

@@ -4,8 +4,7 @@
 //
 // The caller must:
 //
-//  1. call all methods from one thread, except [Replica.ReadMachine] and
-//     [Replica.GetStateHash];
+//  1. call all methods from one thread, except [Replica.ReadMachine];
 //  2. call [Replica.Tick] every [TickInterval], [Replica.Step] for each message,
 //     and the done function of each finished task;
 //  3. call [Replica.Flush] after one or several other calls. What arrives
@@ -69,6 +68,7 @@ type Replica struct {
 	election     electionTimer
 	handover     handoverState
 	checkpointer checkpointer
+	comparison   comparison
 	proposals    proposalQueue
 	reads        readQueue
 	changes      []*membershipChange
@@ -90,6 +90,8 @@ type peer struct {
 	source          *transferSource
 	// lastAppend has the leader's term and the preceding index of the last append with entries.
 	lastAppend wire.Position
+	// stateHash is the latest one received.
+	stateHash StateHash
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64
@@ -106,6 +108,8 @@ type Counters struct {
 	Checkpoints, SlowHandovers, PreferredHandovers       uint64
 	// FencedMessages counts Raft messages from or to an earlier incarnation.
 	FencedMessages uint64
+	// StateMismatches counts the StateHashes for which some peer had another digest.
+	StateHashes, StateMismatches uint64
 }
 
 // New reads a replica's log, which may be absent, and starts its recovery. Like
@@ -132,7 +136,9 @@ func New(config Config) *Replica {
 			config.GroupID, replica.hardState.CommitIndex, lastIndex)
 	}
 	replica.applier = applier{group: replica.group, disk: replica.disk, open: config.Open}
-	if checkpoint.Position.Index != 0 {
+	if replica.comparison.isDiverged = replica.group.IsDiverged(replica.disk); replica.comparison.isDiverged {
+		replica.logDivergence()
+	} else if checkpoint.Position.Index != 0 {
 		replica.submit(QueueApply, func() { replica.applier.load(checkpoint, nil) }, func() {})
 	}
 	return replica
@@ -154,6 +160,7 @@ func (replica *Replica) Tick() {
 	replica.tickCount++
 	replica.measureLatency()
 	switch {
+	case replica.comparison.isDiverged:
 	case replica.receiver != nil:
 		replica.tickReceiver()
 	case replica.recovery != nil:
@@ -168,6 +175,7 @@ func (replica *Replica) Tick() {
 	replica.tickSources()
 	replica.tickProposals()
 	replica.tickCheckpointer()
+	replica.tickComparison()
 }
 
 // Step handles a message from a peer.
@@ -195,6 +203,8 @@ func (replica *Replica) Step(message *wire.Message) {
 		replica.handleTransferRequest(sender, body)
 	case *wire.TransferChunk:
 		replica.handleTransferChunk(body)
+	case *wire.StateHash:
+		replica.handleStateHash(sender, *body)
 	}
 }
 
@@ -216,6 +226,7 @@ func (replica *Replica) Flush() {
 func (replica *Replica) Close() {
 	replica.stopRaft()
 	replica.abandonProposals(len(replica.proposals.proposed))
+	replica.applier.releaseCaptured(len(replica.applier.captured))
 	for _, peer := range replica.peers {
 		replica.closeSource(peer)
 	}

@@ -62,6 +62,10 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		source = replica.openSource(request)
 		sender.source = source
 	}
+	if replica.comparison.isDiverged && source.snapshot != nil {
+		replica.closeSource(sender)
+		return
+	}
 	source.expiryTick = replica.tickCount + sourceIdleTicks
 	switch latest := source.latestChunk; {
 	case latest != nil && request.Sequence == latest.Sequence:

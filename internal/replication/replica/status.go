@@ -12,7 +12,8 @@ type Role string
 
 // The roles. A recovering replica, which includes one that is receiving a
 // snapshot, does not vote or acknowledge. A removed one is not in the membership
-// that it has applied, which includes one that is about to be added.
+// that it has applied, which includes one that is about to be added. A diverged one
+// has stopped for good, because a majority of the voters has another state.
 const (
 	RoleRecovering Role = "recovering"
 	RoleLearner    Role = "learner"
@@ -20,6 +21,7 @@ const (
 	RoleCandidate  Role = "candidate"
 	RoleLeader     Role = "leader"
 	RoleRemoved    Role = "removed"
+	RoleDiverged   Role = "diverged"
 )
 
 // Leadership is a replica's belief about who leads its group. It is a hint: a
@@ -61,8 +63,10 @@ type FollowerStatus struct {
 	IsActive bool
 }
 
-// HasRecovered reports whether the recovery of this incarnation has finished.
-func (replica *Replica) HasRecovered() bool { return replica.recovery == nil }
+// HasRecovered reports whether the recovery of this incarnation has finished, and its state may be read.
+func (replica *Replica) HasRecovered() bool {
+	return replica.recovery == nil && !replica.comparison.isDiverged
+}
 
 // GetAppliedIndex returns the index of the last applied entry.
 func (replica *Replica) GetAppliedIndex() uint64 { return replica.applied.Index }
@@ -74,6 +78,8 @@ func (replica *Replica) GetLeadership() Leadership {
 
 func (replica *Replica) getRole() Role {
 	switch membership := replica.getAppliedMembership(); {
+	case replica.comparison.isDiverged:
+		return RoleDiverged
 	case replica.node == nil:
 		return RoleRecovering
 	case replica.isLeader():

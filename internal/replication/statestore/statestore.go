@@ -60,6 +60,12 @@ type BufferedFlusher interface {
 	FlushWithBuffer(buffer []byte)
 }
 
+// CriticalTableLister is a [StateMachine] with large tables that every comparison
+// of its replicas must read whole. A table is the keys with one first byte.
+type CriticalTableLister interface {
+	ListCriticalTables() (firstBytes []byte)
+}
+
 // OpenFunc builds a state machine from its key space, which is empty for a new
 // group. It fails if the stored format is unknown or corrupt.
 type OpenFunc func(store Store) (StateMachine, error)

@@ -130,6 +130,23 @@ func overlayBuffer(buffer *writeBuffer, scanLower scanFunc) scanFunc {
 	}
 }
 
+// OpenSnapshot returns a view of the store that later writes do not change. It is synchronized like Set.
+func (store *BufferedStore) OpenSnapshot(disk Disk) Snapshot {
+	view := &BufferedStore{active: store.active.Clone()}
+	// The frozen writes are taken first, since they are discarded once they are on disk.
+	view.frozen.Store(store.frozen.Load())
+	stored := disk.OpenSnapshot()
+	view.space = KeySpace{reader: stored, prefix: store.space.prefix}
+	return bufferedSnapshot{Reader: view, stored: stored}
+}
+
+type bufferedSnapshot struct {
+	statestore.Reader
+	stored Snapshot
+}
+
+func (snapshot bufferedSnapshot) Close() { snapshot.stored.Close() }
+
 // Freeze sets the buffered writes aside for WriteFrozen, which must return
 // before the next Freeze.
 func (store *BufferedStore) Freeze() {

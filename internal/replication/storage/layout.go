@@ -18,6 +18,7 @@ import (
 //
 //	'o'                       formatVersion, node ID, deployment ID
 //	'c' group                 Checkpoint: Position, Membership, Generation
+//	'd' group                 empty; present if the replica has diverged
 //	'h' group                 HardState: Term, Vote, CommitIndex
 //	'l' group index           the log entries after the checkpoint
 //	's' group generation key  the state machine's key space at the checkpoint
@@ -26,6 +27,7 @@ const formatVersion = 1
 const (
 	tagOwner      = 'o'
 	tagCheckpoint = 'c'
+	tagDiverged   = 'd'
 	tagHardState  = 'h'
 	tagLog        = 'l'
 	tagState      = 's'
@@ -164,6 +166,16 @@ func (group Group) SetCheckpoint(batch *Batch, checkpoint Checkpoint) {
 	batch.add(OperationSet, group.makeKey(tagCheckpoint), wire.AppendIntegers(value, uint64(checkpoint.Generation)))
 }
 
+// MarkDiverged records that the replica's state differs from its group's.
+func (group Group) MarkDiverged(batch *Batch) {
+	batch.add(OperationSet, group.makeKey(tagDiverged), nil)
+}
+
+// IsDiverged reports whether [Group.MarkDiverged] was written.
+func (group Group) IsDiverged(reader statestore.Reader) bool {
+	return hasKey(reader, group.makeKey(tagDiverged))
+}
+
 // ReadHardState returns the hard state, which is zero if there is none.
 func (group Group) ReadHardState(reader statestore.Reader) HardState {
 	value, found := reader.Get(group.makeKey(tagHardState))
@@ -225,7 +237,7 @@ func (group Group) DeleteKeySpace(batch *Batch, generation uint8) {
 
 // Delete deletes all of the group's records.
 func (group Group) Delete(batch *Batch) {
-	for _, tag := range []byte{tagCheckpoint, tagHardState, tagLog, tagState} {
+	for _, tag := range []byte{tagCheckpoint, tagDiverged, tagHardState, tagLog, tagState} {
 		batch.deletePrefix(group.makeKey(tag))
 	}
 }

@@ -88,9 +88,11 @@ type Payload struct {
 	// RequestsHash makes each replica hash its key space after Commands.
 	RequestsHash bool
 	Commands     [][]byte
+	// HashStartKeys says where the hash starts in the tables that it reads in parts.
+	HashStartKeys [][]byte
 }
 
-// EncodePayload returns: RequestsHash, Commands.
+// EncodePayload returns: RequestsHash, Commands, and with RequestsHash also HashStartKeys.
 func EncodePayload(payload Payload) []byte {
 	size := 1 + binary.MaxVarintLen32
 	for _, command := range payload.Commands {
@@ -99,6 +101,12 @@ func EncodePayload(payload Payload) []byte {
 	buffer := AppendIntegers(make([]byte, 0, size), encodeBool(payload.RequestsHash), uint64(len(payload.Commands)))
 	for _, command := range payload.Commands {
 		buffer = AppendBytes(buffer, command)
+	}
+	if payload.RequestsHash {
+		buffer = AppendIntegers(buffer, uint64(len(payload.HashStartKeys)))
+		for _, key := range payload.HashStartKeys {
+			buffer = AppendBytes(buffer, key)
+		}
 	}
 	return buffer
 }
@@ -110,6 +118,9 @@ func DecodePayload(data []byte) (Payload, error) {
 	}
 	decoder := NewDecoder(data)
 	payload := Payload{RequestsHash: decoder.readBool(), Commands: readList(decoder, decoder.ReadBytes)}
+	if payload.RequestsHash {
+		payload.HashStartKeys = readList(decoder, decoder.ReadBytes)
+	}
 	return payload, decoder.Finish()
 }
 

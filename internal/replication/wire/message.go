@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"time"
@@ -21,7 +22,7 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest or *TransferChunk, or nil to deliver only IssuedToken.
+	// *TransferRequest, *TransferChunk or *StateHash, or nil to deliver only IssuedToken.
 	Body any
 }
 
@@ -75,6 +76,12 @@ type TransferChunk struct {
 	IsFinal            bool
 }
 
+// StateHash is the digest of a replica's key space after the entry at Index.
+type StateHash struct {
+	Index  uint64
+	Digest [sha256.Size]byte
+}
+
 // Pair is one element of a state machine's key space.
 type Pair struct{ Key, Value []byte }
 
@@ -85,6 +92,7 @@ const (
 	kindRecoveryResponse
 	kindTransferRequest
 	kindTransferChunk
+	kindStateHash
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -138,6 +146,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 			buffer = AppendBytes(AppendBytes(buffer, pair.Key), pair.Value)
 		}
 		return AppendIntegers(appendEntries(buffer, body.Entries), encodeBool(body.IsFinal))
+	case *StateHash:
+		return AppendBytes(AppendIntegers(buffer, kindStateHash, body.Index), body.Digest[:])
 	default:
 		panic(fmt.Sprintf("message body has type %T", body))
 	}
@@ -156,7 +166,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindTransferChunk) {
+	switch decoder.ReadBounded("message kind", kindStateHash) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -181,6 +191,8 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		}
 	case kindTransferChunk:
 		message.Body = decoder.readTransferChunk()
+	case kindStateHash:
+		message.Body = decoder.readStateHash()
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err
@@ -232,4 +244,14 @@ func (decoder *Decoder) readTransferChunk() *TransferChunk {
 	chunk.Entries = decoder.readEntries(chunk.Previous.Index)
 	chunk.IsFinal = decoder.readBool()
 	return chunk
+}
+
+func (decoder *Decoder) readStateHash() *StateHash {
+	hash := &StateHash{Index: decoder.ReadInteger()}
+	digest := decoder.ReadBytes()
+	if len(digest) != sha256.Size {
+		decoder.setError("state digest has %d bytes, expected %d", len(digest), sha256.Size)
+	}
+	copy(hash.Digest[:], digest)
+	return hash
 }

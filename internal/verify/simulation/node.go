@@ -126,6 +126,10 @@ func (node *node) stopReplica(groupID uint32) {
 	totals["transfer/log"] += counters.LogCopies
 	totals["transfer/snapshot"] += counters.SnapshotInstalls
 	totals["transfer/aborted"] += counters.AbortedTransfers
+	totals["state_hash"] += counters.StateHashes
+	if counters.StateMismatches > 0 {
+		node.simulation.Fail(fmt.Errorf("group %d: node %d and a peer had different state hashes", groupID, node.id))
+	}
 	totals["checkpoint"] += counters.Checkpoints
 	totals["handover/slow"] += counters.SlowHandovers
 	totals["handover/preferred"] += counters.PreferredHandovers

@@ -128,6 +128,8 @@ func (simulation *Simulation) runPhases() {
 		CheckpointEntryCount: drawElement(simulation, []uint64{10, 1000}),
 		PendingBytes:         drawElement(simulation, []uint64{2 << 10, 1 << 20}),
 		MessageBytes:         drawElement(simulation, []uint64{256, 1 << 10, 64 << 10}),
+		HashInterval:         3 * time.Second,
+		HashTableBytes:       512,
 	}
 	simulation.createNodes()
 	simulation.createGroups()

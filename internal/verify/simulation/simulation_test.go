@@ -116,7 +116,7 @@ func checkSeeds(t *testing.T, makeConfig func(seed uint64) simulation.Config, ex
 }
 
 const replicationCounters = `
-		checkpoint election command/committed command/outcome_unknown command/overloaded query/answered
+		checkpoint state_hash election command/committed command/outcome_unknown command/overloaded query/answered
 		fault/clock_jump fault/crash fault/destroy fault/disk_stall fault/empty_disk fault/held_links fault/old_disk
 		fault/message_delayed fault/message_duplicated fault/message_lost fault/one_way_partition fault/partition
 		fault/pause fault/power_loss_everywhere fault/slow fault/unsynced_write_lost

@@ -126,7 +126,7 @@ func (app *application) completeUpdateCommand(command *cobra.Command, parseReque
 		}
 		ctx, cancel := context.WithTimeout(ctx, *waitDuration)
 		defer cancel()
-		status, err := ledgerclient.WaitForStatus(ctx, session, func(status *pomonav1.GetStatusResponse) error {
+		status, err := ledgerclient.WaitForStatus(ctx, session, &pomonav1.GetStatusRequest{}, func(status *pomonav1.GetStatusResponse) error {
 			return ledgerclient.CheckRebalanced(status, response.PlacementVersion)
 		})
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,59 +18,87 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
+// statusOptions are the flags of "pomona status".
+type statusOptions struct {
+	timeout, waitDuration time.Duration
+	skipsTrustees         bool
+}
+
 func (app *application) newStatusCommand() *cobra.Command {
-	var timeout, waitDuration time.Duration
+	var options statusOptions
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Print the health of every ledger node and Raft group",
-		Long: `Print every ledger node, and every Raft group's leader, replicas and lag in log entries.
+		Short: "Print whether rounds can run, and the health of every server and Raft group",
+		Long: `Print every ledger node, aggregator and trustee, and every Raft group's leader, replicas and lag
+in log entries.
 
-The exit code is 1 unless every group has a leader and every decision group has an aggregator.
-With --wait, every replica must also answer and have recovered: use it between the steps of a
-rolling restart.`,
-		Example: "  pomona status --json\n  pomona status --wait 5m",
+The exit code is 1 unless rounds can run: every group has a leader, every decision group has an
+aggregator, and every aggregator answers and reaches a quorum of trustees.
+
+With --wait, every replica must also have recovered and every trustee must be available, so that
+one more server may stop: use it between the steps of a rolling restart. Add --skip-trustees before
+the hospitals have started their trustees, or to restart your own servers while a trustee is down.`,
+		Example: "  pomona status --json\n  pomona status --wait 5m\n  pomona status --wait 5m --skip-trustees",
 		Args:    requireArguments(),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, _ []string) error {
-			if timeout <= 0 {
-				return newUsageError("--timeout is %v, expected more than 0s", timeout)
+			if options.timeout <= 0 {
+				return newUsageError("--timeout is %v, expected more than 0s", options.timeout)
 			}
-			if waitDuration > 0 {
-				return app.waitForRecovery(ctx, session, waitDuration)
+			if options.waitDuration > 0 {
+				return app.waitForRecovery(ctx, session, options)
 			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := context.WithTimeout(ctx, options.timeout)
 			defer cancel()
-			response, err := session.GetStatus(ctx, &pomonav1.GetStatusRequest{})
+			response, err := session.GetStatus(ctx, &pomonav1.GetStatusRequest{ProbeAggregators: true})
 			if client.IsRetryable(err) {
-				return fmt.Errorf("no ledger node answered within --timeout %v: %w", timeout, err)
+				return fmt.Errorf("no ledger node answered within --timeout %v: %w", options.timeout, err)
 			} else if err != nil {
 				return err
 			}
-			return app.printStatus(response)
+			return app.printStatus(options.buildReport(response))
 		}),
 	}
-	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to wait for a ledger node")
-	command.Flags().DurationVar(&waitDuration, "wait", 0, "how long to wait until the cluster is ready and every replica has recovered")
+	flags := command.Flags()
+	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "how long to wait for a ledger node")
+	flags.DurationVar(&options.waitDuration, "wait", 0,
+		"how long to wait until the cluster is ready, and every replica and trustee has recovered")
+	flags.BoolVar(&options.skipsTrustees, "skip-trustees", false, "check only the ledger and the aggregators")
 	return command
 }
 
-func (app *application) waitForRecovery(ctx context.Context, session *session, waitDuration time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, waitDuration)
+func (options statusOptions) buildReport(status *pomonav1.GetStatusResponse) *health.Report {
+	if options.skipsTrustees {
+		return health.NewReportWithoutTrustees(status)
+	}
+	return health.NewReport(status)
+}
+
+func (app *application) waitForRecovery(ctx context.Context, session *session, options statusOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.waitDuration)
 	defer cancel()
-	status, err := ledgerclient.WaitForStatus(ctx, session, func(status *pomonav1.GetStatusResponse) error {
-		if err := ledgerclient.CheckRecovered(status); err != nil || status.Ready {
-			return err
+	request := &pomonav1.GetStatusRequest{ProbeAggregators: true}
+	status, err := ledgerclient.WaitForStatus(ctx, session, request, func(status *pomonav1.GetStatusResponse) error {
+		report := options.buildReport(status)
+		causes := report.Problems
+		if err := ledgerclient.CheckRecovered(status); err != nil && !slices.Contains(causes, err.Error()) {
+			causes = append(causes, err.Error())
 		}
-		return errors.New("a decision group has no aggregator")
+		if names := report.ListFailedTrustees(); len(names) > 0 {
+			causes = append(causes, fmt.Sprintf("start %s, or pass --skip-trustees", strings.Join(names, ", ")))
+		}
+		if len(causes) == 0 {
+			return nil
+		}
+		return errors.New(strings.Join(causes, "; "))
 	})
 	if err != nil {
-		return fmt.Errorf("the cluster has not recovered within --wait %v: %w", waitDuration, err)
+		return fmt.Errorf("the cluster has not recovered within --wait %v: %w", options.waitDuration, err)
 	}
-	return app.printStatus(status)
+	return app.printStatus(options.buildReport(status))
 }
 
 // printStatus returns an error that names the causes if the cluster is not ready.
-func (app *application) printStatus(response *pomonav1.GetStatusResponse) error {
-	report := health.NewReport(response)
+func (app *application) printStatus(report *health.Report) error {
 	if err := app.printResult(report, func(writer io.Writer) { printReport(writer, report) }); err != nil || report.IsReady {
 		return err
 	}
@@ -87,8 +116,24 @@ func printNodes(writer io.Writer, nodes []health.Node) {
 	}
 }
 
+func printRoundServers(writer io.Writer, report *health.Report) {
+	if len(report.Aggregators) > 0 {
+		fmt.Fprintln(writer, "\nAGGREGATOR\tADDRESS\tSTATE")
+	}
+	for _, aggregator := range report.Aggregators {
+		fmt.Fprintf(writer, "%s\t%s\t%s\n", aggregator.Name, cmp.Or(aggregator.Address, "-"), aggregator.State)
+	}
+	if len(report.Trustees) > 0 {
+		fmt.Fprintln(writer, "\nTRUSTEE\tADDRESS\tSTATE")
+	}
+	for _, trustee := range report.Trustees {
+		fmt.Fprintf(writer, "%s\t%s\t%s\n", trustee.Name, trustee.Address, trustee.State)
+	}
+}
+
 func printReport(writer io.Writer, report *health.Report) {
 	printNodes(writer, report.Nodes)
+	printRoundServers(writer, report)
 	fmt.Fprintln(writer, "\nGROUP\tLEADER\tREPLICAS (NODE:LAG)\tRESERVATIONS\tDETAIL")
 	for _, group := range report.Groups {
 		leader, detail := fmt.Sprint(group.LeaderNodeID), "-"
@@ -110,15 +155,15 @@ func printReport(writer io.Writer, report *health.Report) {
 			}
 		}
 	}
-	for _, node := range report.Nodes {
-		if !node.IsReachable && node.ReplicaCount > 0 {
-			fmt.Fprintf(writer, "Node %d is unreachable with %s: start it, or see 'pomona node replace'.\n", node.ID, formatCount(node.ReplicaCount, "replica"))
-		}
+	for _, warning := range report.Warnings {
+		fmt.Fprintln(writer, warning)
 	}
 	if report.IsRebalancing {
 		fmt.Fprintln(writer, "\nReplicas are moving between nodes.")
 	}
-	if report.IsReady {
+	if report.IsReady && len(report.Trustees) == 0 {
+		fmt.Fprintln(writer, "\nThe ledger and the aggregators are ready. The trustees were not checked.")
+	} else if report.IsReady {
 		fmt.Fprintln(writer, "\nThe cluster is ready.")
 	}
 }
@@ -127,6 +172,8 @@ func formatLag(replica health.Replica) string {
 	switch {
 	case !replica.IsReachable:
 		return fmt.Sprintf("%d:unreachable", replica.NodeID)
+	case replica.IsDiverged:
+		return fmt.Sprintf("%d:diverged", replica.NodeID)
 	case replica.IsRecovering:
 		return fmt.Sprintf("%d:recovering", replica.NodeID)
 	case replica.IsLeaving:

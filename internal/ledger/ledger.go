@@ -131,7 +131,7 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
 	mux := http.NewServeMux()
-	mux.Handle(service.NewHandler(backgroundCtx, configuration.Identity, groups, policies, members, manifests))
+	mux.Handle(service.NewHandler(backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests}, transport.NewHandlerOptions())
 	mux.Handle(peerPath, peerHandler)
 	mux.Handle(replication.PeerPath, host)

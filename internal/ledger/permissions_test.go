@@ -24,6 +24,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"GetAllowanceHistogram": "operator auditor",
 
 	"GetLayout":         "operator auditor researcher aggregator ledger hospital client relay trustee",
+	"GetReadiness":      "operator auditor researcher hospital client",
 	"GetStatus":         "operator auditor",
 	"UpdateNodes":       "operator",
 	"ExcuseNode":        "operator",

@@ -2054,8 +2054,11 @@ type GetAllowanceHistogramRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Optional, by policy ID. See AllowanceHistogram.below_threshold_count.
 	ThresholdUnits []uint64 `protobuf:"varint,2,rep,packed,name=threshold_units,json=thresholdUnits,proto3" json:"threshold_units,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional. Counts only the patients that this study's latest settled round
+	// charged. For one block of patients in 32, it counts those of any round.
+	Study         string `protobuf:"bytes,3,opt,name=study,proto3" json:"study,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAllowanceHistogramRequest) Reset() {
@@ -2100,6 +2103,13 @@ func (x *GetAllowanceHistogramRequest) GetThresholdUnits() []uint64 {
 		return x.ThresholdUnits
 	}
 	return nil
+}
+
+func (x *GetAllowanceHistogramRequest) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
 }
 
 type GetAllowanceHistogramResponse struct {
@@ -2148,7 +2158,8 @@ func (x *GetAllowanceHistogramResponse) GetHistograms() []*AllowanceHistogram {
 }
 
 // AllowanceHistogram counts one policy's patients by their remaining allowance,
-// from which holds are subtracted.
+// from which holds are subtracted. Withdrawn patients are only in
+// withdrawn_count.
 type AllowanceHistogram struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	PolicyId uint32                 `protobuf:"varint,1,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
@@ -2156,6 +2167,7 @@ type AllowanceHistogram struct {
 	PatientCounts []uint64 `protobuf:"varint,2,rep,packed,name=patient_counts,json=patientCounts,proto3" json:"patient_counts,omitempty"`
 	// The patients with less than the policy's threshold_units remaining.
 	BelowThresholdCount uint64 `protobuf:"varint,3,opt,name=below_threshold_count,json=belowThresholdCount,proto3" json:"below_threshold_count,omitempty"`
+	WithdrawnCount      uint64 `protobuf:"varint,4,opt,name=withdrawn_count,json=withdrawnCount,proto3" json:"withdrawn_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2207,6 +2219,13 @@ func (x *AllowanceHistogram) GetPatientCounts() []uint64 {
 func (x *AllowanceHistogram) GetBelowThresholdCount() uint64 {
 	if x != nil {
 		return x.BelowThresholdCount
+	}
+	return 0
+}
+
+func (x *AllowanceHistogram) GetWithdrawnCount() uint64 {
+	if x != nil {
+		return x.WithdrawnCount
 	}
 	return 0
 }
@@ -2346,18 +2365,20 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x15GetTransactionRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"N\n" +
 	"\x16GetTransactionResponse\x124\n" +
-	"\vtransaction\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\vtransaction\"]\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\vtransaction\"s\n" +
 	"\x1cGetAllowanceHistogramRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x0fthreshold_units\x18\x02 \x03(\x04R\x0ethresholdUnits\"^\n" +
+	"\x0fthreshold_units\x18\x02 \x03(\x04R\x0ethresholdUnits\x12\x14\n" +
+	"\x05study\x18\x03 \x01(\tR\x05study\"^\n" +
 	"\x1dGetAllowanceHistogramResponse\x12=\n" +
 	"\n" +
 	"histograms\x18\x01 \x03(\v2\x1d.pomona.v1.AllowanceHistogramR\n" +
-	"histograms\"\x8c\x01\n" +
+	"histograms\"\xb5\x01\n" +
 	"\x12AllowanceHistogram\x12\x1b\n" +
 	"\tpolicy_id\x18\x01 \x01(\rR\bpolicyId\x12%\n" +
 	"\x0epatient_counts\x18\x02 \x03(\x04R\rpatientCounts\x122\n" +
-	"\x15below_threshold_count\x18\x03 \x01(\x04R\x13belowThresholdCountB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\x15below_threshold_count\x18\x03 \x01(\x04R\x13belowThresholdCount\x12'\n" +
+	"\x0fwithdrawn_count\x18\x04 \x01(\x04R\x0ewithdrawnCountB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_budget_proto_rawDescOnce sync.Once

@@ -24,10 +24,11 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xef\x18\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xc0\x19\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
-	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12L\n" +
+	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
+	"\fGetReadiness\x12\x1e.pomona.v1.GetReadinessRequest\x1a\x1f.pomona.v1.GetReadinessResponse\x12L\n" +
 	"\vUpdateNodes\x12\x1d.pomona.v1.UpdateNodesRequest\x1a\x1e.pomona.v1.UpdateNodesResponse\x12I\n" +
 	"\n" +
 	"ExcuseNode\x12\x1c.pomona.v1.ExcuseNodeRequest\x1a\x1d.pomona.v1.ExcuseNodeResponse\x12L\n" +
@@ -74,164 +75,168 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*GetLayoutRequest)(nil),              // 0: pomona.v1.GetLayoutRequest
 	(*GetStatusRequest)(nil),              // 1: pomona.v1.GetStatusRequest
-	(*UpdateNodesRequest)(nil),            // 2: pomona.v1.UpdateNodesRequest
-	(*ExcuseNodeRequest)(nil),             // 3: pomona.v1.ExcuseNodeRequest
-	(*GetManifestRequest)(nil),            // 4: pomona.v1.GetManifestRequest
-	(*PublishManifestRequest)(nil),        // 5: pomona.v1.PublishManifestRequest
-	(*CreatePolicyRequest)(nil),           // 6: pomona.v1.CreatePolicyRequest
-	(*ListPoliciesRequest)(nil),           // 7: pomona.v1.ListPoliciesRequest
-	(*EnrollPatientsRequest)(nil),         // 8: pomona.v1.EnrollPatientsRequest
-	(*ResolvePatientsRequest)(nil),        // 9: pomona.v1.ResolvePatientsRequest
-	(*WithdrawConsentRequest)(nil),        // 10: pomona.v1.WithdrawConsentRequest
-	(*GetBudgetRequest)(nil),              // 11: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 12: pomona.v1.ListBudgetsRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 13: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 14: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 15: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 16: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 17: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 18: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 19: pomona.v1.GetTransactionRequest
-	(*CreateStudyRequest)(nil),            // 20: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 21: pomona.v1.GetStudyRequest
-	(*ListStudiesRequest)(nil),            // 22: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 23: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 24: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 25: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 26: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 27: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 28: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 29: pomona.v1.ListAuditRecordsRequest
-	(*GetReceiptRequest)(nil),             // 30: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 31: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 32: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 33: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 34: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 35: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 36: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 37: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 38: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 39: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 40: pomona.v1.GetStatusResponse
-	(*UpdateNodesResponse)(nil),           // 41: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 42: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 43: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 44: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 45: pomona.v1.CreatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 46: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 47: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 48: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 49: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 50: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 51: pomona.v1.ListBudgetsResponse
-	(*GetAllowanceHistogramResponse)(nil), // 52: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 53: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 54: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 55: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 56: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 57: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 58: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 59: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 60: pomona.v1.GetStudyResponse
-	(*ListStudiesResponse)(nil),           // 61: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 62: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 63: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 64: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 65: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 66: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 67: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 68: pomona.v1.ListAuditRecordsResponse
-	(*GetReceiptResponse)(nil),            // 69: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 70: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 71: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 72: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 73: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 74: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 75: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 76: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 77: pomona.v1.FailRoundResponse
+	(*GetReadinessRequest)(nil),           // 2: pomona.v1.GetReadinessRequest
+	(*UpdateNodesRequest)(nil),            // 3: pomona.v1.UpdateNodesRequest
+	(*ExcuseNodeRequest)(nil),             // 4: pomona.v1.ExcuseNodeRequest
+	(*GetManifestRequest)(nil),            // 5: pomona.v1.GetManifestRequest
+	(*PublishManifestRequest)(nil),        // 6: pomona.v1.PublishManifestRequest
+	(*CreatePolicyRequest)(nil),           // 7: pomona.v1.CreatePolicyRequest
+	(*ListPoliciesRequest)(nil),           // 8: pomona.v1.ListPoliciesRequest
+	(*EnrollPatientsRequest)(nil),         // 9: pomona.v1.EnrollPatientsRequest
+	(*ResolvePatientsRequest)(nil),        // 10: pomona.v1.ResolvePatientsRequest
+	(*WithdrawConsentRequest)(nil),        // 11: pomona.v1.WithdrawConsentRequest
+	(*GetBudgetRequest)(nil),              // 12: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 13: pomona.v1.ListBudgetsRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 14: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 15: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 16: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 17: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 18: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 19: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 20: pomona.v1.GetTransactionRequest
+	(*CreateStudyRequest)(nil),            // 21: pomona.v1.CreateStudyRequest
+	(*GetStudyRequest)(nil),               // 22: pomona.v1.GetStudyRequest
+	(*ListStudiesRequest)(nil),            // 23: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 24: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 25: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 26: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 27: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 28: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 29: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 30: pomona.v1.ListAuditRecordsRequest
+	(*GetReceiptRequest)(nil),             // 31: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 32: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 33: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 34: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 35: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 36: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 37: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 38: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 39: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 40: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 41: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 42: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 43: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 44: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 45: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 46: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 47: pomona.v1.CreatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 48: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 49: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 50: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 51: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetResponse)(nil),             // 52: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 53: pomona.v1.ListBudgetsResponse
+	(*GetAllowanceHistogramResponse)(nil), // 54: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 55: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 56: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 57: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 58: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 59: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 60: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 61: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 62: pomona.v1.GetStudyResponse
+	(*ListStudiesResponse)(nil),           // 63: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 64: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 65: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 66: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 67: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 68: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 69: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 70: pomona.v1.ListAuditRecordsResponse
+	(*GetReceiptResponse)(nil),            // 71: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 72: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 73: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 74: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 75: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 76: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 77: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 78: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 79: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
 	1,  // 1: pomona.v1.LedgerService.GetStatus:input_type -> pomona.v1.GetStatusRequest
-	2,  // 2: pomona.v1.LedgerService.UpdateNodes:input_type -> pomona.v1.UpdateNodesRequest
-	3,  // 3: pomona.v1.LedgerService.ExcuseNode:input_type -> pomona.v1.ExcuseNodeRequest
-	4,  // 4: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
-	5,  // 5: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
-	6,  // 6: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
-	7,  // 7: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
-	8,  // 8: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
-	9,  // 9: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
-	10, // 10: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
-	11, // 11: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	12, // 12: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	13, // 13: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	14, // 14: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	15, // 15: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	16, // 16: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	17, // 17: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	18, // 18: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	19, // 19: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	20, // 20: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	21, // 21: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	22, // 22: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	23, // 23: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	24, // 24: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	25, // 25: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	26, // 26: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	27, // 27: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	28, // 28: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	29, // 29: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	30, // 30: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	31, // 31: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	32, // 32: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	33, // 33: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	34, // 34: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	35, // 35: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	36, // 36: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	37, // 37: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	38, // 38: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	39, // 39: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	40, // 40: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	41, // 41: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	42, // 42: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	43, // 43: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	44, // 44: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	45, // 45: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	46, // 46: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	47, // 47: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	48, // 48: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	49, // 49: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	50, // 50: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	51, // 51: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	52, // 52: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	53, // 53: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	54, // 54: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	55, // 55: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	56, // 56: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	57, // 57: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	58, // 58: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	59, // 59: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	60, // 60: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	61, // 61: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	62, // 62: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	63, // 63: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	64, // 64: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	65, // 65: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	66, // 66: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	67, // 67: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	68, // 68: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	69, // 69: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	70, // 70: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	71, // 71: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	72, // 72: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	73, // 73: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	74, // 74: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	75, // 75: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	76, // 76: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	77, // 77: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	39, // [39:78] is the sub-list for method output_type
-	0,  // [0:39] is the sub-list for method input_type
+	2,  // 2: pomona.v1.LedgerService.GetReadiness:input_type -> pomona.v1.GetReadinessRequest
+	3,  // 3: pomona.v1.LedgerService.UpdateNodes:input_type -> pomona.v1.UpdateNodesRequest
+	4,  // 4: pomona.v1.LedgerService.ExcuseNode:input_type -> pomona.v1.ExcuseNodeRequest
+	5,  // 5: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
+	6,  // 6: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
+	7,  // 7: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
+	8,  // 8: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
+	9,  // 9: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
+	10, // 10: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
+	11, // 11: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
+	12, // 12: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	13, // 13: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	14, // 14: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	15, // 15: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	16, // 16: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	17, // 17: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	18, // 18: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	19, // 19: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	20, // 20: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	21, // 21: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	22, // 22: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	23, // 23: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	24, // 24: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	25, // 25: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	26, // 26: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	27, // 27: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	28, // 28: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	29, // 29: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	30, // 30: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	31, // 31: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	32, // 32: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	33, // 33: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	34, // 34: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	35, // 35: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	36, // 36: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	37, // 37: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	38, // 38: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	39, // 39: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	40, // 40: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	41, // 41: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	42, // 42: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	43, // 43: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	44, // 44: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	45, // 45: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	46, // 46: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	47, // 47: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	48, // 48: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	49, // 49: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	50, // 50: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	51, // 51: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	52, // 52: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	53, // 53: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	54, // 54: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	55, // 55: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	56, // 56: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	57, // 57: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	58, // 58: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	59, // 59: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	60, // 60: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	61, // 61: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	62, // 62: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	63, // 63: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	64, // 64: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	65, // 65: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	66, // 66: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	67, // 67: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	68, // 68: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	69, // 69: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	70, // 70: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	71, // 71: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	72, // 72: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	73, // 73: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	74, // 74: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	75, // 75: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	76, // 76: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	77, // 77: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	78, // 78: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	79, // 79: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	40, // [40:80] is the sub-list for method output_type
+	0,  // [0:40] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -244,6 +249,7 @@ func file_pomona_v1_ledger_proto_init() {
 	}
 	file_pomona_v1_audit_proto_init()
 	file_pomona_v1_budget_proto_init()
+	file_pomona_v1_health_proto_init()
 	file_pomona_v1_manifest_proto_init()
 	file_pomona_v1_node_proto_init()
 	file_pomona_v1_read_proto_init()

@@ -162,9 +162,12 @@ func (x *GetLayoutResponse) GetDecisionGroupCount() uint32 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also call every aggregator that holds a lease, which calls the trustees.
+	// This takes up to 3 s longer.
+	ProbeAggregators bool `protobuf:"varint,1,opt,name=probe_aggregators,json=probeAggregators,proto3" json:"probe_aggregators,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -197,16 +200,26 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetStatusRequest) GetProbeAggregators() bool {
+	if x != nil {
+		return x.ProbeAggregators
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every group has a leader, and every decision group has an aggregator.
+	// Every group has a leader, and every decision group has an aggregator. Rounds
+	// also require a quorum of trustees: see aggregators, or GetReadiness.
 	Ready  bool           `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
 	Nodes  []*NodeStatus  `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Groups []*GroupStatus `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The version of the nodes and placement that this status describes.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Replicas are moving after a change of the nodes.
-	Rebalancing   bool `protobuf:"varint,5,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Rebalancing bool `protobuf:"varint,5,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	// In order of name. Empty without probe_aggregators.
+	Aggregators   []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +287,13 @@ func (x *GetStatusResponse) GetRebalancing() bool {
 		return x.Rebalancing
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetAggregators() []*AggregatorStatus {
+	if x != nil {
+		return x.Aggregators
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -576,19 +596,22 @@ var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x14pomona/v1/node.proto\"\x12\n" +
+	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
 	"\x10GetLayoutRequest\"f\n" +
 	"\x11GetLayoutResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xd5\x01\n" +
+	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\"?\n" +
+	"\x10GetStatusRequest\x12+\n" +
+	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\x94\x02\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.NodeStatusR\x05nodes\x12.\n" +
 	"\x06groups\x18\x03 \x03(\v2\x16.pomona.v1.GroupStatusR\x06groups\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12 \n" +
-	"\vrebalancing\x18\x05 \x01(\bR\vrebalancing\"\x94\x01\n" +
+	"\vrebalancing\x18\x05 \x01(\bR\vrebalancing\x12=\n" +
+	"\vaggregators\x18\n" +
+	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\"\x94\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -646,19 +669,21 @@ var file_pomona_v1_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),        // 5: pomona.v1.NodeStatus
 	(*GroupStatus)(nil),       // 6: pomona.v1.GroupStatus
 	(*ReplicaStatus)(nil),     // 7: pomona.v1.ReplicaStatus
-	(NodeState)(0),            // 8: pomona.v1.NodeState
+	(*AggregatorStatus)(nil),  // 8: pomona.v1.AggregatorStatus
+	(NodeState)(0),            // 9: pomona.v1.NodeState
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
 	5, // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
 	6, // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
-	8, // 2: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	0, // 3: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	7, // 4: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 2: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
+	9, // 3: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
+	0, // 4: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	7, // 5: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -666,6 +691,7 @@ func file_pomona_v1_status_proto_init() {
 	if File_pomona_v1_status_proto != nil {
 		return
 	}
+	file_pomona_v1_health_proto_init()
 	file_pomona_v1_node_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -22,7 +22,9 @@ const (
 )
 
 type GetNonceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fail unless the trustee is in its current manifest and reaches the ledger.
+	CheckHealth   bool `protobuf:"varint,1,opt,name=check_health,json=checkHealth,proto3" json:"check_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -55,6 +57,13 @@ func (x *GetNonceRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNonceRequest.ProtoReflect.Descriptor instead.
 func (*GetNonceRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_trustee_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetNonceRequest) GetCheckHealth() bool {
+	if x != nil {
+		return x.CheckHealth
+	}
+	return false
 }
 
 type GetNonceResponse struct {
@@ -453,8 +462,9 @@ var File_pomona_v1_trustee_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_trustee_proto_rawDesc = "" +
 	"\n" +
-	"\x17pomona/v1/trustee.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\"\x11\n" +
-	"\x0fGetNonceRequest\"(\n" +
+	"\x17pomona/v1/trustee.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\"4\n" +
+	"\x0fGetNonceRequest\x12!\n" +
+	"\fcheck_health\x18\x01 \x01(\bR\vcheckHealth\"(\n" +
 	"\x10GetNonceResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"O\n" +
 	"\x14AddClientKeysRequest\x12\x16\n" +

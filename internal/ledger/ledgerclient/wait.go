@@ -22,9 +22,12 @@ const (
 
 // WaitForStatus polls the status until check returns nil. When ctx ends first, it
 // returns the last status, which may be nil, and the last error of check or of the call.
-func WaitForStatus(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, check func(*pomonav1.GetStatusResponse) error) (status *pomonav1.GetStatusResponse, err error) {
+func WaitForStatus(
+	ctx context.Context, ledger pomonav1connect.LedgerServiceClient, request *pomonav1.GetStatusRequest,
+	check func(*pomonav1.GetStatusResponse) error,
+) (status *pomonav1.GetStatusResponse, err error) {
 	for {
-		response, callErr := ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{})
+		response, callErr := ledger.GetStatus(ctx, request)
 		switch {
 		case callErr == nil:
 			if status, err = response, check(response); err == nil {

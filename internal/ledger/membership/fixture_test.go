@@ -167,7 +167,7 @@ func (f *fixture) waitForStatus(check func(*pomonav1.GetStatusResponse) error) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	_, err := ledgerclient.WaitForStatus(ctx, f.ledger, check)
+	_, err := ledgerclient.WaitForStatus(ctx, f.ledger, &pomonav1.GetStatusRequest{}, check)
 	f.requireSuccess(err)
 }
 

@@ -30,6 +30,8 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceUpdateNodesProcedure: {operator},
 		pomonav1connect.LedgerServiceExcuseNodeProcedure:  {operator},
 
+		pomonav1connect.LedgerServiceGetReadinessProcedure: {operator, auditor, researcher, hospital, client},
+
 		pomonav1connect.LedgerServiceGetManifestProcedure:     identity.ListRoles(),
 		pomonav1connect.LedgerServicePublishManifestProcedure: {operator, hospital},
 

@@ -41,12 +41,17 @@ type Service struct {
 	coordinator *coordinator.Coordinator
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
+	// aggregatorClient carries the health probes.
+	aggregatorClient *http.Client
+	readiness        readinessCache
 }
 
 // NewHandler returns the service and its path. The server must enforce
 // [GetPermissions]. Background work ends with ctx.
-func NewHandler(ctx context.Context, nodeIdentity *identity.Identity, router *router.Router, policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange) (string, http.Handler) {
+func NewHandler(ctx context.Context, nodeIdentity *identity.Identity, dialer *transport.Dialer, router *router.Router, policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange) (string, http.Handler) {
 	service := &Service{identity: nodeIdentity, router: router, layout: router.GetLayout(), policies: policies, members: members, manifests: manifests, coordinator: coordinator.New(ctx, router)}
+	service.aggregatorClient = dialer.NewControlClient(transport.Peer{Role: aggregator})
+	context.AfterFunc(ctx, service.aggregatorClient.CloseIdleConnections)
 	path, handler := pomonav1connect.NewLedgerServiceHandler(service, transport.NewHandlerOptions(), connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)))
 	return path, newMemoryLimiter(handler, roundMemoryBytes, otherMemoryBytes)
 }

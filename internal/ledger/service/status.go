@@ -23,14 +23,24 @@ func (service *Service) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (
 }
 
 // GetStatus implements LedgerService.
-func (service *Service) GetStatus(ctx context.Context, _ *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
+func (service *Service) GetStatus(ctx context.Context, request *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
+	response, aggregators := service.describeLedger(ctx)
+	if request.ProbeAggregators {
+		response.Aggregators = service.probeAggregators(ctx, aggregators)
+	}
+	return response, nil
+}
+
+// describeLedger returns the status of the nodes and groups, and the holder of each lease.
+func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatusResponse, []leaseHolder) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	ids := service.router.ListGroups()
 	response := &pomonav1.GetStatusResponse{Ready: true, Groups: make([]*pomonav1.GroupStatus, len(ids))}
+	holdersByGroup := make([][]leaseHolder, len(ids))
 	var running sync.WaitGroup
 	for index, id := range ids {
-		running.Go(func() { response.Groups[index] = service.describeGroup(ctx, id) })
+		running.Go(func() { response.Groups[index], holdersByGroup[index] = service.describeGroup(ctx, id) })
 	}
 	replicasByNode := service.router.CollectReplicas(ctx)
 	running.Wait()
@@ -61,7 +71,7 @@ func (service *Service) GetStatus(ctx context.Context, _ *pomonav1.GetStatusRequ
 			response.Ready = false
 		}
 	}
-	return response, nil
+	return response, slices.Concat(holdersByGroup...)
 }
 
 // UpdateNodes implements LedgerService.
@@ -74,9 +84,10 @@ func (service *Service) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 	return service.members.ExcuseNode(ctx, request)
 }
 
-// describeGroup returns all of a group's status but its replicas.
-func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) *pomonav1.GroupStatus {
+// describeGroup returns all of a group's status but its replicas, and the holders of its leases.
+func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) (*pomonav1.GroupStatus, []leaseHolder) {
 	status := &pomonav1.GroupStatus{Kind: id.GetKind(), Index: id.GetIndex()}
+	var holders []leaseHolder
 	var err error
 	switch status.Kind {
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
@@ -89,11 +100,14 @@ func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) 
 		statistics := result.Statistics
 		status.ReservationCount, status.OldestReservationAgeMs = statistics.GetUndecidedCount(), statistics.GetOldestUndecidedAgeMs()
 		status.UnsettledDecisionCount, status.Aggregators = statistics.GetUnsettledDecisionCount(), statistics.GetAggregators()
+		for index, address := range statistics.GetAggregatorAddresses() {
+			holders = append(holders, leaseHolder{status.Aggregators[index], address})
+		}
 	default:
 		_, err = service.policies.ListPolicies(ctx)
 	}
 	if leader, found := service.router.FindLeader(id); found && err == nil {
 		status.LeaderNodeId = leader.Id
 	}
-	return status
+	return status, holders
 }

@@ -1,5 +1,5 @@
-// Package health turns the ledger's GetStatus into the report that "pomona status" prints and the
-// dashboard shows.
+// Package health decides from the ledger's GetStatus whether rounds can run. "pomona status", the
+// dashboard and, through GetReadiness, "pomona agent check" all use its report, so they agree.
 package health
 
 import (
@@ -17,8 +17,16 @@ type Report struct {
 	PlacementVersion uint64  `json:"placement_version"`
 	Nodes            []Node  `json:"nodes"`
 	Groups           []Group `json:"groups"`
-	// Problems says why the cluster is not ready.
+	// Aggregators and Trustees are empty unless the status was requested with probe_aggregators.
+	Aggregators []Aggregator     `json:"aggregators"`
+	Trustees    []TrusteeProcess `json:"trustees"`
+	// Problems say why the cluster is not ready.
 	Problems []string `json:"problems"`
+	// RoundProblems are those of Problems that prevent rounds. Every role may read them, so they contain
+	// no address, patient count or error text of another process.
+	RoundProblems []string `json:"-"`
+	// Warnings name each server that has failed or was not checked, also while rounds can run without it.
+	Warnings []string `json:"warnings"`
 }
 
 // Node is one ledger node.
@@ -58,6 +66,7 @@ type Replica struct {
 	IsReachable    bool     `json:"reachable"`
 	IsLearner      bool     `json:"learner"`
 	IsRecovering   bool     `json:"recovering"`
+	IsDiverged     bool     `json:"diverged"`
 	AwaitedNodeIDs []uint64 `json:"awaited_node_ids,omitempty"`
 	IsLeaving      bool     `json:"leaving"`
 	AppliedIndex   uint64   `json:"applied_index"`
@@ -67,27 +76,64 @@ type Replica struct {
 
 // NewReport derives each replica's lag, each node's load and the cluster's problems from status.
 func NewReport(status *pomonav1.GetStatusResponse) *Report {
-	report := &Report{status.GetReady(), status.GetRebalancing(), status.GetPlacementVersion(), []Node{}, []Group{}, []string{}}
+	report := NewReportWithoutTrustees(status)
+	report.addTrustees(status.GetAggregators())
+	return report
+}
+
+// NewReportWithoutTrustees is NewReport for the operator's own servers.
+func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
+	report := &Report{
+		IsReady:       status.GetReady(),
+		IsRebalancing: status.GetRebalancing(), PlacementVersion: status.GetPlacementVersion(),
+		Nodes: []Node{}, Groups: []Group{}, Aggregators: []Aggregator{}, Trustees: []TrusteeProcess{},
+		Problems: []string{}, Warnings: []string{},
+	}
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, groupStatus := range status.GetGroups() {
 		group := newGroup(groupStatus)
 		report.Groups = append(report.Groups, group)
 		leaderCounts[group.LeaderNodeID]++
 		for _, replica := range group.Replicas {
+			if replica.IsDiverged {
+				report.addProblem("the replica of %s on node %d has diverged and stopped: "+
+					"restart the node with an empty data directory, or replace it", group.Name, replica.NodeID)
+			}
 			if !replica.IsLeaving {
 				replicaCounts[replica.NodeID]++
 			}
 		}
 		if group.LeaderNodeID == 0 {
-			report.Problems = append(report.Problems, group.Name+" has no leader")
+			report.addRoundProblem("%s has no leader", group.Name)
 		} else if group.Kind == KindDecision && len(group.Aggregators) == 0 {
-			report.Problems = append(report.Problems, group.Name+" has no aggregator")
+			report.addRoundProblem("%s has no aggregator", group.Name)
 		}
 	}
 	for _, node := range status.GetNodes() {
 		report.Nodes = append(report.Nodes, Node{node.GetId(), node.GetAddress(), node.GetZone(), node.GetReachable(), FormatEnum(node.GetState(), "NODE_STATE_"), replicaCounts[node.GetId()], leaderCounts[node.GetId()]})
+		if !node.GetReachable() && replicaCounts[node.GetId()] > 0 {
+			report.addWarning("Ledger node %d at %s is unreachable: start it, or see 'pomona node replace'.",
+				node.GetId(), node.GetAddress())
+		}
 	}
+	report.addAggregators(status)
 	return report
+}
+
+// addProblem marks the cluster as not ready.
+func (report *Report) addProblem(format string, arguments ...any) {
+	report.IsReady = false
+	report.Problems = append(report.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// addRoundProblem is addProblem for a cause that prevents rounds.
+func (report *Report) addRoundProblem(format string, arguments ...any) {
+	report.addProblem(format, arguments...)
+	report.RoundProblems = append(report.RoundProblems, fmt.Sprintf(format, arguments...))
+}
+
+func (report *Report) addWarning(format string, arguments ...any) {
+	report.Warnings = append(report.Warnings, fmt.Sprintf(format, arguments...))
 }
 
 func newGroup(status *pomonav1.GroupStatus) Group {
@@ -105,7 +151,11 @@ func newGroup(status *pomonav1.GroupStatus) Group {
 		if replica.GetReachable() {
 			lag = new(newestIndex - replica.GetAppliedIndex())
 		}
-		group.Replicas = append(group.Replicas, Replica{replica.GetNodeId(), replica.GetReachable(), replica.GetLearner(), replica.GetRecovering(), replica.GetAwaitedNodeIds(), replica.GetLeaving(), replica.GetAppliedIndex(), lag})
+		group.Replicas = append(group.Replicas, Replica{
+			NodeID: replica.GetNodeId(), IsReachable: replica.GetReachable(), IsLearner: replica.GetLearner(),
+			IsRecovering: replica.GetRecovering(), IsDiverged: replica.GetDiverged(), IsLeaving: replica.GetLeaving(),
+			AwaitedNodeIDs: replica.GetAwaitedNodeIds(), AppliedIndex: replica.GetAppliedIndex(), Lag: lag,
+		})
 	}
 	return group
 }

@@ -25,7 +25,7 @@ func (cluster *Cluster) AddStandbyNodes(ctx context.Context) error {
 	defer ledger.Close()
 	response, err := ledger.UpdateNodes(ctx, request)
 	if err == nil {
-		_, err = ledgerclient.WaitForStatus(ctx, ledger, func(status *pomonav1.GetStatusResponse) error {
+		_, err = ledgerclient.WaitForStatus(ctx, ledger, &pomonav1.GetStatusRequest{}, func(status *pomonav1.GetStatusResponse) error {
 			return ledgerclient.CheckRebalanced(status, response.PlacementVersion)
 		})
 	}

@@ -67,7 +67,9 @@ func (directory *trusteeDirectory) buildProcessesLocked(trustee identity.Trustee
 		addresses = trustee.Addresses
 	}
 	for _, address := range addresses {
-		processes = append(processes, &trusteeProcess{TrusteeServiceClient: pomonav1connect.NewTrusteeServiceClient(httpClient, transport.FormatURL(address), transport.NewClientOptions())})
+		url := transport.FormatURL(address)
+		stub := pomonav1connect.NewTrusteeServiceClient(httpClient, url, transport.NewClientOptions())
+		processes = append(processes, &trusteeProcess{TrusteeServiceClient: stub, address: address})
 	}
 	return processes
 }

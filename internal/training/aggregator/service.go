@@ -22,12 +22,15 @@ var permissions = transport.Permissions{
 	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient, identity.RoleRelay},
 	roundwire.ModelPattern:                                  {identity.RoleClient, identity.RoleRelay},
 	roundwire.UploadPattern:                                 {identity.RoleClient, identity.RoleRelay},
+
+	pomonav1connect.AggregatorHealthServiceGetAggregatorHealthProcedure: {identity.RoleLedger},
 }
 
 func (aggregator *aggregator) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(pomonav1connect.NewAggregatorServiceHandler(aggregator, transport.NewHandlerOptions(), connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
 	mux.Handle(pomonav1connect.NewJoinBatchServiceHandler(aggregator, transport.NewHandlerOptions(), connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
+	mux.Handle(pomonav1connect.NewAggregatorHealthServiceHandler(aggregator, transport.NewHandlerOptions()))
 	mux.HandleFunc(roundwire.ModelPattern, aggregator.serveModel)
 	mux.HandleFunc(roundwire.UploadPattern, aggregator.serveUpload)
 	return mux

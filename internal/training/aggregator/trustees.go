@@ -40,6 +40,7 @@ type trusteeClients struct {
 
 type trusteeProcess struct {
 	pomonav1connect.TrusteeServiceClient
+	address string
 	// isLate is set when the process misses the nonce grace period, and cleared by its next nonce.
 	isLate atomic.Bool
 }

@@ -14,6 +14,8 @@ import (
 const (
 	ledgerTimeout    = 10 * time.Second
 	maxCachedStudies = 1 << 14
+	// connectionCheckTimeout is below the time for which an aggregator waits for a health check.
+	connectionCheckTimeout = 1500 * time.Millisecond
 )
 
 // ledgerReader reads the facts that a trustee must not take from an aggregator.
@@ -51,6 +53,16 @@ func (reader *ledgerReader) getStudy(ctx context.Context, name string, specifica
 	}
 	reader.studiesByHash[study.SpecificationHash] = study
 	return study, nil
+}
+
+// checkConnection returns an error unless some ledger node accepts a call.
+func (reader *ledgerReader) checkConnection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, connectionCheckTimeout)
+	defer cancel()
+	if _, err := reader.client.GetLayout(ctx, &pomonav1.GetLayoutRequest{}); err != nil {
+		return apierror.New(apierror.Unavailable, "the trustee cannot reach the ledger: %v", err)
+	}
+	return nil
 }
 
 // getCommit returns the commit of attempt's round, which may be of another attempt.

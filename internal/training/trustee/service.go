@@ -62,7 +62,17 @@ func (service *service) getMembership() (*membership, error) {
 	}
 }
 
-func (service *service) GetNonce(context.Context, *pomonav1.GetNonceRequest) (*pomonav1.GetNonceResponse, error) {
+func (service *service) GetNonce(
+	ctx context.Context, request *pomonav1.GetNonceRequest,
+) (*pomonav1.GetNonceResponse, error) {
+	if request.GetCheckHealth() {
+		if _, err := service.getMembership(); err != nil {
+			return nil, reportRefusal(ctx, err)
+		}
+		if err := service.ledger.checkConnection(ctx); err != nil {
+			return nil, err
+		}
+	}
 	nonce := service.membership.Load().GetNonce()
 	return &pomonav1.GetNonceResponse{Nonce: nonce[:]}, nil
 }

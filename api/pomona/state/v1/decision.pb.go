@@ -2938,8 +2938,10 @@ type DecisionStatistics struct {
 	OldestUndecidedAgeMs   uint64                 `protobuf:"varint,3,opt,name=oldest_undecided_age_ms,json=oldestUndecidedAgeMs,proto3" json:"oldest_undecided_age_ms,omitempty"`
 	UnsettledDecisionCount uint64                 `protobuf:"varint,4,opt,name=unsettled_decision_count,json=unsettledDecisionCount,proto3" json:"unsettled_decision_count,omitempty"`
 	Aggregators            []string               `protobuf:"bytes,5,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In the order of aggregators.
+	AggregatorAddresses []string `protobuf:"bytes,10,rep,name=aggregator_addresses,json=aggregatorAddresses,proto3" json:"aggregator_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DecisionStatistics) Reset() {
@@ -3003,6 +3005,13 @@ func (x *DecisionStatistics) GetUnsettledDecisionCount() uint64 {
 func (x *DecisionStatistics) GetAggregators() []string {
 	if x != nil {
 		return x.Aggregators
+	}
+	return nil
+}
+
+func (x *DecisionStatistics) GetAggregatorAddresses() []string {
+	if x != nil {
+		return x.AggregatorAddresses
 	}
 	return nil
 }
@@ -4031,13 +4040,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"W\n" +
 	"\x17ListUnrestrictedRecords\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".pomona.v1.ListAuditRecordsRequestR\arequest\"\x17\n" +
-	"\x15GetDecisionStatistics\"\xe7\x01\n" +
+	"\x15GetDecisionStatistics\"\x9a\x02\n" +
 	"\x12DecisionStatistics\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x04R\x05nowMs\x12'\n" +
 	"\x0fundecided_count\x18\x02 \x01(\x04R\x0eundecidedCount\x125\n" +
 	"\x17oldest_undecided_age_ms\x18\x03 \x01(\x04R\x14oldestUndecidedAgeMs\x128\n" +
 	"\x18unsettled_decision_count\x18\x04 \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
-	"\vaggregators\x18\x05 \x03(\tR\vaggregators\"\xb8\x02\n" +
+	"\vaggregators\x18\x05 \x03(\tR\vaggregators\x121\n" +
+	"\x14aggregator_addresses\x18\n" +
+	" \x03(\tR\x13aggregatorAddresses\"\xb8\x02\n" +
 	"\x13DecisionGroupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x04R\x05nowMs\x12#\n" +

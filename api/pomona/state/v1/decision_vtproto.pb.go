@@ -3403,6 +3403,15 @@ func (m *DecisionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AggregatorAddresses) > 0 {
+		for iNdEx := len(m.AggregatorAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AggregatorAddresses[iNdEx])
+			copy(dAtA[i:], m.AggregatorAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AggregatorAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.Aggregators) > 0 {
 		for iNdEx := len(m.Aggregators) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Aggregators[iNdEx])
@@ -5674,6 +5683,12 @@ func (m *DecisionStatistics) SizeVT() (n int) {
 	}
 	if len(m.Aggregators) > 0 {
 		for _, s := range m.Aggregators {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AggregatorAddresses) > 0 {
+		for _, s := range m.AggregatorAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -13498,6 +13513,38 @@ func (m *DecisionStatistics) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Aggregators = append(m.Aggregators, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AggregatorAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AggregatorAddresses = append(m.AggregatorAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -37,6 +37,9 @@ const (
 	LedgerServiceGetLayoutProcedure = "/pomona.v1.LedgerService/GetLayout"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/pomona.v1.LedgerService/GetStatus"
+	// LedgerServiceGetReadinessProcedure is the fully-qualified name of the LedgerService's
+	// GetReadiness RPC.
+	LedgerServiceGetReadinessProcedure = "/pomona.v1.LedgerService/GetReadiness"
 	// LedgerServiceUpdateNodesProcedure is the fully-qualified name of the LedgerService's UpdateNodes
 	// RPC.
 	LedgerServiceUpdateNodesProcedure = "/pomona.v1.LedgerService/UpdateNodes"
@@ -152,6 +155,9 @@ type LedgerServiceClient interface {
 	GetLayout(context.Context, *v1.GetLayoutRequest) (*v1.GetLayoutResponse, error)
 	// Returns the health of every group and node. Operator, auditor.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns why rounds cannot run, if they cannot. Operator, auditor,
+	// researcher, hospital, client.
+	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// Adds, drains and removes ledger nodes. Operator.
 	UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error)
 	// Lets replicas recover without a node that is lost and fenced. It needs no
@@ -261,6 +267,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetStatusProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getReadiness: connect.NewClient[v1.GetReadinessRequest, v1.GetReadinessResponse](
+			httpClient,
+			baseURL+LedgerServiceGetReadinessProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetReadiness")),
 			connect.WithClientOptions(opts...),
 		),
 		updateNodes: connect.NewClient[v1.UpdateNodesRequest, v1.UpdateNodesResponse](
@@ -492,6 +504,7 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type ledgerServiceClient struct {
 	getLayout             *connect.Client[v1.GetLayoutRequest, v1.GetLayoutResponse]
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getReadiness          *connect.Client[v1.GetReadinessRequest, v1.GetReadinessResponse]
 	updateNodes           *connect.Client[v1.UpdateNodesRequest, v1.UpdateNodesResponse]
 	excuseNode            *connect.Client[v1.ExcuseNodeRequest, v1.ExcuseNodeResponse]
 	getManifest           *connect.Client[v1.GetManifestRequest, v1.GetManifestResponse]
@@ -543,6 +556,15 @@ func (c *ledgerServiceClient) GetLayout(ctx context.Context, req *v1.GetLayoutRe
 // GetStatus calls pomona.v1.LedgerService.GetStatus.
 func (c *ledgerServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReadiness calls pomona.v1.LedgerService.GetReadiness.
+func (c *ledgerServiceClient) GetReadiness(ctx context.Context, req *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error) {
+	response, err := c.getReadiness.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -889,6 +911,9 @@ type LedgerServiceHandler interface {
 	GetLayout(context.Context, *v1.GetLayoutRequest) (*v1.GetLayoutResponse, error)
 	// Returns the health of every group and node. Operator, auditor.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns why rounds cannot run, if they cannot. Operator, auditor,
+	// researcher, hospital, client.
+	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// Adds, drains and removes ledger nodes. Operator.
 	UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error)
 	// Lets replicas recover without a node that is lost and fenced. It needs no
@@ -994,6 +1019,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetReadinessHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetReadinessProcedure,
+		svc.GetReadiness,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetReadiness")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceUpdateNodesHandler := connect.NewUnaryHandlerSimple(
@@ -1224,6 +1255,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetLayoutHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetReadinessProcedure:
+			ledgerServiceGetReadinessHandler.ServeHTTP(w, r)
 		case LedgerServiceUpdateNodesProcedure:
 			ledgerServiceUpdateNodesHandler.ServeHTTP(w, r)
 		case LedgerServiceExcuseNodeProcedure:
@@ -1313,6 +1346,10 @@ func (UnimplementedLedgerServiceHandler) GetLayout(context.Context, *v1.GetLayou
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetStatus is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetReadiness is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error) {

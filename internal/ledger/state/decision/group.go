@@ -191,6 +191,7 @@ func (group *Group) getStatistics() *statev1.DecisionResult {
 	}
 	for _, lease := range group.leases.SelectAll() {
 		statistics.Aggregators = append(statistics.Aggregators, lease.AggregatorName)
+		statistics.AggregatorAddresses = append(statistics.AggregatorAddresses, lease.Address)
 	}
 	return &statev1.DecisionResult{Statistics: statistics}
 }

@@ -1,0 +1,41 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+func TestDivergedReplicaFailsStatusButNotRounds(t *testing.T) {
+	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, Groups: []*pomonav1.GroupStatus{{
+		Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Index: 2, LeaderNodeId: 1,
+		Replicas: []*pomonav1.ReplicaStatus{{NodeId: 3, Reachable: true, Recovering: true, Diverged: true}},
+	}}})
+	isNamed := strings.Contains(strings.Join(report.Problems, ""), "shard 2 on node 3 has diverged")
+	if report.IsReady || !isNamed || len(report.RoundProblems) > 0 {
+		t.Errorf("report is %+v, expected a problem that names the replica, and no round problem", report)
+	}
+}
+
+func TestEachAggregatorNeedsItsOwnQuorum(t *testing.T) {
+	newAggregator := func(name string, availableCount uint32, errorText string) *pomonav1.AggregatorStatus {
+		return &pomonav1.AggregatorStatus{Name: name, Health: &pomonav1.GetAggregatorHealthResponse{
+			TrusteeQuorum: 3, AvailableTrusteeCount: availableCount,
+			TrusteeProcesses: []*pomonav1.TrusteeProcessHealth{
+				{Trustee: "a", Error: errorText}, {Trustee: "b", Error: errorText}, {Trustee: "c"}, {Trustee: "d"},
+			},
+		}}
+	}
+	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, Aggregators: []*pomonav1.AggregatorStatus{
+		newAggregator("connected", 4, ""), newAggregator("partitioned", 2, "timeout"), {Name: "previous-release"},
+	}})
+	expected := []string{"fewer than the required 3 trustees are available to partitioned (failed: a, b)"}
+	if report.IsReady || !slices.Equal(report.RoundProblems, expected) || len(report.Trustees) != 4 {
+		t.Errorf("report is %+v, expected 4 trustees and the round problems %q", report, expected)
+	}
+	if state := report.Aggregators[2].State; state != ServerUnchecked {
+		t.Errorf("state of an aggregator without health is %q, expected %q", state, ServerUnchecked)
+	}
+}

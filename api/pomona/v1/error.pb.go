@@ -21,6 +21,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Resource is what a server can be short of.
+type Resource int32
+
+const (
+	Resource_RESOURCE_UNSPECIFIED Resource = 0
+	// Runnable work waits for a core.
+	Resource_RESOURCE_CPU Resource = 1
+	// Log writes or checkpoints wait for the disk.
+	Resource_RESOURCE_DISK Resource = 2
+	// Log entries wait for the followers: their network or their disks.
+	Resource_RESOURCE_NETWORK Resource = 3
+	// Committed log entries wait for their group's state machine.
+	Resource_RESOURCE_APPLY Resource = 4
+	// The calls in progress have reached their memory limit.
+	Resource_RESOURCE_MEMORY Resource = 5
+)
+
+// Enum value maps for Resource.
+var (
+	Resource_name = map[int32]string{
+		0: "RESOURCE_UNSPECIFIED",
+		1: "RESOURCE_CPU",
+		2: "RESOURCE_DISK",
+		3: "RESOURCE_NETWORK",
+		4: "RESOURCE_APPLY",
+		5: "RESOURCE_MEMORY",
+	}
+	Resource_value = map[string]int32{
+		"RESOURCE_UNSPECIFIED": 0,
+		"RESOURCE_CPU":         1,
+		"RESOURCE_DISK":        2,
+		"RESOURCE_NETWORK":     3,
+		"RESOURCE_APPLY":       4,
+		"RESOURCE_MEMORY":      5,
+	}
+)
+
+func (x Resource) Enum() *Resource {
+	p := new(Resource)
+	*p = x
+	return p
+}
+
+func (x Resource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Resource) Descriptor() protoreflect.EnumDescriptor {
+	return file_pomona_v1_error_proto_enumTypes[0].Descriptor()
+}
+
+func (Resource) Type() protoreflect.EnumType {
+	return &file_pomona_v1_error_proto_enumTypes[0]
+}
+
+func (x Resource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Resource.Descriptor instead.
+func (Resource) EnumDescriptor() ([]byte, []int) {
+	return file_pomona_v1_error_proto_rawDescGZIP(), []int{0}
+}
+
 // ErrorReason tells programs why a call failed. Only UNAVAILABLE and
 // OVERLOADED can succeed when retried unchanged.
 type ErrorReason int32
@@ -46,7 +110,8 @@ const (
 	ErrorReason_ERROR_REASON_PERMISSION_DENIED ErrorReason = 8
 	// A group or peer cannot be reached. The call may have taken effect.
 	ErrorReason_ERROR_REASON_UNAVAILABLE ErrorReason = 9
-	// A bounded queue is full. The call had no effect.
+	// The server is short of a resource, and refused the call or one of its
+	// steps. A retry continues from the steps that took effect.
 	ErrorReason_ERROR_REASON_OVERLOADED ErrorReason = 10
 )
 
@@ -91,11 +156,11 @@ func (x ErrorReason) String() string {
 }
 
 func (ErrorReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_pomona_v1_error_proto_enumTypes[0].Descriptor()
+	return file_pomona_v1_error_proto_enumTypes[1].Descriptor()
 }
 
 func (ErrorReason) Type() protoreflect.EnumType {
-	return &file_pomona_v1_error_proto_enumTypes[0]
+	return &file_pomona_v1_error_proto_enumTypes[1]
 }
 
 func (x ErrorReason) Number() protoreflect.EnumNumber {
@@ -104,7 +169,7 @@ func (x ErrorReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorReason.Descriptor instead.
 func (ErrorReason) EnumDescriptor() ([]byte, []int) {
-	return file_pomona_v1_error_proto_rawDescGZIP(), []int{0}
+	return file_pomona_v1_error_proto_rawDescGZIP(), []int{1}
 }
 
 // Error is attached as a detail to every error that the service returns on
@@ -113,7 +178,11 @@ type Error struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason ErrorReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=pomona.v1.ErrorReason" json:"reason,omitempty"`
 	// Names the field and its value. Never contains a patient token.
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With ERROR_REASON_OVERLOADED: the least delay before a retry, or zero.
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With ERROR_REASON_OVERLOADED: the resource that is short, if it is known.
+	Resource      Resource `protobuf:"varint,4,opt,name=resource,proto3,enum=pomona.v1.Resource" json:"resource,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,14 +231,37 @@ func (x *Error) GetMessage() string {
 	return ""
 }
 
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Error) GetResource() Resource {
+	if x != nil {
+		return x.Resource
+	}
+	return Resource_RESOURCE_UNSPECIFIED
+}
+
 var File_pomona_v1_error_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/error.proto\x12\tpomona.v1\"Q\n" +
+	"\x15pomona/v1/error.proto\x12\tpomona.v1\"\xa8\x01\n" +
 	"\x05Error\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.pomona.v1.ErrorReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xe5\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12/\n" +
+	"\bresource\x18\x04 \x01(\x0e2\x13.pomona.v1.ResourceR\bresource*\x88\x01\n" +
+	"\bResource\x12\x18\n" +
+	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
+	"\rRESOURCE_DISK\x10\x02\x12\x14\n" +
+	"\x10RESOURCE_NETWORK\x10\x03\x12\x12\n" +
+	"\x0eRESOURCE_APPLY\x10\x04\x12\x13\n" +
+	"\x0fRESOURCE_MEMORY\x10\x05*\xe5\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -196,19 +288,21 @@ func file_pomona_v1_error_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_error_proto_rawDescData
 }
 
-var file_pomona_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_pomona_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_pomona_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_pomona_v1_error_proto_goTypes = []any{
-	(ErrorReason)(0), // 0: pomona.v1.ErrorReason
-	(*Error)(nil),    // 1: pomona.v1.Error
+	(Resource)(0),    // 0: pomona.v1.Resource
+	(ErrorReason)(0), // 1: pomona.v1.ErrorReason
+	(*Error)(nil),    // 2: pomona.v1.Error
 }
 var file_pomona_v1_error_proto_depIdxs = []int32{
-	0, // 0: pomona.v1.Error.reason:type_name -> pomona.v1.ErrorReason
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: pomona.v1.Error.reason:type_name -> pomona.v1.ErrorReason
+	0, // 1: pomona.v1.Error.resource:type_name -> pomona.v1.Resource
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_error_proto_init() }
@@ -221,7 +315,7 @@ func file_pomona_v1_error_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_error_proto_rawDesc), len(file_pomona_v1_error_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,

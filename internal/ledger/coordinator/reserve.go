@@ -89,11 +89,17 @@ func (coordinator *Coordinator) reserveOnShards(ctx context.Context, id sharding
 			// The transaction is decided, and Admit will return its outcome.
 			return nil, nil
 		}
-		if !apierror.IsRetryable(err) {
+		if !isShardUnavailable(err) {
 			return nil, err
 		}
 	}
 	return answers, cohort.CheckMajority(len(answers))
+}
+
+// isShardUnavailable reports whether err lets a call continue without the shard. A refusal for overload does not:
+// it reaches the caller with its resource and retry delay, and no patient is denied because of it.
+func isShardUnavailable(err error) bool {
+	return apierror.IsRetryable(err) && apierror.GetReason(err) != apierror.Overloaded
 }
 
 // MakeReserveCommand returns the command that reserves patients, all of one shard,

@@ -7,7 +7,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
@@ -123,7 +122,7 @@ func (coordinator *Coordinator) ResolveTokens(ctx context.Context, hospital stri
 		if err == nil {
 			continue
 		}
-		if !apierror.IsRetryable(err) {
+		if !isShardUnavailable(err) {
 			return nil, err
 		}
 		resolution.UnavailableShards = append(resolution.UnavailableShards, parts[index].shard)

@@ -11,7 +11,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 // slowShardLedger takes a second for the keys that start with "slow".
@@ -42,15 +41,16 @@ func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := &slowShardLedger{}
 		client := &Client{httpClient: &http.Client{Transport: ledger}, nodes: newNodeSelector([]string{"a"})}
-		var batch []batchedCall
+		var batch []batchedTransaction
+		getResponse := func(result *pomonav1.TransactionResult) any { return result.Unfinished }
 		for _, key := range []string{"fast", "slow-1", "slow-2"} {
 			call := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Key: key}}}
-			batch = append(batch, batchedCall{t.Context(), call, make(chan *pomonav1.TransactionResult, 1)})
+			batch = append(batch, batchedTransaction{t.Context(), call, getResponse, nil, make(chan passResult, 1)})
 		}
 		startTime := time.Now()
-		go client.sendBatch(sharding.MakeDecisionGroupID(0), slices.Clone(batch))
+		go client.sendTransactions(slices.Clone(batch))
 		for index, expectedDelay := range []time.Duration{0, time.Second, time.Second} {
-			if result := <-batch[index].results; result == nil || result.Unfinished || time.Since(startTime) != expectedDelay {
+			if result := <-batch[index].results; result.response != false || time.Since(startTime) != expectedDelay {
 				t.Errorf("call %d has result %v after %v, expected a finished one after %v", index, result, time.Since(startTime), expectedDelay)
 			}
 		}

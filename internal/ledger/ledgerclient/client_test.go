@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -43,13 +44,18 @@ type fakeNodes struct {
 	behaviors map[string]behavior
 	leader    string
 
-	mutex       sync.Mutex // guards calledNodes
+	mutex       sync.Mutex // guards the fields below
 	calledNodes []string
+	// reservingNodes has one letter for each copy of a ReserveAttempt.
+	reservingNodes string
 }
 
 func (nodes *fakeNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	nodes.mutex.Lock()
 	nodes.calledNodes = append(nodes.calledNodes, request.URL.Host)
+	if strings.HasSuffix(request.URL.Path, "/ReserveAttempt") {
+		nodes.reservingNodes += request.URL.Host
+	}
 	nodes.mutex.Unlock()
 	recorder := httptest.NewRecorder()
 	if behave := nodes.behaviors[request.URL.Host]; behave != nil {
@@ -91,8 +97,8 @@ func TestClientFailsOverAndRemembers(t *testing.T) {
 	}{
 		"dead":           {map[string]behavior{"a": refuseConnection}, "ab", 0},
 		"without quorum": {map[string]behavior{"a": failWith(apierror.Unavailable)}, "ab", 0},
-		"silent":         {map[string]behavior{"a": staySilent}, "ab", leaseHedgeDelay},
-		"two silent":     {map[string]behavior{"a": staySilent, "b": staySilent}, "abc", 2 * leaseHedgeDelay},
+		"silent":         {map[string]behavior{"a": staySilent}, "ab", leaseCall.silenceTimeout},
+		"two silent":     {map[string]behavior{"a": staySilent, "b": staySilent}, "abc", 2 * leaseCall.silenceTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -121,7 +127,7 @@ func TestClientPrefersEachGroupsLeader(t *testing.T) {
 
 func TestClientRetriesAFailedNodeWhileAnotherIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		electionEndTime := time.Now().Add(leaseHedgeDelay)
+		electionEndTime := time.Now().Add(leaseCall.silenceTimeout)
 		awaitElection := func(ctx context.Context) error {
 			if time.Now().Before(electionEndTime) {
 				return failWith(apierror.Unavailable)(ctx)
@@ -129,7 +135,7 @@ func TestClientRetriesAFailedNodeWhileAnotherIsSilent(t *testing.T) {
 			return nil
 		}
 		nodes := &fakeNodes{behaviors: map[string]behavior{"a": awaitElection, "b": awaitElection, "c": staySilent}}
-		nodes.checkRenewal(t, nodes.newClient(), 0, "abca", leaseHedgeDelay)
+		nodes.checkRenewal(t, nodes.newClient(), 0, "abca", leaseCall.silenceTimeout)
 	})
 }
 
@@ -147,6 +153,58 @@ func TestClientRetriesOnlyRetryableErrors(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLargeWriteIsNotHedged(t *testing.T) {
+	// A probe has a short deadline, and a live node answers it at once.
+	answerAfter := func(delay time.Duration, err error) behavior {
+		return func(ctx context.Context) error {
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) == probeTimeout {
+				return nil
+			}
+			return cmp.Or(transport.Sleep(ctx, delay), err)
+		}
+	}
+	unavailable := apierror.New(apierror.Unavailable, "shard 1 failed")
+	failSlowly, failQuickly := answerAfter(4*time.Second, unavailable), answerAfter(50*time.Millisecond, unavailable)
+	for name, testCase := range map[string]struct {
+		behaviors    map[string]behavior
+		maxCopyCount int
+		isAnswered   bool
+	}{
+		"slow":           {map[string]behavior{"a": answerAfter(10*time.Second, nil)}, 1, true},
+		"silent":         {map[string]behavior{"a": staySilent}, 2, true},
+		"cut off":        {map[string]behavior{"a": failQuickly}, 2, true},
+		"slow failures":  {map[string]behavior{"a": failSlowly, "b": failSlowly, "c": failSlowly}, 4, false},
+		"quick failures": {map[string]behavior{"a": failQuickly, "b": failQuickly, "c": failQuickly}, 17, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &fakeNodes{behaviors: testCase.behaviors}
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			_, err := nodes.newClient().ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{})
+			if synctest.Wait(); (err == nil) != testCase.isAnswered || len(nodes.reservingNodes) > testCase.maxCopyCount {
+				t.Errorf("%s: copies went to %q with error %v, expected at most %d and isAnswered %t",
+					name, nodes.reservingNodes, err, testCase.maxCopyCount, testCase.isAnswered)
+			}
+		})
+	}
+}
+
+func TestRetryWaitsForTheRefusalsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retryDelay = DefaultTimeout * 2 / 5
+		refusal := apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_DISK, retryDelay, "the node is overloaded")
+		refuse := func(context.Context) error { return apierror.FromDetail(refusal) }
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": refuse}}
+		startTime := time.Now()
+		_, err := nodes.newClient().GetStudy(t.Context(), &pomonav1.GetStudyRequest{})
+		duration := time.Since(startTime).Truncate(time.Second)
+		if len(nodes.calledNodes) != 3 || duration != 2*retryDelay || apierror.GetRetryDelay(err) != retryDelay {
+			t.Errorf("error is %v after %d calls in %v, expected the refusal after 3 in %v",
+				err, len(nodes.calledNodes), duration, 2*retryDelay)
+		}
+	})
 }
 
 func TestClientStopsWhenCanceled(t *testing.T) {

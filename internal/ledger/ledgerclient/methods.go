@@ -4,19 +4,18 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
-// selectHedgeDelay returns the hedge delay of a call whose size varies widely.
-func selectHedgeDelay(isBulk bool) time.Duration {
-	if isBulk {
-		return bulkHedgeDelay
+// selectCallKind returns the kind of a call whose size varies widely.
+func selectCallKind(isLarge bool) callKind {
+	if isLarge {
+		return largeCall
 	}
-	return smallHedgeDelay
+	return smallCall
 }
 
 // maxSmallRequestBytes separates small transactions from bulk ones.
@@ -24,243 +23,238 @@ const maxSmallRequestBytes = 64 << 10
 
 // GetLayout calls LedgerService.GetLayout.
 func (client *Client) GetLayout(ctx context.Context, request *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
-	return callLedger(ctx, client, stub.GetLayout, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetLayout, request, smallCall)
 }
 
 // GetReadiness calls LedgerService.GetReadiness.
 func (client *Client) GetReadiness(
 	ctx context.Context, request *pomonav1.GetReadinessRequest,
 ) (*pomonav1.GetReadinessResponse, error) {
-	return callLedger(ctx, client, stub.GetReadiness, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.GetReadiness, request, largeCall)
 }
 
 // GetStatus calls LedgerService.GetStatus.
 func (client *Client) GetStatus(ctx context.Context, request *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
-	return callLedger(ctx, client, stub.GetStatus, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.GetStatus, request, largeCall)
 }
 
 // UpdateNodes calls LedgerService.UpdateNodes. If request.BaseVersion is zero, it
 // first sets it to the current version.
 func (client *Client) UpdateNodes(ctx context.Context, request *pomonav1.UpdateNodesRequest) (*pomonav1.UpdateNodesResponse, error) {
 	if request.BaseVersion == 0 {
-		current, err := callLedger(ctx, client, stub.UpdateNodes, &pomonav1.UpdateNodesRequest{}, bulkHedgeDelay)
+		current, err := callLedger(ctx, client, stub.UpdateNodes, &pomonav1.UpdateNodesRequest{}, largeCall)
 		if err != nil {
 			return nil, err
 		}
 		request.BaseVersion = current.PlacementVersion
 	}
-	return callLedger(ctx, client, stub.UpdateNodes, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.UpdateNodes, request, largeCall)
 }
 
 // ExcuseNode calls LedgerService.ExcuseNode.
 func (client *Client) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNodeRequest) (*pomonav1.ExcuseNodeResponse, error) {
-	return callLedger(ctx, client, stub.ExcuseNode, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ExcuseNode, request, largeCall)
 }
 
 // CreatePolicy calls LedgerService.CreatePolicy.
 func (client *Client) CreatePolicy(ctx context.Context, request *pomonav1.CreatePolicyRequest) (*pomonav1.CreatePolicyResponse, error) {
-	return callLedger(ctx, client, stub.CreatePolicy, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.CreatePolicy, request, smallCall)
 }
 
 // ListPolicies calls LedgerService.ListPolicies.
 func (client *Client) ListPolicies(ctx context.Context, request *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
-	return callLedger(ctx, client, stub.ListPolicies, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.ListPolicies, request, smallCall)
 }
 
 // EnrollPatients calls LedgerService.EnrollPatients.
 func (client *Client) EnrollPatients(ctx context.Context, request *pomonav1.EnrollPatientsRequest) (*pomonav1.EnrollPatientsResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	return callLedger(ctx, client, stub.EnrollPatients, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.EnrollPatients, request, largeCall)
 }
 
 // ResolvePatients calls LedgerService.ResolvePatients.
 func (client *Client) ResolvePatients(ctx context.Context, request *pomonav1.ResolvePatientsRequest) (*pomonav1.ResolvePatientsResponse, error) {
-	return callLedger(ctx, client, stub.ResolvePatients, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ResolvePatients, request, largeCall)
 }
 
 // WithdrawConsent calls LedgerService.WithdrawConsent.
 func (client *Client) WithdrawConsent(ctx context.Context, request *pomonav1.WithdrawConsentRequest) (*pomonav1.WithdrawConsentResponse, error) {
-	return callLedger(ctx, client, stub.WithdrawConsent, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.WithdrawConsent, request, smallCall)
 }
 
 // GetBudget calls LedgerService.GetBudget.
 func (client *Client) GetBudget(ctx context.Context, request *pomonav1.GetBudgetRequest) (*pomonav1.GetBudgetResponse, error) {
 	if !request.GetIncludeStatement() {
-		result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetBudget{GetBudget: request}})
-		if result.GetBudget() != nil || err != nil {
-			return result.GetBudget(), err
-		}
+		wrapped := &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetBudget{GetBudget: request}}
+		return callInBatch(ctx, client, stub.GetBudget, request, wrapped, (*pomonav1.ReadResult).GetBudget, selectReads)
 	}
-	return callLedger(ctx, client, stub.GetBudget, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetBudget, request, smallCall)
 }
 
 // ListBudgets calls LedgerService.ListBudgets.
 func (client *Client) ListBudgets(ctx context.Context, request *pomonav1.ListBudgetsRequest) (*pomonav1.ListBudgetsResponse, error) {
-	return callLedger(ctx, client, stub.ListBudgets, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ListBudgets, request, largeCall)
 }
 
 // GetAllowanceHistogram calls LedgerService.GetAllowanceHistogram.
 func (client *Client) GetAllowanceHistogram(ctx context.Context, request *pomonav1.GetAllowanceHistogramRequest) (*pomonav1.GetAllowanceHistogramResponse, error) {
-	return callLedger(ctx, client, stub.GetAllowanceHistogram, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.GetAllowanceHistogram, request, largeCall)
 }
 
 // GetEnrollment calls LedgerService.GetEnrollment.
 func (client *Client) GetEnrollment(ctx context.Context, request *pomonav1.GetEnrollmentRequest) (*pomonav1.GetEnrollmentResponse, error) {
-	return callLedger(ctx, client, stub.GetEnrollment, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetEnrollment, request, smallCall)
 }
 
 // ReserveBudget calls LedgerService.ReserveBudget.
 func (client *Client) ReserveBudget(ctx context.Context, request *pomonav1.ReserveBudgetRequest) (*pomonav1.ReserveBudgetResponse, error) {
 	sizeBytes := proto.Size(request)
-	result, err := client.tryInBatch(ctx, request, sizeBytes, &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: request}})
-	if result.GetReserve() != nil || err != nil {
-		return result.GetReserve(), err
+	if sizeBytes <= maxBatchedRequestBytes {
+		wrapped := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: request}}
+		return callInBatch(ctx, client, stub.ReserveBudget, request,
+			wrapped, (*pomonav1.TransactionResult).GetReserve, selectReservations)
 	}
-	return callLedger(ctx, client, stub.ReserveBudget, request, selectHedgeDelay(sizeBytes > maxSmallRequestBytes))
+	return callLedger(ctx, client, stub.ReserveBudget, request, selectCallKind(sizeBytes > maxSmallRequestBytes))
 }
 
 // CommitBudget calls LedgerService.CommitBudget.
 func (client *Client) CommitBudget(ctx context.Context, request *pomonav1.CommitBudgetRequest) (*pomonav1.CommitBudgetResponse, error) {
 	sizeBytes := proto.Size(request)
-	result, err := client.tryInBatch(ctx, request, sizeBytes, &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Commit{Commit: request}})
-	if result.GetCommit() != nil || err != nil {
-		return result.GetCommit(), err
+	if sizeBytes <= maxBatchedRequestBytes {
+		wrapped := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Commit{Commit: request}}
+		return callInBatch(ctx, client, stub.CommitBudget, request,
+			wrapped, (*pomonav1.TransactionResult).GetCommit, selectCommits)
 	}
-	return callLedger(ctx, client, stub.CommitBudget, request, selectHedgeDelay(sizeBytes > maxSmallRequestBytes))
+	return callLedger(ctx, client, stub.CommitBudget, request, selectCallKind(sizeBytes > maxSmallRequestBytes))
 }
 
 // BatchTransactions calls LedgerService.BatchTransactions. ReserveBudget and
 // CommitBudget use it by themselves when they are called concurrently.
 func (client *Client) BatchTransactions(ctx context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
-	return callLedger(ctx, client, stub.BatchTransactions, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.BatchTransactions, request, smallCall)
 }
 
 // ReleaseBudget calls LedgerService.ReleaseBudget.
 func (client *Client) ReleaseBudget(ctx context.Context, request *pomonav1.ReleaseBudgetRequest) (*pomonav1.ReleaseBudgetResponse, error) {
-	return callLedger(ctx, client, stub.ReleaseBudget, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.ReleaseBudget, request, smallCall)
 }
 
 // GetTransaction calls LedgerService.GetTransaction.
 func (client *Client) GetTransaction(ctx context.Context, request *pomonav1.GetTransactionRequest) (*pomonav1.GetTransactionResponse, error) {
-	return callLedger(ctx, client, stub.GetTransaction, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetTransaction, request, smallCall)
 }
 
 // CreateStudy calls LedgerService.CreateStudy.
 func (client *Client) CreateStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
-	return callLedger(ctx, client, stub.CreateStudy, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.CreateStudy, request, largeCall)
 }
 
 // GetStudy calls LedgerService.GetStudy.
 func (client *Client) GetStudy(ctx context.Context, request *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
-	return callLedger(ctx, client, stub.GetStudy, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetStudy, request, smallCall)
 }
 
 // ListStudies calls LedgerService.ListStudies.
 func (client *Client) ListStudies(ctx context.Context, request *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
-	return callLedger(ctx, client, stub.ListStudies, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ListStudies, request, largeCall)
 }
 
 // SetStudyState calls LedgerService.SetStudyState.
 func (client *Client) SetStudyState(ctx context.Context, request *pomonav1.SetStudyStateRequest) (*pomonav1.SetStudyStateResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	return callLedger(ctx, client, stub.SetStudyState, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.SetStudyState, request, smallCall)
 }
 
 // ListAttempts calls LedgerService.ListAttempts.
 func (client *Client) ListAttempts(ctx context.Context, request *pomonav1.ListAttemptsRequest) (*pomonav1.ListAttemptsResponse, error) {
-	result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_ListAttempts{ListAttempts: request}})
-	if result.GetAttempts() != nil || err != nil {
-		return result.GetAttempts(), err
-	}
-	return callLedger(ctx, client, stub.ListAttempts, request, smallHedgeDelay)
+	wrapped := &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_ListAttempts{ListAttempts: request}}
+	return callInBatch(ctx, client, stub.ListAttempts, request, wrapped, (*pomonav1.ReadResult).GetAttempts, selectReads)
 }
 
 // GetModel calls LedgerService.GetModel.
 func (client *Client) GetModel(ctx context.Context, request *pomonav1.GetModelRequest) (*pomonav1.GetModelResponse, error) {
 	if request.GetMetadataOnly() && !request.IncludeOptimizerState && !request.IncludeSurvivors {
-		result, err := client.tryReadInBatch(ctx, request, &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetModel{GetModel: request}})
-		if result.GetModel() != nil || err != nil {
-			return result.GetModel(), err
-		}
+		wrapped := &pomonav1.ReadCall{Kind: &pomonav1.ReadCall_GetModel{GetModel: request}}
+		return callInBatch(ctx, client, stub.GetModel, request, wrapped, (*pomonav1.ReadResult).GetModel, selectReads)
 	}
-	return callLedger(ctx, client, stub.GetModel, request, selectHedgeDelay(!request.GetMetadataOnly()))
+	return callLedger(ctx, client, stub.GetModel, request, selectCallKind(!request.GetMetadataOnly()))
 }
 
 // BatchReads calls LedgerService.BatchReads.
 func (client *Client) BatchReads(ctx context.Context, request *pomonav1.BatchReadsRequest) (*pomonav1.BatchReadsResponse, error) {
-	return callLedger(ctx, client, stub.BatchReads, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.BatchReads, request, smallCall)
 }
 
 // ListModels calls LedgerService.ListModels.
 func (client *Client) ListModels(ctx context.Context, request *pomonav1.ListModelsRequest) (*pomonav1.ListModelsResponse, error) {
-	return callLedger(ctx, client, stub.ListModels, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.ListModels, request, smallCall)
 }
 
 // PinModel calls LedgerService.PinModel.
 func (client *Client) PinModel(ctx context.Context, request *pomonav1.PinModelRequest) (*pomonav1.PinModelResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	return callLedger(ctx, client, stub.PinModel, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.PinModel, request, smallCall)
 }
 
 // ListAuditRecords calls LedgerService.ListAuditRecords.
 func (client *Client) ListAuditRecords(ctx context.Context, request *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
-	return callLedger(ctx, client, stub.ListAuditRecords, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ListAuditRecords, request, largeCall)
 }
 
 // GetReceipt calls LedgerService.GetReceipt.
 func (client *Client) GetReceipt(ctx context.Context, request *pomonav1.GetReceiptRequest) (*pomonav1.GetReceiptResponse, error) {
-	return callLedger(ctx, client, stub.GetReceipt, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetReceipt, request, smallCall)
 }
 
 // RenewLease calls LedgerService.RenewLease.
 func (client *Client) RenewLease(ctx context.Context, request *pomonav1.RenewLeaseRequest) (*pomonav1.RenewLeaseResponse, error) {
-	return callLedger(ctx, client, stub.RenewLease, request, leaseHedgeDelay)
+	return callLedger(ctx, client, stub.RenewLease, request, leaseCall)
 }
 
 // OpenAttempt calls LedgerService.OpenAttempt.
 func (client *Client) OpenAttempt(ctx context.Context, request *pomonav1.OpenAttemptRequest) (*pomonav1.OpenAttemptResponse, error) {
-	return callLedger(ctx, client, stub.OpenAttempt, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.OpenAttempt, request, openCall)
 }
 
 // ReserveAttempt calls LedgerService.ReserveAttempt.
 func (client *Client) ReserveAttempt(ctx context.Context, request *pomonav1.ReserveAttemptRequest) (*pomonav1.ReserveAttemptResponse, error) {
-	return callLedger(ctx, client, stub.ReserveAttempt, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ReserveAttempt, request, largeCall)
 }
 
 // AbortAttempt calls LedgerService.AbortAttempt.
 func (client *Client) AbortAttempt(ctx context.Context, request *pomonav1.AbortAttemptRequest) (*pomonav1.AbortAttemptResponse, error) {
-	return callLedger(ctx, client, stub.AbortAttempt, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.AbortAttempt, request, smallCall)
 }
 
 // CommitAttempt calls LedgerService.CommitAttempt.
 func (client *Client) CommitAttempt(ctx context.Context, request *pomonav1.CommitAttemptRequest) (*pomonav1.CommitAttemptResponse, error) {
-	return callLedger(ctx, client, stub.CommitAttempt, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.CommitAttempt, request, largeCall)
 }
 
 // GetCommittedRound calls LedgerService.GetCommittedRound.
 func (client *Client) GetCommittedRound(ctx context.Context, request *pomonav1.GetCommittedRoundRequest) (*pomonav1.GetCommittedRoundResponse, error) {
-	return callLedger(ctx, client, stub.GetCommittedRound, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetCommittedRound, request, smallCall)
 }
 
 // ReleaseModel calls LedgerService.ReleaseModel.
 func (client *Client) ReleaseModel(ctx context.Context, request *pomonav1.ReleaseModelRequest) (*pomonav1.ReleaseModelResponse, error) {
-	return callLedger(ctx, client, stub.ReleaseModel, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.ReleaseModel, request, largeCall)
 }
 
 // FailRound calls LedgerService.FailRound.
 func (client *Client) FailRound(ctx context.Context, request *pomonav1.FailRoundRequest) (*pomonav1.FailRoundResponse, error) {
-	return callLedger(ctx, client, stub.FailRound, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.FailRound, request, smallCall)
 }
 
 // GetManifest calls LedgerService.GetManifest.
 func (client *Client) GetManifest(ctx context.Context, request *pomonav1.GetManifestRequest) (*pomonav1.GetManifestResponse, error) {
-	return callLedger(ctx, client, stub.GetManifest, request, smallHedgeDelay)
+	return callLedger(ctx, client, stub.GetManifest, request, smallCall)
 }
 
 // PublishManifest calls LedgerService.PublishManifest.
 func (client *Client) PublishManifest(ctx context.Context, request *pomonav1.PublishManifestRequest) (*pomonav1.PublishManifestResponse, error) {
-	return callLedger(ctx, client, stub.PublishManifest, request, bulkHedgeDelay)
+	return callLedger(ctx, client, stub.PublishManifest, request, largeCall)
 }

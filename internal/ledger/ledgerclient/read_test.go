@@ -40,6 +40,7 @@ func (ledger *modelLedger) BatchReads(ctx context.Context, request *pomonav1.Bat
 
 func (ledger *modelLedger) RoundTrip(request *http.Request) (*http.Response, error) {
 	ledger.requestCount.Add(1)
+	time.Sleep(10 * time.Millisecond)
 	return serveRequest(ledger, request), nil
 }
 

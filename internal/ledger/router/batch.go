@@ -6,6 +6,7 @@ import (
 	"time"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/batching"
 )
@@ -13,9 +14,11 @@ import (
 const (
 	// maxBatchedPayloadBytes bounds a batch to 4 MiB.
 	maxBatchedPayloadBytes = 16 << 10
-	batchTimeout           = 5 * time.Second
-
-	proposalInterval = 10 * time.Millisecond
+	// maxBatchDelay and fullBatchLength configure each [batching.Queue].
+	maxBatchDelay   = 10 * time.Millisecond
+	fullBatchLength = 32
+	// fullQueueRetryDelay is the retry delay of a call that found a bounded queue full.
+	fullQueueRetryDelay = 500 * time.Millisecond
 )
 
 // callQueue batches small calls to the leader of one view. A batch is answered
@@ -27,20 +30,20 @@ type callQueue struct {
 	view  *view
 }
 
-func newCallQueue(group *group, view *view, interval time.Duration) *callQueue {
+func newCallQueue(group *group, view *view) *callQueue {
 	queue := &callQueue{group: group, view: view}
-	queue.Send, queue.Interval, queue.IsRemote = queue.sendBatch, interval, view.leaderID != group.router.options.NodeID
+	queue.Send, queue.MaxDelay, queue.FullBatchLength = queue.sendBatch, maxBatchDelay, fullBatchLength
 	return queue
 }
 
 type queuedCall struct {
-	ctx context.Context
-	// isUrgent is set if a flush of the queue follows.
-	isUrgent bool
-	call     *peerv1.Call
+	ctx  context.Context
+	call *peerv1.Call
 	// done is called once, and must not block.
 	done func(*peerv1.CallResult)
 }
+
+func (queued queuedCall) GetContext() context.Context { return queued.ctx }
 
 type unbatchedKey struct{}
 
@@ -66,15 +69,14 @@ func (view *view) findQueue(ctx context.Context, call *peerv1.Call) *callQueue {
 }
 
 func (queue *callQueue) addCall(queued queuedCall) {
-	add := queue.AddCall
-	if queued.isUrgent {
-		add = queue.AddCallBeforeFlush
-	}
-	if !add(queued) {
-		queued.done(&peerv1.CallResult{Error: apierror.NewDetail(apierror.Overloaded, "%d calls to %s are waiting for node %d", batching.MaxQueueLength, queue.group.id, queue.view.leaderID)})
+	if !queue.AddCall(queued) {
+		queued.done(&peerv1.CallResult{Error: apierror.NewOverloadDetail(
+			pomonav1.Resource_RESOURCE_MEMORY, fullQueueRetryDelay,
+			"%d calls to %s are waiting for node %d", batching.MaxQueueLength, queue.group.id, queue.view.leaderID)})
 	}
 }
 
+// sendBatch drops the calls that have expired while they waited.
 func (queue *callQueue) sendBatch(batch []queuedCall) {
 	batch = slices.DeleteFunc(batch, func(queued queuedCall) bool {
 		err := queued.ctx.Err()
@@ -87,13 +89,12 @@ func (queue *callQueue) sendBatch(batch []queuedCall) {
 		return
 	}
 	calls := make([]*peerv1.Call, len(batch))
-	isUrgent := false
 	for index, queued := range batch {
-		calls[index], isUrgent = queued.call, isUrgent || queued.isUrgent
+		calls[index] = queued.call
 	}
-	ctx, cancel := context.WithTimeout(queue.view.ctx, batchTimeout)
+	ctx, cancel := batching.WithLatestDeadline(queue.view.ctx, batch)
 	probeTimer := time.AfterFunc(probeDelay, queue.group.startProbe)
-	results := queue.group.router.callNode(ctx, queue.view.leaderID, queue.group.id, isUrgent, calls...)
+	results := queue.group.router.callNode(ctx, queue.view.leaderID, queue.group.id, calls...)
 	probeTimer.Stop()
 	cancel()
 	for index, result := range results {

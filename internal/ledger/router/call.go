@@ -11,7 +11,6 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -20,12 +19,16 @@ import (
 const (
 	// probeDelay is how long a call may wait before its group is probed.
 	probeDelay = 250 * time.Millisecond
-	// retryDelay separates a call's attempts from the third on, which keeps two
-	// nodes that name each other as the leader from causing a busy loop.
-	retryDelay = 20 * time.Millisecond
+	// redirectDelay precedes a call's third send, and doubles for each later one. It lets two
+	// nodes that name each other as the leader finish their transfer.
+	redirectDelay = 20 * time.Millisecond
+	// maxSendCount bounds the leaders that one call is sent to. Further retries are the client's.
+	maxSendCount = 5
+	// deadlineTolerance covers a peer's copy of a deadline, which is rounded down to a millisecond.
+	deadlineTolerance = 2 * time.Millisecond
 )
 
-// pendingCall is a call that is repeated at each new leader until it is answered
+// pendingCall is a call that follows its group's changes of leader until it is answered
 // or ctx ends. It needs no goroutine while it waits in a batch.
 type pendingCall struct {
 	ctx     context.Context
@@ -35,8 +38,7 @@ type pendingCall struct {
 	results chan *peerv1.CallResult
 }
 
-// startCall queues the call as part of member's step, unless member is nil.
-func (router *Router) startCall(ctx context.Context, member *batching.Member, id sharding.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
+func (router *Router) startCall(ctx context.Context, id sharding.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
 	payload, err := protocodec.Marshal(request)
 	pending := &pendingCall{ctx: ctx, router: router, id: id, call: peerv1.Call{Kind: kind, Payload: payload}, results: make(chan *peerv1.CallResult, 1)}
 	switch group, found := router.groups[id]; {
@@ -49,33 +51,49 @@ func (router *Router) startCall(ctx context.Context, member *batching.Member, id
 	case ctx.Err() != nil:
 		pending.results <- pending.newTimeoutResult()
 	default:
-		pending.startAttempt(group, member, 0)
+		pending.startAttempt(group, 0)
 	}
 	return pending
 }
 
-func (pending *pendingCall) startAttempt(group *group, member *batching.Member, earlierAttemptCount int) {
+func (pending *pendingCall) startAttempt(group *group, earlierSendCount int) {
 	view := group.view.Load()
 	if view.isDown {
 		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.Unavailable, "%s has no leader that node %d can reach", pending.id, pending.router.options.NodeID)}
 		return
 	}
-	group.callInView(pending.ctx, member, view, &pending.call, func(result *peerv1.CallResult) {
-		switch {
-		case result.Error.GetReason() != apierror.Unavailable:
+	group.callInView(pending.ctx, view, &pending.call, func(result *peerv1.CallResult) {
+		if result.Error.GetReason() != apierror.Unavailable {
 			pending.results <- result
-		case pending.ctx.Err() != nil || pending.router.ctx.Err() != nil:
-			pending.results <- pending.newTimeoutResult()
-		default:
-			group.replaceLeader(view, result.LeaderNodeId)
-			go func() {
-				if earlierAttemptCount > 0 {
-					_ = transport.Sleep(pending.ctx, retryDelay)
-				}
-				pending.startAttempt(group, nil, earlierAttemptCount+1)
-			}()
+			return
 		}
+		if pending.hasExpired() {
+			// A timeout says nothing about who leads, and a new view would cancel and repeat all other calls.
+			pending.results <- pending.newTimeoutResult()
+			return
+		}
+		group.replaceLeader(view, result.LeaderNodeId)
+		sendCount := earlierSendCount
+		if view.leaderID != 0 {
+			sendCount++
+		}
+		if sendCount == maxSendCount {
+			pending.results <- result
+			return
+		}
+		go func() {
+			if earlierSendCount > 0 && view.leaderID != 0 {
+				_ = transport.Sleep(pending.ctx, redirectDelay<<(earlierSendCount-1))
+			}
+			pending.startAttempt(group, sendCount)
+		}()
 	})
+}
+
+func (pending *pendingCall) hasExpired() bool {
+	deadline, hasDeadline := pending.ctx.Deadline()
+	isAtDeadline := hasDeadline && time.Until(deadline) < deadlineTolerance
+	return isAtDeadline || pending.ctx.Err() != nil || pending.router.ctx.Err() != nil
 }
 
 func (pending *pendingCall) newTimeoutResult() *peerv1.CallResult {
@@ -100,12 +118,9 @@ func (pending *pendingCall) waitForResult(result machineResult) error {
 
 // callInView sends call to the view's leader, and gives up when the view is
 // replaced. It calls done once, which must not block.
-func (group *group) callInView(ctx context.Context, member *batching.Member, view *view, call *peerv1.Call, done func(*peerv1.CallResult)) {
+func (group *group) callInView(ctx context.Context, view *view, call *peerv1.Call, done func(*peerv1.CallResult)) {
 	if queue := view.findQueue(ctx, call); queue != nil {
-		queue.addCall(queuedCall{ctx, member != nil, call, done})
-		if member != nil {
-			member.AddQueue(queue)
-		}
+		queue.addCall(queuedCall{ctx, call, done})
 		return
 	}
 	go func() {
@@ -119,12 +134,12 @@ func (group *group) callInView(ctx context.Context, member *batching.Member, vie
 			return
 		}
 		defer time.AfterFunc(probeDelay, group.startProbe).Stop()
-		done(group.router.callNode(ctx, view.leaderID, group.id, false, call)[0])
+		done(group.router.callNode(ctx, view.leaderID, group.id, call)[0])
 	}()
 }
 
 // callNode returns one result for each call. Calls to this node must be of one kind.
-func (router *Router) callNode(ctx context.Context, nodeID uint64, id sharding.GroupID, isUrgent bool, calls ...*peerv1.Call) []*peerv1.CallResult {
+func (router *Router) callNode(ctx context.Context, nodeID uint64, id sharding.GroupID, calls ...*peerv1.Call) []*peerv1.CallResult {
 	if nodeID == router.options.NodeID {
 		return router.executeBatch(ctx, id, calls)
 	}
@@ -132,7 +147,7 @@ func (router *Router) callNode(ctx context.Context, nodeID uint64, id sharding.G
 	if !found {
 		return slices.Repeat([]*peerv1.CallResult{newUnavailableResult(fmt.Errorf("node %d is not in the placement", nodeID))}, len(calls))
 	}
-	return peer.sendBatch(ctx, id, isUrgent, calls)
+	return peer.sendBatch(ctx, id, calls)
 }
 
 func newUnavailableResult(err error) *peerv1.CallResult {

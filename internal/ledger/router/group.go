@@ -7,10 +7,8 @@ import (
 	"time"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -43,6 +41,8 @@ type group struct {
 	mutex     sync.Mutex
 	view      atomic.Pointer[view]
 	isProbing atomic.Bool
+
+	largeProposals proposalSet
 }
 
 func newGroup(router *Router, id sharding.GroupID) *group {
@@ -55,11 +55,7 @@ func (group *group) newView(leaderID uint64, isDown bool) *view {
 	ctx, cancel := context.WithCancel(group.router.ctx)
 	created := &view{leaderID: leaderID, isDown: isDown, ctx: ctx, cancel: cancel}
 	if leaderID != 0 {
-		created.proposals, created.queries = newCallQueue(group, created, proposalInterval), newCallQueue(group, created, batching.ReadInterval)
-		if !created.proposals.IsRemote && group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
-			// Clients send their reservations to all decision groups at the same time.
-			created.proposals.SourceCount = group.router.options.Layout.DecisionGroupCount
-		}
+		created.proposals, created.queries = newCallQueue(group, created), newCallQueue(group, created)
 	}
 	return created
 }
@@ -167,5 +163,5 @@ func (group *group) probeUntilLeader(ctx context.Context, nodeID uint64, leaders
 func (group *group) probeMember(ctx context.Context, nodeID uint64) (isLeader bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return group.router.callNode(ctx, nodeID, group.id, false, &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE})[0].Error == nil
+	return group.router.callNode(ctx, nodeID, group.id, &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE})[0].Error == nil
 }

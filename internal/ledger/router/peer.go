@@ -89,11 +89,10 @@ func (router *Router) CallEachPeer(call func(*Peer)) {
 }
 
 // sendBatch returns one result for each call.
-func (peer *Peer) sendBatch(ctx context.Context, id sharding.GroupID, isUrgent bool, calls []*peerv1.Call) []*peerv1.CallResult {
+func (peer *Peer) sendBatch(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
 	response, err := peer.ExecuteCalls(ctx, &peerv1.ExecuteCallsRequest{
 		GroupId:            uint32(id),
 		Calls:              calls,
-		IsUrgent:           isUrgent,
 		ShardCount:         uint32(peer.layout.ShardCount),
 		DecisionGroupCount: uint32(peer.layout.DecisionGroupCount),
 	})

@@ -1,8 +1,10 @@
 // Package router proposes commands to, and queries, the leader of any Raft
 // group, on this node or another.
 //
-// Every command is idempotent, so a call is repeated at each new leader until it
-// is answered. A call that fails or is slow starts a probe of all the group's
+// Every command is idempotent, so a call follows a change of leader. It is never repeated after
+// a timeout or a refusal: those retries belong to package ledgerclient.
+//
+// A call that fails or is slow starts a probe of all the group's
 // members. If the probe finds no leader within downDelay, the group is marked
 // down: waiting calls end, and later ones fail at once, until the probe succeeds.
 // A healthy or unused group costs no background traffic.
@@ -22,7 +24,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -95,11 +96,9 @@ func (router *Router) ProposeToShard(ctx context.Context, shard uint32, command 
 // parallel, and returns a result and an error for each.
 func (router *Router) ProposeToShards(ctx context.Context, shards []uint32, commands []*statev1.ShardCommand) ([]*statev1.ShardResult, []error) {
 	calls, results, errs := make([]*pendingCall, len(shards)), make([]*statev1.ShardResult, len(shards)), make([]error, len(shards))
-	member := batching.FindMember(ctx)
 	for index, shard := range shards {
-		calls[index] = router.startCall(ctx, member, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, commands[index])
+		calls[index] = router.startCall(ctx, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, commands[index])
 	}
-	member.EndStep()
 	for index, call := range calls {
 		results[index] = &statev1.ShardResult{}
 		errs[index] = call.waitForResult(results[index])
@@ -155,9 +154,7 @@ type machineResult interface {
 }
 
 func callGroup[Result machineResult](ctx context.Context, router *Router, id sharding.GroupID, kind peerv1.CallKind, request proto.Message, result Result) (Result, error) {
-	member := batching.FindMember(ctx)
-	call := router.startCall(ctx, member, id, kind, request)
-	member.EndStep()
+	call := router.startCall(ctx, id, kind, request)
 	return result, call.waitForResult(result)
 }
 

@@ -33,14 +33,11 @@ func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteC
 	results := make([]*peerv1.CallResult, len(request.Calls))
 	var running sync.WaitGroup
 	view := group.view.Load()
-	// A peer's batch comes from one queue, and so goes to one.
-	var usedQueue *callQueue
 	for index, call := range request.Calls {
 		if queue := view.findQueue(ctx, call); queue != nil && view.leaderID == router.options.NodeID {
 			// The call joins this node's own, and those of other nodes.
 			running.Add(1)
-			usedQueue = queue
-			queue.addCall(queuedCall{ctx, request.IsUrgent, call, func(result *peerv1.CallResult) {
+			queue.addCall(queuedCall{ctx, call, func(result *peerv1.CallResult) {
 				results[index] = result
 				running.Done()
 			}})
@@ -48,15 +45,21 @@ func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteC
 			running.Go(func() { results[index] = router.executeBatch(ctx, group.id, request.Calls[index:index+1])[0] })
 		}
 	}
-	if request.IsUrgent && usedQueue != nil {
-		usedQueue.Flush()
-	}
 	running.Wait()
 	return &peerv1.ExecuteCallsResponse{Results: results}, nil
 }
 
 // executeBatch runs calls, which are of one kind, on this node's replica.
 func (router *Router) executeBatch(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
+	// A large call is alone in its batch.
+	if first := calls[0]; first.GetKind() == peerv1.CallKind_CALL_KIND_PROPOSE && len(first.Payload) > maxBatchedPayloadBytes {
+		propose := func() *peerv1.CallResult { return router.callReplica(router.ctx, id, calls)[0] }
+		return []*peerv1.CallResult{router.groups[id].largeProposals.joinProposal(ctx, first.Payload, propose)}
+	}
+	return router.callReplica(ctx, id, calls)
+}
+
+func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
 	results := make([]*peerv1.CallResult, len(calls))
 	var err error
 	switch host, kind := router.options.Host, calls[0].GetKind(); kind {
@@ -93,7 +96,8 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 		return &peerv1.CallResult{Payload: payload}
 	}
 	if errors.Is(err, replication.ErrOverloaded) {
-		return &peerv1.CallResult{Error: apierror.NewDetail(apierror.Overloaded, "%s: %v", id, err)}
+		refusal := apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_DISK, fullQueueRetryDelay, "%s: %v", id, err)
+		return &peerv1.CallResult{Error: refusal}
 	}
 	result := newUnavailableResult(err)
 	if notLeader, found := errors.AsType[*replication.NotLeaderError](err); found {

@@ -3,13 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -41,7 +38,6 @@ func (service *Service) BatchTransactions(ctx context.Context, request *pomonav1
 	}
 	// interceptCall cancels the unfinished calls.
 	results := make([]atomic.Pointer[pomonav1.TransactionResult], len(request.Calls))
-	members := batching.NewBarrier(len(request.Calls))
 	startTime := time.Now()
 	stragglerTimer := time.NewTimer(math.MaxInt64)
 	defer stragglerTimer.Stop()
@@ -51,8 +47,8 @@ func (service *Service) BatchTransactions(ctx context.Context, request *pomonav1
 	for index, call := range request.Calls {
 		go func() {
 			memory.GrowStack()
-			result, err := service.runTransactionCall(batching.WithMember(ctx, &members[index]), call)
-			if members[index].Leave(); err != nil {
+			result, err := service.runTransactionCall(ctx, call)
+			if err != nil {
 				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: describeError(err)}}
 			}
 			results[index].Store(result)
@@ -90,8 +86,8 @@ func (service *Service) runTransactionCall(ctx context.Context, call *pomonav1.T
 // describeError makes an error without a reason retryable, so that a client
 // repeats the call singly and receives it in full.
 func describeError(err error) *pomonav1.Error {
-	if apiError, found := errors.AsType[*connect.Error](err); found && apierror.GetReason(err) != pomonav1.ErrorReason_ERROR_REASON_UNSPECIFIED {
-		return apierror.NewDetail(apierror.GetReason(err), "%s", apiError.Message())
+	if detail := apierror.GetDetail(err); detail != nil {
+		return detail
 	}
 	return apierror.NewDetail(apierror.Unavailable, "%v", err)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -119,8 +118,7 @@ func (service *Service) selectCohort(ctx context.Context, field string, selectio
 	}
 	ctx, cancel := context.WithTimeout(ctx, transactionShardTimeout)
 	defer cancel()
-	// Only some calls of a batch need a query, so it is not a step of their barrier.
-	return service.coordinator.SelectTokens(batching.WithImmediateFlush(ctx), getHospital(ctx), tokens)
+	return service.coordinator.SelectTokens(ctx, getHospital(ctx), tokens)
 }
 
 // CommitBudget implements LedgerService.

@@ -11,13 +11,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 const (
-	// deliveryInterval lets decisions accumulate into one command for each shard. All groups deliver
-	// when clients send their reservations, so that these commands share the shard's log entry.
+	// deliveryInterval lets decisions accumulate into one command for each shard. No caller waits for it.
 	deliveryInterval = 100 * time.Millisecond
 	// rejectionDelay follows a rejection, which no quick retry can repair.
 	rejectionDelay = 5 * time.Second
@@ -41,7 +39,7 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 	running.Go(func() { replica.confirmDeliveries(ctx, deliveries) })
 
 	deliveryEnded := make(chan struct{}, 1)
-	for transport.Sleep(ctx, batching.GetTickDelay(time.Now(), deliveryInterval, batching.MaxRemoteLead)) == nil {
+	for transport.Sleep(ctx, deliveryInterval) == nil {
 		applied, err := replica.Host.WatchApplied(uint32(replica.ID))
 		if err != nil {
 			return

@@ -1,16 +1,13 @@
 // Package batching gathers concurrent small calls into batches. A batch costs one
 // RPC, or one log entry and a sync on each replica, which is far more than a call.
 //
-// An idle queue sends each call at once, so only a busy one adds latency. Busy
-// queues send at multiples of their interval on the wall clock, so that the entries
-// of all groups share syncs and network writes. A queue that feeds another sends
-// earlier, in time for that one's next batch. A wrong clock costs at most one interval.
-//
-// Calls that are already a batch gain nothing from another wait. barrier.go takes
-// them through later queues together, without a timer.
+// Load alone sets the length of a batch. An idle queue sends a call at once, and the calls that arrive
+// while a batch is in progress form the next one.
 package batching
 
 import (
+	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -22,197 +19,110 @@ const (
 	MaxBatchLength = 256
 	// MaxQueueLength bounds the calls that wait for a batch.
 	MaxQueueLength = 16 << 10
-	// ReadInterval is the Interval of a queue of reads. It is long because each batch costs a leader a round
-	// of heartbeats, and no transaction waits for it. Clients and nodes share it, so that a read waits only once.
-	ReadInterval = 40 * time.Millisecond
-	// maxRunningBatchCount keeps a busy queue sending while each batch takes seconds.
+	// maxRunningBatchCount keeps a queue sending while each batch takes seconds.
 	maxRunningBatchCount = 512
-
-	// A queue is busy if it received 1.5 calls for each Interval of its last rateWindow.
-	// It then sends a batch every Interval, or when it has fullBatchLength calls.
-	// From saturatedCallCount calls on, its callers mostly wait for each other. It then sends
-	// saturatedSpeedup times as often, and shorter batches, whose steps overlap.
-	// journal/ledger-speed.md and journal/ledger-batches.md compare other values.
-	rateWindow           = 100 * time.Millisecond
-	fullBatchLength      = 128
-	saturatedCallCount   = 250
-	saturatedSpeedup     = 5
-	saturatedBatchLength = 36
-	// sourceTimeout bounds the wait for the other sources' flushes.
-	sourceTimeout = 2 * time.Millisecond
-	// MaxRemoteLead bounds how much earlier a queue with IsRemote sends.
-	MaxRemoteLead = 5 * time.Millisecond
-
-	// A busy queue flushes at most maxSmallFlushCount batches of fewer than
-	// smallBatchLength calls in a rateWindow, and one more for every smallBatchLength calls
-	// that it has received, so that those of many clients still merge.
-	maxSmallFlushCount = 20
-	smallBatchLength   = 16
+	// maxBatchTimeout bounds a batch that has a call without a deadline.
+	maxBatchTimeout = 30 * time.Second
 )
 
-// Queue is safe for concurrent use once its exported fields are set.
+// Queue is safe for concurrent use. Its exported fields are required, and must not change after the first call.
+//
+// Waiting calls are blocked by the latest batch only. Their own batch starts when that one ends, when they
+// have waited for MaxDelay, or when there are FullBatchLength of them, whichever is first.
 type Queue[Call any] struct {
 	// Send runs one batch to its end, on a goroutine of its own. It owns calls.
 	Send func(calls []Call)
-	// Interval is the time between two batches of a busy queue.
-	Interval time.Duration
-	// IsRemote is set if the batches go to a queue in another process.
-	IsRemote bool
-	// SourceCount is the number of callers that flush at about the same time, if there are several.
-	// A busy queue waits for the last of them, unless it is saturated.
-	SourceCount int
+	// MaxDelay bounds the time for which a slow batch blocks later calls.
+	MaxDelay time.Duration
+	// FullBatchLength is the length from which a batch gains more from overlapping the previous one than from growing.
+	FullBatchLength int
 
 	mutex             sync.Mutex // guards the fields below
 	calls             []Call
 	runningBatchCount int
-	// flushCount counts the flushes since the last batch.
-	flushCount int
-	// timer fires at sendTime, which is zero while it is stopped.
-	timer    *time.Timer
-	sendTime time.Time
-	// windowCallCount and windowSmallFlushCount count from windowStartTime.
-	windowStartTime                        time.Time
-	windowCallCount, windowSmallFlushCount int
-	// currentInterval is zero while the queue is idle.
-	currentInterval time.Duration
+	// latestBatchID counts the batches. isBlocked is set while the latest one blocks the waiting calls.
+	latestBatchID uint64
+	isBlocked     bool
+	// isStarting is set from the start of a batch's goroutine until it takes its calls.
+	isStarting bool
+	// delayTimer is not nil while calls are blocked.
+	delayTimer *time.Timer
 }
 
 // AddCall queues call for Send, unless MaxQueueLength calls are waiting.
 func (queue *Queue[Call]) AddCall(call Call) (isQueued bool) {
-	now := time.Now()
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	isQueued = queue.appendCall(call, now)
-	queue.scheduleBatch(now)
-	return isQueued
-}
-
-// AddCallBeforeFlush is like AddCall, but lets call wait a full Interval for Flush.
-func (queue *Queue[Call]) AddCallBeforeFlush(call Call) (isQueued bool) {
-	now := time.Now()
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if isQueued = queue.appendCall(call, now); len(queue.calls) >= MaxBatchLength {
-		queue.scheduleBatch(now)
-	} else {
-		queue.sendWithin(queue.Interval, now)
-	}
-	return isQueued
-}
-
-// Flush sends the waiting calls at once, within maxSmallFlushCount.
-func (queue *Queue[Call]) Flush() {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if !queue.canSend() {
-		return
-	}
-	if queue.flushCount++; queue.flushCount < queue.SourceCount && queue.currentInterval == queue.Interval && len(queue.calls) < fullBatchLength/2 {
-		queue.sendWithin(sourceTimeout, time.Now())
-		return
-	}
-	if len(queue.calls) < smallBatchLength {
-		if queue.windowSmallFlushCount >= maxSmallFlushCount+queue.windowCallCount/smallBatchLength {
-			queue.scheduleBatch(time.Now())
-			return
-		}
-		queue.windowSmallFlushCount++
-	}
-	go queue.sendBatch(queue.takeBatch())
-}
-
-// appendCall also measures the rate of calls. The caller holds the mutex.
-func (queue *Queue[Call]) appendCall(call Call, now time.Time) (isQueued bool) {
 	if len(queue.calls) == MaxQueueLength {
 		return false
 	}
-	if elapsed := now.Sub(queue.windowStartTime); elapsed >= rateWindow {
-		switch {
-		case elapsed >= 2*rateWindow || time.Duration(queue.windowCallCount)*queue.Interval < rateWindow*3/2:
-			queue.currentInterval = 0
-		case queue.windowCallCount < saturatedCallCount:
-			queue.currentInterval = queue.Interval
-		default:
-			queue.currentInterval = queue.Interval / saturatedSpeedup
-		}
-		queue.windowStartTime, queue.windowCallCount, queue.windowSmallFlushCount = now, 0, 0
-	}
-	queue.windowCallCount++
 	queue.calls = append(queue.calls, call)
+	queue.scheduleBatch()
 	return true
 }
 
-func (queue *Queue[Call]) canSend() bool {
-	return len(queue.calls) > 0 && queue.runningBatchCount < maxRunningBatchCount
-}
-
-// scheduleBatch starts a batch or the timer. The caller holds the mutex.
-func (queue *Queue[Call]) scheduleBatch(now time.Time) {
+// scheduleBatch starts a batch or delayTimer, if one is due. The caller holds the mutex.
+func (queue *Queue[Call]) scheduleBatch() {
 	switch {
-	case !queue.canSend():
-	case queue.currentInterval == 0 || len(queue.calls) >= fullBatchLength,
-		queue.currentInterval < queue.Interval && len(queue.calls) >= saturatedBatchLength:
-		go queue.sendBatch(queue.takeBatch())
-	default:
-		var lead time.Duration
-		if queue.IsRemote {
-			lead = min(queue.currentInterval/2, MaxRemoteLead)
+	case len(queue.calls) == 0 || queue.isStarting || queue.runningBatchCount == maxRunningBatchCount:
+	case !queue.isBlocked || len(queue.calls) >= queue.FullBatchLength:
+		if queue.delayTimer != nil {
+			queue.delayTimer.Stop()
 		}
-		queue.sendWithin(GetTickDelay(now, queue.currentInterval, lead), now)
+		queue.isStarting, queue.isBlocked, queue.delayTimer = true, true, nil
+		queue.runningBatchCount++
+		queue.latestBatchID++
+		go queue.runBatch(queue.latestBatchID)
+	case queue.delayTimer == nil:
+		batchID := queue.latestBatchID
+		queue.delayTimer = time.AfterFunc(queue.MaxDelay, func() {
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			queue.unblockCalls(batchID)
+		})
 	}
 }
 
-// GetTickDelay returns the time from now until lead before a multiple of interval on the wall clock.
-func GetTickDelay(now time.Time, interval, lead time.Duration) time.Duration {
-	return interval - time.Duration(uint64(now.Add(lead).UnixNano())%uint64(interval))
+// unblockCalls ends the wait for batchID. The caller holds the mutex.
+func (queue *Queue[Call]) unblockCalls(batchID uint64) {
+	queue.isBlocked = queue.isBlocked && batchID != queue.latestBatchID
+	queue.scheduleBatch()
 }
 
-// sendWithin sets the timer, unless it fires soon enough. The caller holds the mutex.
-func (queue *Queue[Call]) sendWithin(delay time.Duration, now time.Time) {
-	// The tolerance covers the jitter between the wall clock and the monotonic one.
-	const tolerance = 100 * time.Microsecond
-	if !queue.sendTime.IsZero() && queue.sendTime.Sub(now) <= delay+tolerance {
-		return
-	}
-	if queue.sendTime = now.Add(delay); queue.timer == nil {
-		queue.timer = time.AfterFunc(delay, queue.handleTimer)
-	} else {
-		queue.timer.Reset(delay)
-	}
-}
-
-func (queue *Queue[Call]) handleTimer() {
+func (queue *Queue[Call]) runBatch(batchID uint64) {
+	memory.GrowStack()
+	// The callers that one batch has answered are runnable together. Yielding lets their next calls share a batch too.
+	runtime.Gosched()
+	queue.Send(queue.takeBatch())
 	queue.mutex.Lock()
-	if queue.sendTime = (time.Time{}); !queue.canSend() {
-		queue.mutex.Unlock()
-		return
-	}
-	batch := queue.takeBatch()
-	queue.mutex.Unlock()
-	queue.sendBatch(batch)
+	defer queue.mutex.Unlock()
+	queue.runningBatchCount--
+	queue.unblockCalls(batchID)
 }
 
-// takeBatch removes the oldest calls. The caller holds the mutex, and must send them.
 func (queue *Queue[Call]) takeBatch() []Call {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
 	length := min(len(queue.calls), MaxBatchLength)
 	batch := queue.calls[:length:length]
-	queue.calls = append(make([]Call, 0, len(queue.calls)), queue.calls[length:]...)
-	if len(queue.calls) == 0 && !queue.sendTime.IsZero() {
-		queue.sendTime = time.Time{}
-		queue.timer.Stop()
-	}
-	queue.runningBatchCount++
-	queue.flushCount = 0
+	queue.calls, queue.isStarting = append(make([]Call, 0, len(queue.calls)), queue.calls[length:]...), false
+	queue.scheduleBatch()
 	return batch
 }
 
-func (queue *Queue[Call]) sendBatch(batch []Call) {
-	memory.GrowStack()
-	queue.Send(batch)
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	// Calls without a timer were left over by a limit.
-	if queue.runningBatchCount--; queue.sendTime.IsZero() {
-		queue.scheduleBatch(time.Now())
+// WithLatestDeadline returns the context of a batch, which ends when the last of its calls has expired.
+func WithLatestDeadline[Call interface{ GetContext() context.Context }](
+	parent context.Context, batch []Call,
+) (context.Context, context.CancelFunc) {
+	var latestDeadline time.Time
+	for _, call := range batch {
+		deadline, hasDeadline := call.GetContext().Deadline()
+		if !hasDeadline {
+			deadline = time.Now().Add(maxBatchTimeout)
+		}
+		if deadline.After(latestDeadline) {
+			latestDeadline = deadline
+		}
 	}
+	return context.WithDeadline(parent, latestDeadline)
 }

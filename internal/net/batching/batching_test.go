@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -8,56 +9,35 @@ import (
 	"time"
 )
 
-const interval = 10 * time.Millisecond
-
-// recorder is a queue whose calls are their arrival times.
-type recorder struct {
-	Queue[time.Time]
-	mutex                 sync.Mutex
-	batchCount, callCount int
-	maxDelay              time.Duration
-	lastSendTime          time.Time
-}
-
-func newRecorder(isRemote bool) *recorder {
-	queue := &recorder{}
-	queue.Interval, queue.IsRemote = interval, isRemote
-	queue.Send = func(calls []time.Time) {
-		queue.mutex.Lock()
-		defer queue.mutex.Unlock()
-		queue.batchCount, queue.callCount = queue.batchCount+1, queue.callCount+len(calls)
-		queue.maxDelay, queue.lastSendTime = max(queue.maxDelay, time.Since(calls[0])), time.Now()
-	}
-	return queue
-}
-
-func (queue *recorder) addCalls(count int, gap time.Duration) {
-	for range count {
-		queue.AddCall(time.Now())
-		time.Sleep(gap)
-	}
-	time.Sleep(interval)
-	synctest.Wait()
-}
-
-func TestOnlyBusyQueueDelaysCalls(t *testing.T) {
-	for isRemote, expectedPhase := range map[bool]time.Duration{false: 0, true: interval / 2} {
+func TestLoadSetsTheBatches(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		batchDuration  time.Duration
+		arrivalTimesMs []int
+		expected       string
+	}{
+		"idle":       {time.Millisecond, []int{0, 2, 4}, "[1 at 0s 1 at 2ms 1 at 4ms]"},
+		"busy":       {5 * time.Millisecond, []int{0, 1, 2, 3, 6}, "[1 at 0s 3 at 5ms 1 at 10ms]"},
+		"full batch": {9 * time.Millisecond, []int{0, 1, 2, 3, 4, 5}, "[1 at 0s 4 at 4ms 1 at 13ms]"},
+		"slow batch": {time.Second, []int{0, 1, 2, 20}, "[1 at 0s 2 at 11ms 1 at 30ms]"},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			queue := newRecorder(isRemote)
-			if queue.addCalls(50, 11*time.Millisecond); queue.batchCount != 50 || queue.maxDelay != 0 {
-				t.Errorf("an idle queue sent %d batches with delay %v, expected 50 at once", queue.batchCount, queue.maxDelay)
+			var mutex sync.Mutex
+			var batches []string
+			startTime := time.Now()
+			queue := Queue[int]{MaxDelay: 10 * time.Millisecond, FullBatchLength: 4, Send: func(calls []int) {
+				mutex.Lock()
+				batches = append(batches, fmt.Sprint(len(calls), " at ", time.Since(startTime)))
+				mutex.Unlock()
+				time.Sleep(testCase.batchDuration)
+			}}
+			for _, arrivalMs := range testCase.arrivalTimesMs {
+				time.Sleep(time.Duration(arrivalMs)*time.Millisecond - time.Since(startTime))
+				queue.AddCall(arrivalMs)
 			}
-			queue.addCalls(2000, time.Millisecond)
-			if queue.callCount != 2050 || queue.batchCount > 650 || queue.maxDelay > interval {
-				t.Errorf("a busy queue sent %d calls in %d batches with delay %v", queue.callCount, queue.batchCount, queue.maxDelay)
-			}
-			if phase := time.Duration(queue.lastSendTime.UnixNano()) % interval; phase != expectedPhase {
-				t.Errorf("phase is %v, expected %v", phase, expectedPhase)
-			}
-			time.Sleep(time.Second)
-			queue.maxDelay = 0
-			if queue.addCalls(1, 0); queue.maxDelay != 0 {
-				t.Errorf("delay after a pause is %v, expected 0", queue.maxDelay)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			if actual := fmt.Sprint(batches); actual != testCase.expected {
+				t.Errorf("%s: batches are %s, expected %s", name, actual, testCase.expected)
 			}
 		})
 	}
@@ -66,13 +46,14 @@ func TestOnlyBusyQueueDelaysCalls(t *testing.T) {
 func TestBlockedQueueIsBoundedAndDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unblocked, batches := make(chan struct{}), make(chan []int, MaxQueueLength)
-		queue := Queue[int]{Interval: interval, Send: func(calls []int) {
+		queue := Queue[int]{MaxDelay: time.Second, FullBatchLength: 1, Send: func(calls []int) {
 			<-unblocked
 			batches <- calls
 		}}
 		var expected, sent []int
 		for queue.AddCall(len(expected)) {
 			expected = append(expected, len(expected))
+			synctest.Wait()
 		}
 		close(unblocked)
 		synctest.Wait()

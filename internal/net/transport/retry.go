@@ -26,7 +26,7 @@ type RetryPolicy struct {
 
 // Retry calls attempt until it succeeds, fails with an error that is not retryable, reaches
 // MaxAttemptCount, or ctx ends. In the last case the error wraps both ctx's error and the last
-// attempt's.
+// attempt's. The retry delay of a refusal is added to the backoff.
 func Retry(ctx context.Context, policy RetryPolicy, attempt func(context.Context) error) error {
 	isRetryable := policy.IsRetryable
 	if isRetryable == nil {
@@ -40,7 +40,7 @@ func Retry(ctx context.Context, policy RetryPolicy, attempt func(context.Context
 			return err
 		}
 		delay = min(delay, maxDelay)
-		if Sleep(ctx, delay-rand.N(delay/2+1)) != nil {
+		if Sleep(ctx, apierror.GetRetryDelay(err)+delay-rand.N(delay/2+1)) != nil {
 			if errors.Is(err, ctx.Err()) {
 				return err
 			}

@@ -85,10 +85,8 @@ type ExecuteCallsRequest struct {
 	// The sender's configuration, which must equal the receiver's.
 	ShardCount         uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32 `protobuf:"varint,4,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
-	// The calls should not wait for others to join them.
-	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExecuteCallsRequest) Reset() {
@@ -147,13 +145,6 @@ func (x *ExecuteCallsRequest) GetDecisionGroupCount() uint32 {
 		return x.DecisionGroupCount
 	}
 	return 0
-}
-
-func (x *ExecuteCallsRequest) GetIsUrgent() bool {
-	if x != nil {
-		return x.IsUrgent
-	}
-	return false
 }
 
 type Call struct {
@@ -850,14 +841,13 @@ var File_pomona_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xcc\x01\n" +
+	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xc0\x01\n" +
 	"\x13ExecuteCallsRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12*\n" +
 	"\x05calls\x18\x02 \x03(\v2\x14.pomona.peer.v1.CallR\x05calls\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCount\x12\x1b\n" +
-	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"N\n" +
+	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCountJ\x04\b\x05\x10\x06R\tis_urgent\"N\n" +
 	"\x04Call\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.pomona.peer.v1.CallKindR\x04kind\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"L\n" +

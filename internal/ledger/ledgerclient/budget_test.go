@@ -15,7 +15,7 @@ import (
 
 func TestOutageLoadDoesNotGrowWithPendingCalls(t *testing.T) {
 	const callCount, outage = 2000, 2 * time.Second
-	maxRetryCount := 3 * maxThrottledCount * int(outage/failurePause+1)
+	maxRetryCount := 3 * int(outagePolicy.minPermitCount) * int(outage/failurePause+1)
 	for name, testCase := range map[string]struct {
 		err          error
 		maxSendCount int
@@ -64,14 +64,14 @@ func TestBacklogDrainsAfterAnOutageWithoutInterruptedCalls(t *testing.T) {
 	const arrivalInterval, callDuration, timeout, outage = 2 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second, 20 * time.Second
 	const minSuccessCount = int64(timeout/arrivalInterval) * 8 / 10
 	synctest.Test(t, func(t *testing.T) {
-		var limiter throttle
+		var budget retryBudget
 		var running sync.WaitGroup
 		var successCount, interruptedCount atomic.Int64
 		for recoveryTime := time.Now().Add(outage); time.Now().Before(recoveryTime); time.Sleep(arrivalInterval) {
 			running.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
-				_, _ = limiter.runInTurn(ctx, 1, "request", func() (any, error) {
+				call := func() (any, error) {
 					if time.Now().Before(recoveryTime) {
 						return nil, apierror.New(apierror.Unavailable, "the group has no leader")
 					}
@@ -80,7 +80,8 @@ func TestBacklogDrainsAfterAnOutageWithoutInterruptedCalls(t *testing.T) {
 						return nil, err
 					}
 					return successCount.Add(1), nil
-				})
+				}
+				_, _ = budget.runWithPermit(ctx, false, call)
 			})
 		}
 		if running.Wait(); interruptedCount.Load() > 0 || successCount.Load() < minSuccessCount {

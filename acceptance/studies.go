@@ -59,7 +59,7 @@ func (run *run) createStudies(ctx context.Context) error {
 		if name == pythonStudy {
 			spec.ClientCount, spec.MaxDropout = hospitalCount, proto.Float64(pythonMaxDropout)
 		}
-		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model); err != nil {
+		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds()); err != nil {
 			return fmt.Errorf("creating study %s: %w", name, err)
 		}
 	}

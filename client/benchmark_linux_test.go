@@ -111,7 +111,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 		Name: fmt.Sprintf("%s-%d", scope, time.Now().UnixMilli()), RoundCount: 1000, ClipNorm: 1, NoiseMultiplier: 400, SamplingRate: 1, MaxAllowanceShare: 1,
 		MaxCohortSize: 3_000_000, ClientCount: uint32(*benchmarkClientCount),
 		JoinTimeout: durationpb.New(time.Minute), UploadTimeout: durationpb.New(2 * time.Minute), Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1},
-	}, model)
+	}, model, client.AllowNoisyRounds())
 	testutil.RequireNoError(b, err)
 
 	var deployment *client.Deployment

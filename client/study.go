@@ -46,15 +46,30 @@ func ParseSpec(study *pomonav1.Study) (*pomonav1.StudySpec, error) {
 	return spec.StudySpec, nil
 }
 
+// StudyOption is a setting of [Ledger.SubmitStudy] that is outside the specification and its hash.
+type StudyOption func(*pomonav1.CreateStudyRequest)
+
+// AllowNoisyRounds applies every training round. By default a round whose sum is nearly pure noise
+// repeats the last good weights, and pauses the study.
+func AllowNoisyRounds() StudyOption {
+	return func(request *pomonav1.CreateStudyRequest) { request.AllowNoisyRounds = true }
+}
+
 // SubmitStudy creates a study, and returns what its hospitals must approve. It takes the tensors and
 // the initial weights' hash from initialModel, and does not modify spec.
-func (ledger *Ledger) SubmitStudy(ctx context.Context, spec *pomonav1.StudySpec, initialModel *Model) (Approval, error) {
+func (ledger *Ledger) SubmitStudy(
+	ctx context.Context, spec *pomonav1.StudySpec, initialModel *Model, options ...StudyOption,
+) (Approval, error) {
 	file := initialModel.EncodeSafetensors()
 	hash := sha256.Sum256(file)
 	completed := &pomonav1.StudySpec{}
 	proto.Merge(completed, spec)
 	completed.Tensors, completed.InitialWeightsSha256 = studyspec.ListTensors(initialModel), hash[:]
-	response, err := ledger.CreateStudy(ctx, &pomonav1.CreateStudyRequest{Spec: completed, InitialWeights: file})
+	request := &pomonav1.CreateStudyRequest{Spec: completed, InitialWeights: file}
+	for _, applyOption := range options {
+		applyOption(request)
+	}
+	response, err := ledger.CreateStudy(ctx, request)
 	if err != nil {
 		return Approval{}, err
 	}

@@ -20,7 +20,7 @@ func (app *application) newStudyCommand() *cobra.Command {
 		app.newStudyCreateCommand(), app.newStudyHashCommand(), app.newStudyPlanCommand(),
 		app.newStudyListCommand(), app.newStudyShowCommand(), app.newStudyWatchCommand(),
 		app.newStudyStateCommand("pause", "Start no more rounds until the study is resumed", pomonav1.StudyState_STUDY_STATE_PAUSED),
-		app.newStudyStateCommand("resume", "Continue a paused study", pomonav1.StudyState_STUDY_STATE_RUNNING),
+		app.newStudyResumeCommand(),
 		app.newStudyStateCommand("stop", "End a study for good; its models stay readable", pomonav1.StudyState_STUDY_STATE_STOPPED))
 }
 
@@ -34,6 +34,7 @@ type studyResult struct {
 	RoundCount        uint64 `json:"round_count"`
 	LatestVersion     uint64 `json:"latest_version"`
 	Aggregator        string `json:"aggregator,omitempty"`
+	AllowNoisyRounds  bool   `json:"allow_noisy_rounds"`
 	spec              *studyspec.Spec
 }
 
@@ -50,20 +51,27 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 		Name: study.GetName(), Hash: hex.EncodeToString(spec.Hash[:]), Owner: study.GetOwner(),
 		State: health.FormatEnum(study.GetState(), "STUDY_STATE_"), StateReason: study.GetStateReason(),
 		ChargedRoundCount: chargedRoundCount, RoundCount: spec.GetRoundCount(), LatestVersion: study.GetLatestVersion(),
-		Aggregator: study.GetAggregatorName(), spec: spec,
+		Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
 	}, nil
 }
 
 func (result studyResult) formatState() string {
-	if result.StateReason != "" {
+	switch {
+	case result.StateReason == "":
+		return result.State
+	case result.State == "paused":
 		return result.State + ", because " + result.StateReason
+	default:
+		return result.State + "; " + result.StateReason
 	}
-	return result.State
 }
 
 func (result studyResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Study:\t%s\nHash:\t%s\nOwner:\t%s\nState:\t%s\n", result.Name, result.Hash, result.Owner, result.formatState())
 	fmt.Fprintf(writer, "Rounds:\t%d of %d\nLatest version:\t%d\n", result.ChargedRoundCount, result.RoundCount, result.LatestVersion)
+	if result.AllowNoisyRounds {
+		fmt.Fprintln(writer, "Noisy rounds:\tallowed")
+	}
 }
 
 func (app *application) printStudy(study *pomonav1.Study) error {
@@ -102,7 +110,10 @@ A study cannot be changed. Repeating the command with the same file succeeds. Th
 			if err != nil {
 				return err
 			}
-			response, err := session.CreateStudy(ctx, &pomonav1.CreateStudyRequest{Spec: spec.StudySpec, InitialWeights: file.InitialModel.EncodeSafetensors()})
+			response, err := session.CreateStudy(ctx, &pomonav1.CreateStudyRequest{
+				Spec: spec.StudySpec, InitialWeights: file.InitialModel.EncodeSafetensors(),
+				AllowNoisyRounds: file.AllowNoisyRounds,
+			})
 			if err != nil {
 				return err
 			}

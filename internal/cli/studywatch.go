@@ -168,12 +168,12 @@ func newAttemptEvent(outcome *pomonav1.Outcome) attemptEvent {
 func (event attemptEvent) formatLine(roundCount uint64) string {
 	line := fmt.Sprintf("%s  round %d/%d attempt %d: ", event.OpenTime.Format(time.DateTime), event.Round, roundCount, event.Attempt)
 	if event.ModelSHA256 == "" {
-		if line += event.State + ": " + event.Reason; event.Detail != "" {
-			line += " (" + event.Detail + ")"
-		}
-		return line
+		return line + event.State + ": " + event.formatReason()
 	}
 	line += fmt.Sprintf("released version %d", event.Round)
+	if event.Reason != "" {
+		line += "; " + event.formatReason()
+	}
 	if event.Evaluation != nil {
 		line += "; " + event.Evaluation.formatMetrics()
 	}
@@ -181,4 +181,11 @@ func (event attemptEvent) formatLine(roundCount uint64) string {
 		line += fmt.Sprintf("; %s charged, %d denied; %d of %d clients", formatCount(event.ChargedCount, "patient"), event.DeniedCount, event.SurvivorCount, event.ClientCount)
 	}
 	return line
+}
+
+func (event attemptEvent) formatReason() string {
+	if event.Detail == "" {
+		return event.Reason
+	}
+	return event.Reason + " (" + event.Detail + ")"
 }

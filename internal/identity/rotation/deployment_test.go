@@ -54,7 +54,7 @@ func (consortium *consortium) submitStudy() {
 		Name: studyName, RoundCount: 1000, ClipNorm: 1, NoiseMultiplier: 50, SamplingRate: 1, MaxAllowanceShare: 1, MaxCohortSize: 100, ClientCount: 5,
 		RetainedVersionCount: 1000, JoinTimeout: durationpb.New(500 * time.Millisecond), UploadTimeout: durationpb.New(3 * time.Second),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
-	}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{8}}}))))
+	}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{8}}})), client.AllowNoisyRounds()))
 }
 
 // startAgent trains with the files that "pomona agent init" wrote, until the test ends.

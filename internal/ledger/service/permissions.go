@@ -90,18 +90,23 @@ func redactStudy(ctx context.Context, study *pomonav1.Study) *pomonav1.Study {
 	if study != nil && hasRole(ctx, researcher) {
 		study.SpentUnits = nil
 	}
+	if study != nil && !hasRole(ctx, aggregator) {
+		study.NoiseCheck = nil
+	}
 	return study
 }
 
 // redactModel modifies model, which may be nil.
-func redactModel(ctx context.Context, model *pomonav1.ModelVersion) {
+func (definition *studyDefinition) redactModel(ctx context.Context, model *pomonav1.ModelVersion) {
+	definition.redactEvaluation(ctx, model.GetEvaluation())
 	if model != nil && !hasRole(ctx, operator, auditor) {
 		model.SumSha256 = nil
 	}
 }
 
 // redactOutcome lists what a researcher may see, so that a new field is hidden by default.
-func redactOutcome(ctx context.Context, outcome *pomonav1.Outcome) *pomonav1.Outcome {
+func (definition *studyDefinition) redactOutcome(ctx context.Context, outcome *pomonav1.Outcome) *pomonav1.Outcome {
+	definition.redactEvaluation(ctx, outcome.GetEvaluation())
 	if !hasRole(ctx, researcher) {
 		return outcome
 	}

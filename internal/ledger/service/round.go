@@ -97,7 +97,7 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 		open.Shards = append(open.Shards, shard)
 	}
 	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: open}})
-	redactModel(ctx, result.OpenedAttempt.GetModel())
+	study.redactModel(ctx, result.OpenedAttempt.GetModel())
 	return result.OpenedAttempt, err
 }
 
@@ -202,13 +202,24 @@ func (service *Service) GetCommittedRound(ctx context.Context, request *pomonav1
 		return nil, err
 	}
 	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), study.group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}})
-	return result.CommittedRound, err
+	committed := result.CommittedRound
+	if err != nil || query.Trustee != "" {
+		return committed, err
+	}
+	if result, err = service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(committed.Attempt)); err != nil {
+		return nil, err
+	}
+	committed.ChargedCount = result.Outcome.GetChargedCount()
+	return committed, nil
 }
 
 // ReleaseModel implements LedgerService.
 func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.ReleaseModelRequest) (*pomonav1.ReleaseModelResponse, error) {
 	study, err := service.findStudy(ctx, request.Attempt.GetStudy())
 	if err = cmp.Or(err, checkLength("sum_sha256", len(request.SumSha256), sha256.Size, sha256.Size)); err != nil {
+		return nil, err
+	}
+	if err := checkExplanation(request.RejectionReason, request.RejectionDetail); err != nil {
 		return nil, err
 	}
 	if _, err := study.DecodeWeights(request.Weights); err != nil {
@@ -227,9 +238,25 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 		SumSha256:      request.SumSha256,
 		Evaluation:     request.Evaluation,
 		Timings:        request.Timings,
+
+		NoiseCheck:      copyNoiseCheck(request.NoiseCheck),
+		RejectionReason: request.RejectionReason,
+		RejectionDetail: request.RejectionDetail,
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, study.group, &staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: release}})
 	return &pomonav1.ReleaseModelResponse{Outcome: result.GetOutcome()}, err
+}
+
+// copyNoiseCheck keeps the unknown fields of check, which may be nil, out of the log.
+func copyNoiseCheck(check *pomonav1.NoiseCheck) *pomonav1.NoiseCheck {
+	if check == nil {
+		return nil
+	}
+	return &pomonav1.NoiseCheck{
+		PeakPatientCount: check.PeakPatientCount,
+		EmptySumEvidence: check.EmptySumEvidence,
+		LastGoodVersion:  check.LastGoodVersion,
+	}
 }
 
 // FailRound implements LedgerService.

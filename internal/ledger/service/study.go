@@ -92,6 +92,7 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 		RetainedVersionCount: spec.GetRetainedVersionCount(),
 		Load:                 estimateLoad(spec),
 		InitialWeights:       staging.AddBlob(request.InitialWeights),
+		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
@@ -144,7 +145,10 @@ func (service *Service) SetStudyState(ctx context.Context, request *pomonav1.Set
 		return nil, err
 	}
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	change := &statev1.SetStudyState{Study: request.Study, State: request.State, RequestId: request.RequestId}
+	change := &statev1.SetStudyState{
+		Study: request.Study, State: request.State, RequestId: request.RequestId,
+		AllowNoisyRounds: request.AllowNoisyRounds,
+	}
 	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}})
 	if err != nil {
 		return nil, err
@@ -170,7 +174,7 @@ func (service *Service) ListAttempts(ctx context.Context, request *pomonav1.List
 		return nil, err
 	}
 	for index, outcome := range result.Attempts.GetAttempts() {
-		result.Attempts.Attempts[index] = redactOutcome(ctx, outcome)
+		result.Attempts.Attempts[index] = study.redactOutcome(ctx, outcome)
 	}
 	return result.Attempts, acquireResponseBytes(ctx, proto.Size(result))
 }
@@ -194,7 +198,7 @@ func (service *Service) GetModel(ctx context.Context, request *pomonav1.GetModel
 		ctx = router.WithLargeResult(ctx)
 	}
 	result, err := service.router.QueryDecisions(ctx, study.group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetModel{GetModel: request}})
-	redactModel(ctx, result.Model.GetModel())
+	study.redactModel(ctx, result.Model.GetModel())
 	return result.Model, err
 }
 
@@ -206,7 +210,7 @@ func (service *Service) ListModels(ctx context.Context, request *pomonav1.ListMo
 	}
 	result, err := service.router.QueryDecisions(ctx, study.group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListModels{ListModels: request}})
 	for _, model := range result.Models.GetModels() {
-		redactModel(ctx, model)
+		study.redactModel(ctx, model)
 	}
 	return result.Models, err
 }

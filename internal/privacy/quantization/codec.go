@@ -27,6 +27,10 @@ type Sum struct {
 	CountStandardDeviation float64
 }
 
+// GetCoordinateDeviation returns the standard deviation, in clip norms, of the noise in each coordinate
+// of Gradient if no client drops out.
+func (sum Sum) GetCoordinateDeviation() float64 { return sum.CountStandardDeviation * countWeight }
+
 // NewCodec returns the codec for a result of DeriveParameters. The seed is public
 // and the same for all clients. It should differ between attempts, which keeps
 // clamping improbable; the sensitivity bound holds for every seed.

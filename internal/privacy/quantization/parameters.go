@@ -107,6 +107,18 @@ func (settings Settings) Validate() error {
 // GetVectorLength returns D: the parameters and the count coordinate.
 func (settings Settings) GetVectorLength() int { return settings.ParameterCount + 1 }
 
+// EstimateCoordinateDeviation approximates [Sum.GetCoordinateDeviation] without a roster. It assumes
+// clientCount clients, each at a hospital of its own.
+func (settings Settings) EstimateCoordinateDeviation(clientCount int) float64 {
+	honestShare := float64(max(settings.countMinHonestSurvivors(clientCount-1), 1)) / float64(clientCount)
+	return settings.NoiseMultiplier * math.Sqrt((1+countWeight*countWeight)/honestShare)
+}
+
+func (settings Settings) countMinHonestSurvivors(otherClientCount int) int {
+	// The 1e-9 restores the decimal result: in float64, (1 - 0.3) * 90 is below 63.
+	return int(float64((1-settings.MaxDropout)*float64(otherClientCount)) + 1e-9)
+}
+
 func (settings Settings) checkRanges() error {
 	if err := checkGradientSettings(settings.ParameterCount, settings.ClipNorm); err != nil {
 		return err
@@ -142,9 +154,8 @@ func DeriveParameters(settings Settings, clientCount, largestHospitalClientCount
 	if largestHospitalClientCount < 1 || largestHospitalClientCount > clientCount {
 		return Parameters{}, fmt.Errorf("largest_hospital_client_count is %d, expected 1 to client_count %d", largestHospitalClientCount, clientCount)
 	}
-	// The 1e-9 restores the decimal result: in float64, (1 - 0.3) * 90 is below 63.
 	otherClientCount := clientCount - largestHospitalClientCount
-	minHonestSurvivors := int(float64((1-settings.MaxDropout)*float64(otherClientCount)) + 1e-9)
+	minHonestSurvivors := settings.countMinHonestSurvivors(otherClientCount)
 	if minHonestSurvivors < 1 {
 		return Parameters{}, fmt.Errorf("%w: max_dropout %v of %d leaves none; lower max_dropout or add hospitals", ErrTooFewSurvivors, settings.MaxDropout, otherClientCount)
 	}

@@ -163,7 +163,7 @@ func DecodeMetrics(spec *pomonav1.StudySpec, sum quantization.Sum) *pomonav1.Eva
 	metrics := &pomonav1.Evaluation{
 		Loss:         decodeMean(lossCoordinate) * settings.GetMaxLoss(),
 		PatientCount: patientCount,
-		Noise:        sum.CountStandardDeviation / 8 / patientCount,
+		Noise:        sum.GetCoordinateDeviation() / patientCount,
 	}
 	if settings.GetTask() != regressionTask {
 		metrics.Accuracy = new(decodeMean(accuracyCoordinate))

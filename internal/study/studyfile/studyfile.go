@@ -37,6 +37,8 @@ type File struct {
 	// Settings has the file's values and this package's defaults. The caller may change it.
 	Settings     *pomonav1.StudySpec
 	InitialModel *model.Model
+	// AllowNoisyRounds is outside the specification and its hash.
+	AllowNoisyRounds bool
 
 	path        string
 	weightsPath string
@@ -162,7 +164,9 @@ func (file *File) assignValues(values map[string]any) error {
 	default:
 		return file.newValueError(algorithmKey, values[algorithmKey], `"sgd" or "adam"`)
 	}
-	bindings := append(bindSettings(file.Settings, new(string)), binding{initialWeightsKey, &file.weightsPath, required})
+	bindings := append(bindSettings(file.Settings, new(string)),
+		binding{initialWeightsKey, &file.weightsPath, required},
+		binding{"allow_noisy_rounds", &file.AllowNoisyRounds, optional})
 
 	keys := slices.SortedFunc(maps.Keys(values), func(a, b string) int {
 		return cmp.Or(cmp.Compare(file.linesByKey[a], file.linesByKey[b]), cmp.Compare(a, b))

@@ -30,6 +30,11 @@ func assignValue(target, value any) (expected string) {
 		if *target = text; !isText {
 			return "a string in quotes"
 		}
+	case *bool:
+		isTrue, isBoolean := value.(bool)
+		if *target = isTrue; !isBoolean {
+			return "true or false without quotes"
+		}
 	case *float64:
 		// Or turns -0 into 0, so that both have one hash.
 		if *target = cmp.Or(number); !isNumber {

@@ -142,7 +142,7 @@ func (cluster *testCluster) createStudy(t *testing.T, name string, hospitalIndex
 	if modify != nil {
 		modify(spec)
 	}
-	created := requireValue(cluster.admin.CreateStudy(t.Context(), &pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file}))(t)
+	created := requireValue(cluster.admin.CreateStudy(t.Context(), &pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
 	study := &testStudy{t: t, cluster: cluster, spec: requireValue(studyspec.Parse(created.GetStudy().GetSpec()))(t)}
 	for index, hospitalIndex := range hospitalIndexes {
 		client := newTestClient(study, hospitalIndex, index)

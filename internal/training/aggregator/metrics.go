@@ -15,6 +15,7 @@ import (
 const (
 	resultReleased     = "released"
 	resultUnmaskFailed = "unmask_failed"
+	resultTooNoisy     = "too_noisy"
 )
 
 var resultsByReason = map[string]string{
@@ -37,6 +38,7 @@ func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
 	// A series must start at zero for a query to see its first increase.
 	attemptCounter.WithLabelValues(resultReleased)
 	attemptCounter.WithLabelValues(resultUnmaskFailed)
+	attemptCounter.WithLabelValues(resultTooNoisy)
 	for _, result := range resultsByReason {
 		attemptCounter.WithLabelValues(result)
 	}

@@ -26,8 +26,6 @@ type modelVersion struct {
 	file           []byte
 	hash           secagg.Hash
 	optimizerState []byte
-	// evaluation is set only by the aggregator that computed an evaluation round.
-	evaluation *pomonav1.Evaluation
 }
 
 func newModelVersion(version uint64, weights *model.Model, file, optimizerState []byte) *modelVersion {
@@ -97,31 +95,47 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	}
 	log.logStage("unmask")
 
-	next, err := runner.computeNextModel(&record.Context, sum)
+	sumHash := sha256.Sum256(roundwire.EncodeWords(sum))
+	release := &pomonav1.ReleaseModelRequest{Attempt: id, SumSha256: sumHash[:]}
+	next, err := runner.computeNextModel(ctx, release, &record.Context, sum, committed.GetChargedCount())
 	if err != nil {
 		return fmt.Errorf("compute version %d: %w", id.GetRound(), err)
 	}
-	sumHash := sha256.Sum256(roundwire.EncodeWords(sum))
-	_, err = runner.aggregator.ledger.ReleaseModel(ctx, &pomonav1.ReleaseModelRequest{Attempt: id, Weights: next.file, OptimizerState: next.optimizerState, SumSha256: sumHash[:], Evaluation: next.evaluation, Timings: log.buildTimings()})
-	if err != nil {
+	release.Weights, release.OptimizerState, release.Timings = next.file, next.optimizerState, log.buildTimings()
+	if _, err := runner.aggregator.ledger.ReleaseModel(ctx, release); err != nil {
 		return fmt.Errorf("release version %d: %w", id.GetRound(), err)
 	}
 	// Clients can fetch latestModel, so it changes only once the version is readable in the ledger.
 	runner.latestModel = next
-	attemptCounter.WithLabelValues(resultReleased).Inc()
+	result := resultReleased
+	if release.RejectionReason != "" {
+		result = resultTooNoisy
+		log.logger.Warn("study pauses", "reason", release.RejectionReason, "detail", release.RejectionDetail)
+	}
+	attemptCounter.WithLabelValues(result).Inc()
 	log.logStage("release", "model_bytes", len(next.file))
 	return nil
 }
 
-func (runner *studyRunner) computeNextModel(roundContext *secagg.Context, sum []uint32) (*modelVersion, error) {
+// computeNextModel returns the round's version, and records its metrics or its noise check in release.
+func (runner *studyRunner) computeNextModel(
+	ctx context.Context, release *pomonav1.ReleaseModelRequest, roundContext *secagg.Context, sum []uint32,
+	chargedCount uint64,
+) (*modelVersion, error) {
 	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sum)
 	if err != nil {
 		return nil, err
 	}
 	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
-		next := newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState)
-		next.evaluation = evaluation.DecodeMetrics(spec, decoded)
-		return next, nil
+		release.Evaluation = evaluation.DecodeMetrics(spec, decoded)
+		return newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState), nil
+	}
+	lastGood, err := runner.checkNoise(ctx, release, decoded, chargedCount)
+	if err != nil {
+		return nil, err
+	}
+	if lastGood != nil {
+		return newModelVersion(roundContext.Round, lastGood.weights, lastGood.file, lastGood.optimizerState), nil
 	}
 	weights, optimizerState, err := runner.definition.spec.GetModelOptimizer().ApplyUpdate(runner.latestModel.weights, runner.latestModel.optimizerState, decoded)
 	if err != nil {

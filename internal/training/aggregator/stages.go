@@ -264,6 +264,7 @@ func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, me
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
+	prepared.ChargedCount = response.GetOutcome().GetChargedCount()
 	attempt.log.logStage("commit", "survivor_count", len(survivors), "dropout_count", len(droppedLists), "charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)
 	return nil
 }

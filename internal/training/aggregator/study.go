@@ -37,6 +37,8 @@ type studyRunner struct {
 	// Only runStudy's goroutine uses the fields below.
 
 	definition *studyDefinition
+	// record is the study as it was read before the current step.
+	record *pomonav1.Study
 	// latestModel caches the version that the current round trains from.
 	latestModel *modelVersion
 	// excludedClients sealed bad shares in an earlier attempt of the current round.
@@ -104,6 +106,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
 		return transport.Sleep(idleCtx, ledgerPollInterval)
 	}
+	runner.record = study
 	if err := runner.loadDefinition(study); err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func (cluster *testCluster) createStudy(t *testing.T, uploadTimeout time.Duratio
 		Name: study.name, RoundCount: 1, ClipNorm: 1, NoiseMultiplier: 5, SamplingRate: 1, MaxAllowanceShare: 1, MaxDropout: new(0.3),
 		MaxCohortSize: clientCount, ClientCount: clientCount, JoinTimeout: durationpb.New(uploadTimeout * 3 / 4), UploadTimeout: durationpb.New(uploadTimeout),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1},
-	}, model)
+	}, model, client.AllowNoisyRounds())
 	mustSucceed(t, err)
 	for index := range clientCount {
 		if index < relayedCount {

@@ -33,12 +33,15 @@ func (group *Group) findModel(studyName string, version *uint64) (*statev1.Study
 	return study, study.Models[position], nil
 }
 
-// deleteUnretainedModels keeps the latest RetainedVersionCount versions and the pinned ones.
+// deleteUnretainedModels keeps the latest RetainedVersionCount versions, the pinned ones, and the one
+// that the noise check may still return to.
 func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 	firstRetainedPosition := len(study.Models) - int(study.Definition.RetainedVersionCount)
 	var retained []*statev1.ModelRecord
 	for position, model := range study.Models {
-		if position >= firstRetainedPosition || model.Metadata.Pinned {
+		check := study.NoiseCheck
+		isLastGood := check.GetEmptySumEvidence() > 0 && model.Metadata.Version == check.LastGoodVersion
+		if position >= firstRetainedPosition || model.Metadata.Pinned || isLastGood {
 			retained = append(retained, model)
 		} else {
 			group.deleteBlobs(model.Weights, model.Survivors)

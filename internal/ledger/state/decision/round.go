@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -77,11 +78,21 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 		Weights:   command.Weights,
 		Survivors: study.CommittedRound.Survivors,
 	})
+	study.NoiseCheck = cmp.Or(command.NoiseCheck, study.NoiseCheck)
 	group.deleteUnretainedModels(study)
 	result = group.endRound(study, func(outcome *pomonav1.Outcome) {
 		outcome.State, outcome.ModelSha256, outcome.Evaluation = stateModelReleased, command.WeightsSha256, command.Evaluation
 		outcome.Timings = command.Timings
+		outcome.Reason, outcome.Detail = command.RejectionReason, command.RejectionDetail
 	})
+	if command.RejectionReason != "" {
+		// A study that has ended keeps its state, and gets only the reason.
+		state := study.State
+		if state == studyRunning {
+			state = studyPaused
+		}
+		group.changeStudyState(study, state, command.RejectionReason)
+	}
 	group.rebalanceStudy(study)
 	return result
 }

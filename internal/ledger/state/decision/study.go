@@ -66,6 +66,9 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 	default:
 		group.changeStudyState(study, command.State, "")
 	}
+	if command.AllowNoisyRounds != nil {
+		study.Definition.AllowNoisyRounds, study.NoiseCheck = *command.AllowNoisyRounds, nil
+	}
 	study.RecentControlRequestIds = appendRequestID(study.RecentControlRequestIds, command.RequestId)
 	group.saveStudy(study)
 	return group.describeStudies(study)
@@ -154,6 +157,8 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			AggregatorAddress: lease.GetAddress(),
 			SpentUnits:        study.SpentUnits,
 			ChargedSlot:       study.ChargedSlot,
+			AllowNoisyRounds:  study.Definition.AllowNoisyRounds,
+			NoiseCheck:        study.NoiseCheck,
 			LatestAttempt:     study.LatestAttempt,
 			UndecidedState:    group.findUndecidedAttempt(study).GetOutcome().GetState(),
 		})

@@ -164,7 +164,7 @@ func (cluster *testCluster) createStudy(t *testing.T, spec *pomonav1.StudySpec, 
 	spec.ClipNorm, spec.NoiseMultiplier, spec.MaxCohortSize, spec.ClientCount = 1, 0.5, 1000, hospitalCount
 	spec.JoinTimeout, spec.UploadTimeout = durationpb.New(joinTimeout), durationpb.New(uploadTimeout)
 	spec.Optimizer = &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: hospitalCount * patientsPerHospital}
-	approved, err := cluster.operator.SubmitStudy(t.Context(), spec, model)
+	approved, err := cluster.operator.SubmitStudy(t.Context(), spec, model, client.AllowNoisyRounds())
 	testutil.RequireNoError(t, err)
 	// An attempt that is still open would delay the aggregator's shutdown. A complete study refuses this.
 	t.Cleanup(func() {

@@ -178,7 +178,7 @@ func (fixture *fixture) createStudy(t *testing.T, modelIndex int) *testStudy {
 		MaxCohortSize: hospitalCount * patientsPerHospital, ClientCount: hospitalCount,
 		JoinTimeout: durationpb.New(testTimeout), UploadTimeout: durationpb.New(2 * testTimeout),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1},
-	}, model)
+	}, model, client.AllowNoisyRounds())
 	testutil.RequireNoError(t, err)
 	for _, agent := range fixture.agents {
 		handle, err := agent.OpenStudy(fixture.ctx, study.approval)

@@ -238,7 +238,7 @@ func (study *study) submitStudy(ctx context.Context) error {
 		UploadTimeout:        durationpb.New(study.GetPeriodFraction(workload.UploadFraction)),
 		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}}},
 		RetainedVersionCount: retainedVersionCount,
-	}, initialModel)
+	}, initialModel, client.AllowNoisyRounds())
 	return err
 }
 

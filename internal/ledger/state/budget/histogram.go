@@ -3,6 +3,8 @@ package budget
 import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // HistogramBinCount is the length of AllowanceHistogram.patient_counts.
@@ -10,11 +12,34 @@ const HistogramBinCount = 100
 
 // policyTally counts the patients of one policy.
 type policyTally struct {
-	binUnits, thresholdUnits, belowThresholdCount uint64
-	patientCounts                                 [HistogramBinCount]uint64
+	binUnits, thresholdUnits            uint64
+	belowThresholdCount, withdrawnCount uint64
+	patientCounts                       [HistogramBinCount]uint64
 }
 
-// getAllowanceHistogram makes one pass over the balances.
+// classifyBalance returns the bin of a balance, and 1 if it is below the threshold or else 0.
+func (tally *policyTally) classifyBalance(remainingUnits uint64) (bin, belowThresholdCount uint64) {
+	if remainingUnits < tally.thresholdUnits {
+		belowThresholdCount = 1
+	}
+	return min(remainingUnits/tally.binUnits, HistogramBinCount-1), belowThresholdCount
+}
+
+func (tally *policyTally) addPatient(remainingUnits uint64) {
+	bin, belowThresholdCount := tally.classifyBalance(remainingUnits)
+	tally.patientCounts[bin]++
+	tally.belowThresholdCount += belowThresholdCount
+}
+
+// markWithdrawn moves a patient whom addPatient counted to withdrawnCount.
+func (tally *policyTally) markWithdrawn(remainingUnits uint64) {
+	bin, belowThresholdCount := tally.classifyBalance(remainingUnits)
+	tally.patientCounts[bin]--
+	tally.belowThresholdCount -= belowThresholdCount
+	tally.withdrawnCount++
+}
+
+// getAllowanceHistogram makes one pass over the balances, or over those of one study's cohort.
 func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramRequest) *statev1.ShardResult {
 	var tallies [MaxPolicyCount]*policyTally
 	for id, policy := range shard.policies {
@@ -27,20 +52,62 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 			tallies[id].thresholdUnits = query.ThresholdUnits[id]
 		}
 	}
-	for slot, units := range shard.remainingUnits {
-		tally := tallies[shard.policyIDs[slot]]
-		tally.patientCounts[min(units/tally.binUnits, HistogramBinCount-1)]++
-		var isBelow uint64
-		if units < tally.thresholdUnits {
-			isBelow = 1
+	if query.Study == "" {
+		for slot, units := range shard.remainingUnits {
+			tallies[shard.policyIDs[slot]].addPatient(units)
 		}
-		tally.belowThresholdCount += isBelow
+		for iterator := shard.withdrawn.Iterator(); iterator.HasNext(); {
+			slot := patient.GetSlot(iterator.Next())
+			tallies[shard.policyIDs[slot]].markWithdrawn(shard.remainingUnits[slot])
+		}
+	} else if study := shard.studies.Get(query.Study); study != nil {
+		shard.visitLatestCohort(study, func(slot uint32) {
+			tally := tallies[shard.policyIDs[slot]]
+			tally.addPatient(shard.remainingUnits[slot])
+			if shard.withdrawn.Contains(patient.MakeIndex(shard.id, slot)) {
+				tally.markWithdrawn(shard.remainingUnits[slot])
+			}
+		})
 	}
 	response := &pomonav1.GetAllowanceHistogramResponse{}
 	for id, tally := range tallies {
 		if tally != nil {
-			response.Histograms = append(response.Histograms, &pomonav1.AllowanceHistogram{PolicyId: uint32(id), PatientCounts: tally.patientCounts[:], BelowThresholdCount: tally.belowThresholdCount})
+			response.Histograms = append(response.Histograms, &pomonav1.AllowanceHistogram{
+				PolicyId: uint32(id), PatientCounts: tally.patientCounts[:],
+				BelowThresholdCount: tally.belowThresholdCount, WithdrawnCount: tally.withdrawnCount,
+			})
 		}
 	}
 	return &statev1.ShardResult{AllowanceHistograms: response}
+}
+
+// visitLatestCohort visits each slot that the study's latest settled round charged. In a block that
+// this round folded only the totals remain, so there it visits the slots that any round charged.
+func (shard *Shard) visitLatestCohort(study *statev1.ChargingStudyRecord, visit func(slot uint32)) {
+	var buffer []patient.Index
+	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
+		key := statestore.AppendIntegerKey(makeStudyKey(recentChargePrefix, study, block), study.RoundCount)
+		if encoded, found := shard.store.Get(key); found {
+			charged, _ := shard.decodeRecentCharge(key, encoded)
+			for batch := range charged.IterateBatches(&buffer) {
+				for _, index := range batch {
+					visit(patient.GetSlot(index))
+				}
+			}
+		} else if isFoldDue(study, block) {
+			shard.visitFoldedSlots(study, block, visit)
+		}
+	}
+}
+
+func (shard *Shard) visitFoldedSlots(study *statev1.ChargingStudyRecord, block uint32, visit func(slot uint32)) {
+	for firstSlot := block * blockSlotCount; firstSlot < (block+1)*blockSlotCount; firstSlot += segmentSlotCount {
+		var totals [segmentSlotCount]studyTotal
+		shard.addStoredTotals(study, firstSlot/segmentSlotCount, &totals)
+		for offset := range uint32(segmentSlotCount) {
+			if totals[offset].roundCount > 0 {
+				visit(firstSlot + offset)
+			}
+		}
+	}
 }

@@ -57,10 +57,15 @@ func (shard *Shard) recordStudyCharge(studyName string, admitted patient.PackedS
 		shard.store.Set(key, statestore.Marshal(&statev1.RecentChargeRecord{CostUnits: decision.CostUnits, PatientSet: members.Encode()}))
 	}
 	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
-		if study.RoundCount >= foldInterval && (study.RoundCount+uint64(block))%foldInterval == 0 {
+		if isFoldDue(study, block) {
 			shard.foldBlock(study, block)
 		}
 	}
+}
+
+// isFoldDue reports whether the study's latest round folds block.
+func isFoldDue(study *statev1.ChargingStudyRecord, block uint32) bool {
+	return study.RoundCount >= foldInterval && (study.RoundCount+uint64(block))%foldInterval == 0
 }
 
 // recentCharge is one round's charge on one block.
@@ -114,15 +119,20 @@ func addCharge(totals *[segmentSlotCount]studyTotal, bitmap []byte, policyIDs []
 func (shard *Shard) visitRecentCharges(study *statev1.ChargingStudyRecord, block uint32, visit func(key []byte, charged patient.PackedSet, costUnits []uint64)) {
 	prefix := makeStudyKey(recentChargePrefix, study, block)
 	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, encoded []byte) bool {
-		var record statev1.RecentChargeRecord
-		err := proto.Unmarshal(encoded, &record)
-		charged, setError := patient.ParsePackedSet(record.PatientSet)
-		if err != nil || setError != nil {
-			panic(fmt.Sprintf("budget shard %d: the charge at key %q is corrupt", shard.id, key))
-		}
-		visit(key, charged, record.CostUnits)
+		charged, costUnits := shard.decodeRecentCharge(key, encoded)
+		visit(key, charged, costUnits)
 		return true
 	})
+}
+
+func (shard *Shard) decodeRecentCharge(key, encoded []byte) (charged patient.PackedSet, costUnits []uint64) {
+	var record statev1.RecentChargeRecord
+	err := proto.Unmarshal(encoded, &record)
+	charged, setError := patient.ParsePackedSet(record.PatientSet)
+	if err != nil || setError != nil {
+		panic(fmt.Sprintf("budget shard %d: the charge at key %q is corrupt", shard.id, key))
+	}
+	return charged, record.CostUnits
 }
 
 func appendTotals(encoded []byte, totals *[segmentSlotCount]studyTotal) []byte {

@@ -45,7 +45,9 @@ agent.toml and the approvals.`,
 				return err
 			}
 			return app.printResult(map[string]string{"principal": principal.String(), "config": path}, func(writer io.Writer) {
-				fmt.Fprintf(writer, "Certified %s.\nTest it: pomona agent check --config %s\n", principal, quoteShellWord(path))
+				fmt.Fprintf(writer, "Certified %s.\n", principal)
+				fmt.Fprintf(writer, "Start it: pomona agent --config %s\n", quoteShellWord(path))
+				fmt.Fprintf(writer, "Test it: pomona agent check --config %s\n", quoteShellWord(path))
 			})
 		},
 	}

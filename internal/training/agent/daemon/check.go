@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -23,6 +24,8 @@ const (
 	checkTimeout        = 5 * time.Second
 	parallelCheckCount  = 32
 	expiryWarningPeriod = 30 * 24 * time.Hour
+	// readinessTimeout allows for the ledger's own timeouts on servers that do not answer.
+	readinessTimeout = 15 * time.Second
 )
 
 // Severity says whether a finding keeps the agent from training.
@@ -51,8 +54,8 @@ func newFinding(subject, detail string, err error) Finding {
 	return Finding{Subject: subject, Severity: SeverityOK, Detail: detail}
 }
 
-// CheckSetup tests the agent whose configuration is at path: its files, each ledger node, and the
-// aggregator of each approved study.
+// CheckSetup tests whether the agent whose configuration is at path can take part in rounds: its files,
+// its daemon, each ledger node and relay, the cluster's readiness, and each approved study.
 func CheckSetup(ctx context.Context, path string) []Finding {
 	loaded, err := config.Load(path)
 	if err != nil {
@@ -72,7 +75,8 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 		newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s", manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil),
 		checkCertificate(loaded),
 		newFinding("private key", "only this user can read it", config.CheckPrivatePath(loaded.PrivateKeyPath)),
-		checkSocket(loaded.Agent.SocketPath))
+		checkDataDirectory(loaded.Agent.DataDirectory),
+		checkDaemon(ctx, loaded.Agent.SocketPath))
 
 	dialer := loaded.NewDialer()
 	nodeFindings := checkInParallel(ctx, loaded.LedgerAddresses, func(ctx context.Context, address string) Finding {
@@ -101,13 +105,16 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 	}
 	ledger := ledgerclient.New(dialer, loaded.LedgerAddresses)
 	defer ledger.Close()
-	return append(findings, checkInParallel(ctx, records, func(ctx context.Context, record approval.Record) Finding {
-		return checkStudy(ctx, dialer, ledger, record)
-	})...)
+	findings = append(findings, checkInParallel(ctx, loaded.RelayAddresses,
+		func(ctx context.Context, address string) Finding { return checkRelay(ctx, dialer, address) })...)
+	findings = append(findings, checkCluster(ctx, ledger)...)
+	return append(findings, checkStudies(ctx, dialer, ledger, records)...)
 }
 
-func checkInParallel[Item any](ctx context.Context, items []Item, checkItem func(context.Context, Item) Finding) []Finding {
-	findings := make([]Finding, len(items))
+func checkInParallel[Item, Result any](
+	ctx context.Context, items []Item, checkItem func(context.Context, Item) Result,
+) []Result {
+	findings := make([]Result, len(items))
 	var group errgroup.Group
 	group.SetLimit(parallelCheckCount)
 	for index, item := range items {
@@ -135,15 +142,79 @@ func checkCertificate(loaded *config.Config) Finding {
 	return finding
 }
 
-func checkSocket(path string) Finding {
+// checkDataDirectory writes a file, because the agent joins a round only after recording its use.
+func checkDataDirectory(directory string) Finding {
+	file, err := os.CreateTemp(directory, "check-*")
+	if err == nil {
+		_, err = file.WriteString("check")
+		err = errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
+	}
+	if err != nil {
+		return Finding{"data directory", SeverityFailed, err.Error(), "free disk space, or correct its permissions"}
+	}
+	return newFinding("data directory", directory+" is writable", nil)
+}
+
+// checkDaemon waits up to checkTimeout for a daemon that is starting.
+func checkDaemon(ctx context.Context, path string) Finding {
 	if err := checkSocketPath(path); err != nil {
 		return newFinding("daemon", "", err)
 	}
-	conn, err := net.DialTimeout("unix", path, checkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	policy := transport.RetryPolicy{IsRetryable: func(error) bool { return true }}
+	conn, err := transport.RetryValue(ctx, policy, func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", path)
+	})
 	if err != nil {
-		return Finding{"daemon", SeverityWarning, "not listening on " + path, "start it with 'pomona agent'"}
+		return Finding{"daemon", SeverityFailed, "not listening on " + path, "start it with 'pomona agent'"}
 	}
-	return newFinding("daemon", "listening on "+path, conn.Close())
+	defer conn.Close()
+	// The kernel accepts connections for a suspended process. A running one refuses an empty request.
+	err = errors.Join(conn.SetDeadline(time.Now().Add(checkTimeout)), writeFrame(conn, nil, nil))
+	if err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if err != nil {
+		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent'"}
+	}
+	return newFinding("daemon", "listening on "+path, nil)
+}
+
+func checkRelay(ctx context.Context, dialer *transport.Dialer, address string) Finding {
+	err := dialPeer(ctx, dialer, address, identity.RoleRelay)
+	finding := newConnectionFinding("relay "+address, "is reachable", err)
+	if err != nil {
+		finding.Severity, finding.Detail = SeverityWarning, "is bypassed: "+finding.Detail
+	}
+	return finding
+}
+
+func checkCluster(ctx context.Context, ledger *ledgerclient.Client) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	const remedy = "tell the operator, who sees the details in 'pomona status'"
+	readiness, err := ledger.GetReadiness(ctx, &pomonav1.GetReadinessRequest{})
+	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnimplemented {
+		return []Finding{{"cluster", SeverityWarning, "not checked, because the ledger runs an older release", ""}}
+	} else if err != nil {
+		return []Finding{{"cluster", SeverityFailed, err.Error(), remedy}}
+	}
+	finding := newFinding("cluster", "can run rounds", nil)
+	if problems := readiness.GetProblems(); len(problems) > 0 {
+		finding = Finding{"cluster", SeverityFailed, strings.Join(problems, "; "), remedy}
+	}
+	return []Finding{finding, checkClock(time.Now(), time.UnixMilli(readiness.GetTimeUnixMs()))}
+}
+
+// checkClock applies the rule by which an agent refuses an attempt's epoch.
+func checkClock(localTime, ledgerTime time.Time) Finding {
+	detail := fmt.Sprintf("differs from the ledger's by %v", localTime.Sub(ledgerTime).Abs().Round(time.Second))
+	localEpoch, ledgerEpoch := identity.GetEpoch(localTime), identity.GetEpoch(ledgerTime)
+	if max(localEpoch, ledgerEpoch)-min(localEpoch, ledgerEpoch) > 1 {
+		return Finding{"clock", SeverityFailed, detail, "set this machine's clock"}
+	}
+	return newFinding("clock", detail, nil)
 }
 
 func dialPeer(ctx context.Context, dialer *transport.Dialer, address string, role identity.Role) error {
@@ -170,25 +241,4 @@ func newConnectionFinding(subject, detail string, err error) Finding {
 		finding.Remedy = "check the address with the operator, and allow outbound TCP to it or set HTTPS_PROXY"
 	}
 	return finding
-}
-
-func checkStudy(ctx context.Context, dialer *transport.Dialer, ledger *ledgerclient.Client, record approval.Record) Finding {
-	subject := "study " + record.Study
-	if record.IsRevoked {
-		return newFinding(subject, "revoked", nil)
-	}
-	response, err := ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: record.Study})
-	if err != nil {
-		return Finding{subject, SeverityFailed, err.Error(), "ask the operator about the study, or revoke it"}
-	}
-	study, detail := response.GetStudy(), fmt.Sprintf("%d of %d approved rounds used", record.UsedRoundCount, record.RoundLimit)
-	switch {
-	case client.ComputeSpecHash(study) != record.Hash:
-		return Finding{subject, SeverityFailed, "the ledger's study differs from the approved one", "review it with 'pomona study show', and approve or revoke it"}
-	case study.GetAggregatorAddress() == "":
-		return newFinding(subject, detail+"; no aggregator runs it now", nil)
-	default:
-		address := study.GetAggregatorAddress()
-		return newConnectionFinding(subject, detail+"; aggregator "+address+" is reachable", dialPeer(ctx, dialer, address, identity.RoleAggregator))
-	}
 }

@@ -54,7 +54,9 @@ func (agent *testAgent) start(t *testing.T) {
 		cancel()
 		testutil.RequireNoError(t, <-result)
 	})
-	testutil.WaitUntil(t, "the agent listens", func() bool { return checkSocket(agent.config.Agent.SocketPath).Severity == SeverityOK })
+	testutil.WaitUntil(t, "the agent listens", func() bool {
+		return checkDaemon(t.Context(), agent.config.Agent.SocketPath).Severity == SeverityOK
+	})
 }
 
 // testSession is the client side of the protocol.
@@ -362,6 +364,7 @@ func (cluster *testCluster) testProxy(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	file := cluster.agents[0].config.File
 	file.LedgerAddresses, file.Agent = []string{"Localhost:" + port}, &config.Agent{DataDirectory: "data"}
+	file.Agent.SocketPath = cluster.agents[0].config.Agent.SocketPath
 	text, err := file.EncodeTOML()
 	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "agent.toml")

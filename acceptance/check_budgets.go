@@ -142,9 +142,12 @@ func checkStudyCaps(analysis *analysis, report reporter) {
 	}
 }
 
-// isRefusalExpected is false for a call that repeats one that took effect, which must succeed.
+// isRefusalExpected is false for a call that repeats one that took effect, which must succeed. The exception is a
+// reservation that is repeated after its transaction has ended.
 func isRefusalExpected(call Call, final Outcome) bool {
 	switch call.Kind {
+	case callReserve:
+		return call.Reason == reasonStale && final.State != 0 && !final.isUndecided()
 	case callConflict:
 		return call.Reason == reasonConflict
 	case callCommit:
@@ -167,7 +170,7 @@ func checkTransactions(analysis *analysis, report reporter) {
 		key, final, admission := transaction.Key, transaction.Final, transaction.getAdmission()
 		decidedBy := never
 		for _, call := range transaction.Calls {
-			if call.Error == "" && !call.isUndecided() {
+			if call.Error == "" && !call.isUndecided() || call.Kind == callReserve && call.Reason == reasonStale {
 				decidedBy = min(decidedBy, call.End)
 			}
 		}
@@ -184,6 +187,8 @@ func checkTransactions(analysis *analysis, report reporter) {
 				report("%s was decided by %s, and %s at %s", key, decidedBy, call.State, call.Start)
 			case call.Kind == callCommit && !call.isCharged() || call.Kind == callRelease && (call.isCharged() || call.isUndecided()):
 				report("%s: a %s succeeded with state %s", key, call.Kind, call.State)
+			case call.Kind == callReserve && call.State != stateReserved:
+				report("%s: a reservation succeeded with state %s, and so without its admitted set", key, call.State)
 			case call.State == stateReserved && !slices.Equal(call.Admitted, admission.Admitted):
 				report("%s admitted both %v and %v", key, admission.Admitted, call.Admitted)
 			}

@@ -85,7 +85,7 @@ func newValidRecord() *Record {
 				{Interval: newInterval(2), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
 				{Interval: newInterval(3), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
 				{Interval: newInterval(4), Kind: callCommit, Outcome: committed},
-				{Interval: newInterval(5), Kind: callReserve, Outcome: committed},
+				{Interval: newInterval(5), Kind: callReserve, Error: "stale", Reason: reasonStale},
 				{Interval: newInterval(6), Kind: callConflict, Error: "conflict", Reason: reasonConflict},
 			},
 		}},
@@ -164,7 +164,13 @@ var defects = []recordDefect{
 	}},
 	{"transactions", "a reserve was refused", func(r *Record) { r.Transactions[0].Calls[4].Kind = callReserve }},
 	{"transactions", "was decided by", func(r *Record) { r.Transactions[0].Calls[1].Interval = newInterval(7) }},
-	{"transactions", "a release succeeded", func(r *Record) { r.Transactions[0].Calls[3].Kind = callRelease }},
+	{"transactions", "a release succeeded", func(r *Record) {
+		r.Transactions[0].Calls[3] = Call{Kind: callRelease, Outcome: r.Transactions[0].Final}
+	}},
+	{"transactions", "without its admitted set", func(r *Record) {
+		r.Transactions[0].Calls[3] = Call{Kind: callReserve, Outcome: r.Transactions[0].Final}
+	}},
+	{"transactions", "was decided by", func(r *Record) { r.Transactions[0].Calls[3].Interval = newInterval(1) }},
 	{"transactions", "admitted both", func(r *Record) { r.Transactions[0].Calls[1].Admitted = nil }},
 	{"transactions", "without a commit", func(r *Record) { r.Transactions[0].Calls = r.Transactions[0].Calls[:2] }},
 	{"transactions", "charged_count", func(r *Record) { r.Transactions[0].Final.ChargedCount++ }},

@@ -34,6 +34,7 @@ func (run *run) enrollPatients(ctx context.Context) error {
 		{Name: "large", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 9000}, Delta: 1e-6, Order: 2},
 		{Name: "small", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 200}, Delta: 1e-8, Order: 4},
 	} {
+		request.MaxAllowanceShare = 1
 		response, err := run.operator.CreatePolicy(ctx, request)
 		if err != nil {
 			return err

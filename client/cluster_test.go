@@ -190,6 +190,7 @@ func (cluster testCluster) testEnrollment(t *testing.T) {
 	_, err = hospital.EnrollTokens(t.Context(), client.Enrollment{Policy: policyName, Tokens: tokens[lastPosition:], PriorSpendUnits: []uint64{7}})
 	testutil.RequireNoError(t, err)
 
+	enrollment.PriorSpendUnits[lastPosition] = 6
 	result, err := hospital.EnrollTokens(t.Context(), enrollment)
 	testutil.RequireNoError(t, err)
 	if result.EnrolledCount != len(tokens)-1 || !slices.Equal(result.ConflictPositions, []int{lastPosition}) {

@@ -57,7 +57,8 @@ type Enrollment struct {
 
 	// Hospital defaults to the caller's. Only the operator may name another.
 	Hospital string
-	// PriorSpendUnits is empty, or has one value for each token.
+	// PriorSpendUnits is empty, or has one value for each token: all that the hospital knows the patient to have
+	// spent outside the ledger, at Policy's order. It also counts for patients who are already enrolled.
 	PriorSpendUnits []uint64
 	// ReportProgress, if set, receives the number of tokens done so far. Calls never overlap.
 	ReportProgress func(doneCount int)
@@ -70,8 +71,13 @@ type EnrollmentResult struct {
 	// EnrolledCount is the number of patients who were new to the ledger.
 	EnrolledCount int
 	// ConflictPositions are the ascending positions of the tokens that were first enrolled with
-	// another policy, or another prior spend than the one given. They keep their first values.
+	// another policy, or for which the hospital has stated a higher prior spend before. They keep that policy or value.
 	ConflictPositions []int
+	// RaisedPriorSpendCount is the number of patients who were already enrolled, and whose prior spend has risen.
+	RaisedPriorSpendCount int
+	// UnboundedPositions are those of ConflictPositions that have a prior spend, and whose own policy has a higher
+	// order. They have no allowance until the hospital states their prior spend under that policy.
+	UnboundedPositions []int
 }
 
 // EnrollTokens enrolls any number of patients, in parallel batches. After an error some batches may
@@ -102,6 +108,10 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 		for _, position := range response.GetConflictPositions() {
 			result.ConflictPositions = append(result.ConflictPositions, start+int(position))
 		}
+		result.RaisedPriorSpendCount += int(response.GetRaisedPriorSpendCount())
+		for _, position := range response.GetUnboundedPositions() {
+			result.UnboundedPositions = append(result.UnboundedPositions, start+int(position))
+		}
 		if doneCount += end - start; enrollment.ReportProgress != nil {
 			enrollment.ReportProgress(doneCount)
 		}
@@ -111,6 +121,7 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 		return nil, err
 	}
 	slices.Sort(result.ConflictPositions)
+	slices.Sort(result.UnboundedPositions)
 	return result, nil
 }
 

@@ -55,7 +55,9 @@ def run_experiment(cluster: DevCluster, data_directory: Path, choices: Any, seed
         settings = dict(choice)
         scaling, epsilon, _ = (settings.pop(key) for key in ("scaling", "epsilon", "validation_accuracy"))
         policy = f"{scaling}-epsilon-{epsilon}"
-        cluster.run_command("admin", "policy", "create", policy, "--epsilon", epsilon, "--delta", DELTA)
+        # Each study has patients of its own, and measures the accuracy at their whole allowance.
+        allowance = ("--epsilon", epsilon, "--delta", DELTA, "--max-allowance-share", 1)
+        cluster.run_command("admin", "policy", "create", policy, *allowance)
         results = [run_study(cluster, splits, scaling, policy, settings, seed) for seed in range(seed_count)]
         accuracies, spent_shares = zip(*results, strict=True)
         means.append(statistics.mean(accuracies))

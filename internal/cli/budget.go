@@ -174,7 +174,7 @@ func (app *application) newBudgetReserveCommand() *cobra.Command {
 
 Use only the admitted patients' data, and publish nothing before "budget commit KEY" succeeds. Without
 a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
-answer, and another request with that key is refused.`,
+answer until the transaction ends, and an error afterwards. Another request with that key is refused.`,
 		Example: `  pomona budget reserve survey-7 --tokens cohort.csv --noise-multiplier 10 --admitted admitted.csv
   pomona budget commit survey-7`,
 		Args: requireArguments("KEY"),
@@ -230,12 +230,7 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		return err
 	}
 	outcome := response.GetTransaction()
-	switch state := outcome.GetState(); {
-	case state == pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED && output != nil:
-		return fmt.Errorf("transaction %q is already committed, so its admitted patients are no longer available for --admitted", key)
-	case state != pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED && state != pomonav1.OutcomeState_OUTCOME_STATE_RESERVED:
-		return fmt.Errorf("transaction %q is %s and holds no allowance: reserve under a new key", key, formatOutcomeState(state))
-	case output != nil:
+	if output != nil {
 		if err := session.writeAdmittedTokens(output, tokens, response.GetAdmittedPatientSet()); err != nil {
 			return err
 		}

@@ -149,7 +149,7 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 	var plansByPolicyID [math.MaxUint8 + 1]*policyPlanResult
 	canReadBudgets := session.principal.Role == identity.RoleOperator || session.principal.Role == identity.RoleAuditor
 	for _, policy := range policies {
-		plan, err := studyplan.PlanPolicy(result.spec, policy)
+		plan, err := studyplan.PlanPolicy(studyplan.GetRounds(result.spec), policy, result.spec.ComputeAllowedShare(policy, nil))
 		if err != nil {
 			return fmt.Errorf("policy %q: %w", policy.GetName(), err)
 		}

@@ -23,6 +23,7 @@ func TestPoliciesAreImmutable(t *testing.T) {
 	request := &pomonav1.CreatePolicyRequest{Name: "wide", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-6}
 	order := testutil.Must(accounting.ComputeDefaultOrder(8, 1e-6))
 	expected := &pomonav1.Policy{Id: 1, Name: "wide", Epsilon: 8, Delta: 1e-6, Order: uint32(order), CapacityUnits: testutil.Must(accounting.ComputeCapacityUnits(8, 1e-6, order))}
+	expected.MaxAllowanceShare, expected.InitialMaxAllowanceShare = 0.25, 0.25
 	for range 2 {
 		checkEqual(t, "policy", testutil.Must(f.operator.CreatePolicy(f.ctx, request)).Policy, expected)
 	}
@@ -52,10 +53,10 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 	checkError(t, getError(other.ReserveBudget(f.ctx, newReserveRequest("key", selectIndexes(f.indexes[0])))), apierror.UnknownPatient, fmt.Sprint(f.indexes[0]))
 	checkError(t, getError(other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Hospital: "hospital-0", Policy: "standard"})), apierror.PermissionDenied, "hospital-0")
 
-	// A later enrollment adds only the hospital.
+	// A later enrollment adds the hospital and its prior spend.
 	tokens := patient.JoinTokens(append(makeTokens(patientCount, 1), token))
 	enrolled := testutil.Must(other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: tokens, PriorSpendUnits: []uint64{5, 6}}))
-	checkEqual(t, "enrollment", enrolled, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{enrolled.PatientIndexes[0], f.indexes[0]}, EnrolledCount: 1, ConflictPositions: []uint32{1}})
+	checkEqual(t, "enrollment", enrolled, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{enrolled.PatientIndexes[0], f.indexes[0]}, EnrolledCount: 1, RaisedPriorSpendCount: 1})
 	checkEqual(t, "prior spend", testutil.Must(other.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: tokens[:patient.TokenSize]})).CommittedUnits, 5)
 	resolved := testutil.Must(f.NewClient("client/hospital-0/agent").ResolvePatients(f.ctx, &pomonav1.ResolvePatientsRequest{Tokens: tokens}))
 	checkEqual(t, "resolution", resolved, &pomonav1.ResolvePatientsResponse{PatientIndexes: []uint32{0, f.indexes[0]}, UnknownPositions: []uint32{0}})
@@ -65,7 +66,7 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 	// Keys are scoped to the hospital.
 	testutil.Must(other.ReserveBudget(f.ctx, newReserveRequest("key", selectIndexes(f.indexes[0]))))
 	checkError(t, getError(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "key"})), apierror.NotFound, "key")
-	f.checkBudget(0, 0, costUnits)
+	f.checkBudget(0, 6, costUnits)
 
 	testutil.Must(other.WithdrawConsent(f.ctx, &pomonav1.WithdrawConsentRequest{Token: token[:]}))
 	checkEqual(t, "consent_withdrawn", f.getBudget(0).ConsentWithdrawn, true)
@@ -91,8 +92,7 @@ func TestTransactionChargesOnce(t *testing.T) {
 		checkEqual(t, "charged_count", testutil.Must(client.CommitBudget(f.ctx, commit)).Transaction.ChargedCount, patientCount-1)
 		f.checkBudget(0, actualUnits, 0)
 		f.checkBudget(1, 0, 0)
-		replay := testutil.Must(client.ReserveBudget(f.ctx, reserve))
-		checkEqual(t, "replay", replay, &pomonav1.ReserveBudgetResponse{Transaction: testutil.Must(client.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "analysis"})).Transaction})
+		checkError(t, getError(client.ReserveBudget(f.ctx, reserve)), apierror.Stale, `"analysis" has ended: committed`)
 		f.waitUntilSettled()
 	}
 	checkError(t, getError(f.hospital.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "analysis"})), apierror.Stale, "analysis")
@@ -114,6 +114,7 @@ func TestTransactionEndsWithoutCharge(t *testing.T) {
 	testutil.WaitUntil(t, "the transaction expires", func() bool {
 		return testutil.Must(f.operator.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "abandoned"})).Transaction.State == pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
 	})
+	checkError(t, getError(f.operator.ReserveBudget(f.ctx, abandoned)), apierror.Stale, "has ended: expired")
 	for _, key := range []string{"released", "abandoned"} {
 		checkError(t, getError(f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key})), apierror.Stale, key)
 	}

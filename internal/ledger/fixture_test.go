@@ -71,7 +71,10 @@ func startFixture(t testing.TB, topology localcluster.Topology) *fixture {
 var smallTopology = localcluster.Topology{ShardCount: 3, DecisionGroupCount: 2}
 
 func newPolicyRequest(name string, units uint64) *pomonav1.CreatePolicyRequest {
-	return &pomonav1.CreatePolicyRequest{Name: name, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: units}, Delta: 1e-6, Order: policyOrder}
+	return &pomonav1.CreatePolicyRequest{
+		Name: name, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: units},
+		Delta: 1e-6, Order: policyOrder, MaxAllowanceShare: 1,
+	}
 }
 
 func makeTokens(first, count int) []patient.Token {

@@ -21,7 +21,7 @@ import (
 var researcherFieldsByMessage = map[protoreflect.Name]string{
 	"GetStudyResponse": "study", "ListStudiesResponse": "studies", "ListAttemptsResponse": "attempts",
 	"GetModelResponse": "model weights", "ListModelsResponse": "models", "GetReceiptResponse": "receipt",
-	"Study":               "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state allow_noisy_rounds",
+	"Study":               "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state ceiling_shares allow_noisy_rounds",
 	"Outcome":             "attempt state reason open_time_unix_ms model_sha256 evaluation",
 	"AttemptID":           "study round attempt",
 	"ModelVersion":        "version sha256 size_bytes pinned evaluation",

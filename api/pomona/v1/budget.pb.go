@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Policy is an immutable lifetime allowance.
+// Policy is a lifetime allowance. Only its ceiling can change.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 255, in order of creation. Cost lists are indexed by it.
@@ -33,6 +33,13 @@ type Policy struct {
 	// The Rényi order at which all of a patient's spend is accounted.
 	Order         uint32 `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
 	CapacityUnits uint64 `protobuf:"varint,6,opt,name=capacity_units,json=capacityUnits,proto3" json:"capacity_units,omitempty"`
+	// The ceiling: the share of the capacity that one study or one direct
+	// transaction may spend, in (0, 1]. 1 is no ceiling.
+	MaxAllowanceShare float64 `protobuf:"fixed64,7,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
+	// The ceiling at creation, which studies older than the policy keep.
+	InitialMaxAllowanceShare float64 `protobuf:"fixed64,8,opt,name=initial_max_allowance_share,json=initialMaxAllowanceShare,proto3" json:"initial_max_allowance_share,omitempty"`
+	// The number of changes of the ceiling.
+	UpdateCount   uint64 `protobuf:"varint,9,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +116,27 @@ func (x *Policy) GetCapacityUnits() uint64 {
 	return 0
 }
 
+func (x *Policy) GetMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.MaxAllowanceShare
+	}
+	return 0
+}
+
+func (x *Policy) GetInitialMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.InitialMaxAllowanceShare
+	}
+	return 0
+}
+
+func (x *Policy) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
+}
+
 // Mechanism is a Poisson-sampled Gaussian mechanism. The ledger derives one
 // cost per policy from it. A zCDP cost rho is noise_multiplier 1/sqrt(2 rho).
 type Mechanism struct {
@@ -174,9 +202,11 @@ type CreatePolicyRequest struct {
 	Allowance isCreatePolicyRequest_Allowance `protobuf_oneof:"allowance"`
 	Delta     float64                         `protobuf:"fixed64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// Zero selects the order that admits the most rounds.
-	Order         uint32 `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Order uint32 `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
+	// See Policy. Zero means 0.25.
+	MaxAllowanceShare float64 `protobuf:"fixed64,6,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreatePolicyRequest) Reset() {
@@ -255,6 +285,13 @@ func (x *CreatePolicyRequest) GetOrder() uint32 {
 	return 0
 }
 
+func (x *CreatePolicyRequest) GetMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.MaxAllowanceShare
+	}
+	return 0
+}
+
 type isCreatePolicyRequest_Allowance interface {
 	isCreatePolicyRequest_Allowance()
 }
@@ -316,6 +353,113 @@ func (x *CreatePolicyResponse) GetPolicy() *Policy {
 	return nil
 }
 
+type UpdatePolicyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The new ceiling, in (0, 1].
+	MaxAllowanceShare float64 `protobuf:"fixed64,2,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
+	// Optional and random. A delayed retry with the same value has no effect, so
+	// it cannot undo a later call.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePolicyRequest) Reset() {
+	*x = UpdatePolicyRequest{}
+	mi := &file_pomona_v1_budget_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePolicyRequest) ProtoMessage() {}
+
+func (x *UpdatePolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_budget_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePolicyRequest.ProtoReflect.Descriptor instead.
+func (*UpdatePolicyRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UpdatePolicyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdatePolicyRequest) GetMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.MaxAllowanceShare
+	}
+	return 0
+}
+
+func (x *UpdatePolicyRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+type UpdatePolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policy        *Policy                `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePolicyResponse) Reset() {
+	*x = UpdatePolicyResponse{}
+	mi := &file_pomona_v1_budget_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePolicyResponse) ProtoMessage() {}
+
+func (x *UpdatePolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_budget_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePolicyResponse.ProtoReflect.Descriptor instead.
+func (*UpdatePolicyResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpdatePolicyResponse) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type ListPoliciesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -324,7 +468,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[4]
+	mi := &file_pomona_v1_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +480,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[4]
+	mi := &file_pomona_v1_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +493,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{6}
 }
 
 type ListPoliciesResponse struct {
@@ -361,7 +505,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[5]
+	mi := &file_pomona_v1_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +517,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[5]
+	mi := &file_pomona_v1_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +530,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -403,7 +547,10 @@ type EnrollPatientsRequest struct {
 	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	Policy   string `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	Tokens   []byte `protobuf:"bytes,3,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	// Empty, or one value per token, each at most the policy's capacity.
+	// Empty, or one value per token, each at most the policy's capacity: all that
+	// the hospital knows the patient to have spent outside the ledger. Zero
+	// states nothing. A hospital's highest value stands. A value on which all
+	// hospitals agree counts once; if any differ, all are added.
 	PriorSpendUnits []uint64 `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Optional and random. A retry with the same value reports the first try's
 	// enrolled_count.
@@ -414,7 +561,7 @@ type EnrollPatientsRequest struct {
 
 func (x *EnrollPatientsRequest) Reset() {
 	*x = EnrollPatientsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[6]
+	mi := &file_pomona_v1_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +573,7 @@ func (x *EnrollPatientsRequest) String() string {
 func (*EnrollPatientsRequest) ProtoMessage() {}
 
 func (x *EnrollPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[6]
+	mi := &file_pomona_v1_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +586,7 @@ func (x *EnrollPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollPatientsRequest.ProtoReflect.Descriptor instead.
 func (*EnrollPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EnrollPatientsRequest) GetHospital() string {
@@ -484,15 +631,22 @@ type EnrollPatientsResponse struct {
 	// Patients that were new to the ledger.
 	EnrolledCount uint32 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// Zero-based positions of the tokens that were first enrolled with another
-	// policy or prior spend. These keep the first values, and gain the hospital.
+	// policy, or for which the hospital has stated a higher prior spend before.
+	// These keep that policy or value, and gain the hospital.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Patients that were already enrolled, and whose prior spend has risen.
+	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
+	// Those of conflict_positions whose prior spend is stated at a lower Rényi
+	// order than their own policy's, which does not bound it. They have no
+	// allowance until the hospital states it under their own policy.
+	UnboundedPositions []uint32 `protobuf:"varint,5,rep,packed,name=unbounded_positions,json=unboundedPositions,proto3" json:"unbounded_positions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EnrollPatientsResponse) Reset() {
 	*x = EnrollPatientsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[7]
+	mi := &file_pomona_v1_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +658,7 @@ func (x *EnrollPatientsResponse) String() string {
 func (*EnrollPatientsResponse) ProtoMessage() {}
 
 func (x *EnrollPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[7]
+	mi := &file_pomona_v1_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +671,7 @@ func (x *EnrollPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollPatientsResponse.ProtoReflect.Descriptor instead.
 func (*EnrollPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnrollPatientsResponse) GetPatientIndexes() []uint32 {
@@ -541,6 +695,20 @@ func (x *EnrollPatientsResponse) GetConflictPositions() []uint32 {
 	return nil
 }
 
+func (x *EnrollPatientsResponse) GetRaisedPriorSpendCount() uint32 {
+	if x != nil {
+		return x.RaisedPriorSpendCount
+	}
+	return 0
+}
+
+func (x *EnrollPatientsResponse) GetUnboundedPositions() []uint32 {
+	if x != nil {
+		return x.UnboundedPositions
+	}
+	return nil
+}
+
 type ResolvePatientsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []byte                 `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
@@ -550,7 +718,7 @@ type ResolvePatientsRequest struct {
 
 func (x *ResolvePatientsRequest) Reset() {
 	*x = ResolvePatientsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[8]
+	mi := &file_pomona_v1_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +730,7 @@ func (x *ResolvePatientsRequest) String() string {
 func (*ResolvePatientsRequest) ProtoMessage() {}
 
 func (x *ResolvePatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[8]
+	mi := &file_pomona_v1_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +743,7 @@ func (x *ResolvePatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvePatientsRequest.ProtoReflect.Descriptor instead.
 func (*ResolvePatientsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolvePatientsRequest) GetTokens() []byte {
@@ -598,7 +766,7 @@ type ResolvePatientsResponse struct {
 
 func (x *ResolvePatientsResponse) Reset() {
 	*x = ResolvePatientsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[9]
+	mi := &file_pomona_v1_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +778,7 @@ func (x *ResolvePatientsResponse) String() string {
 func (*ResolvePatientsResponse) ProtoMessage() {}
 
 func (x *ResolvePatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[9]
+	mi := &file_pomona_v1_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +791,7 @@ func (x *ResolvePatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvePatientsResponse.ProtoReflect.Descriptor instead.
 func (*ResolvePatientsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolvePatientsResponse) GetPatientIndexes() []uint32 {
@@ -649,7 +817,7 @@ type WithdrawConsentRequest struct {
 
 func (x *WithdrawConsentRequest) Reset() {
 	*x = WithdrawConsentRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[10]
+	mi := &file_pomona_v1_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +829,7 @@ func (x *WithdrawConsentRequest) String() string {
 func (*WithdrawConsentRequest) ProtoMessage() {}
 
 func (x *WithdrawConsentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[10]
+	mi := &file_pomona_v1_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +842,7 @@ func (x *WithdrawConsentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawConsentRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawConsentRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WithdrawConsentRequest) GetToken() []byte {
@@ -692,7 +860,7 @@ type WithdrawConsentResponse struct {
 
 func (x *WithdrawConsentResponse) Reset() {
 	*x = WithdrawConsentResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[11]
+	mi := &file_pomona_v1_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +872,7 @@ func (x *WithdrawConsentResponse) String() string {
 func (*WithdrawConsentResponse) ProtoMessage() {}
 
 func (x *WithdrawConsentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[11]
+	mi := &file_pomona_v1_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +885,7 @@ func (x *WithdrawConsentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawConsentResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawConsentResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{13}
 }
 
 type GetBudgetRequest struct {
@@ -731,7 +899,7 @@ type GetBudgetRequest struct {
 
 func (x *GetBudgetRequest) Reset() {
 	*x = GetBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[12]
+	mi := &file_pomona_v1_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +911,7 @@ func (x *GetBudgetRequest) String() string {
 func (*GetBudgetRequest) ProtoMessage() {}
 
 func (x *GetBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[12]
+	mi := &file_pomona_v1_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +924,7 @@ func (x *GetBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBudgetRequest.ProtoReflect.Descriptor instead.
 func (*GetBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBudgetRequest) GetToken() []byte {
@@ -787,13 +955,18 @@ type GetBudgetResponse struct {
 	Provisional      bool       `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	ConsentWithdrawn bool       `protobuf:"varint,6,opt,name=consent_withdrawn,json=consentWithdrawn,proto3" json:"consent_withdrawn,omitempty"`
 	Statement        *Statement `protobuf:"bytes,7,opt,name=statement,proto3" json:"statement,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Prior spend that was stated after the allowance for it was spent or held.
+	// It is not in committed_units, and takes whatever a hold returns.
+	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
+	// See EnrollPatientsResponse.unbounded_positions.
+	PriorSpendUnbounded bool `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetBudgetResponse) Reset() {
 	*x = GetBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[13]
+	mi := &file_pomona_v1_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +978,7 @@ func (x *GetBudgetResponse) String() string {
 func (*GetBudgetResponse) ProtoMessage() {}
 
 func (x *GetBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[13]
+	mi := &file_pomona_v1_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +991,7 @@ func (x *GetBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBudgetResponse.ProtoReflect.Descriptor instead.
 func (*GetBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBudgetResponse) GetPolicy() *Policy {
@@ -870,6 +1043,20 @@ func (x *GetBudgetResponse) GetStatement() *Statement {
 	return nil
 }
 
+func (x *GetBudgetResponse) GetExcessPriorSpendUnits() uint64 {
+	if x != nil {
+		return x.ExcessPriorSpendUnits
+	}
+	return 0
+}
+
+func (x *GetBudgetResponse) GetPriorSpendUnbounded() bool {
+	if x != nil {
+		return x.PriorSpendUnbounded
+	}
+	return false
+}
+
 // Statement divides a patient's committed_units by purpose. Its parts add up exactly.
 type Statement struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -884,7 +1071,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[14]
+	mi := &file_pomona_v1_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1083,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[14]
+	mi := &file_pomona_v1_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1096,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Statement) GetPriorSpendUnits() uint64 {
@@ -945,7 +1132,7 @@ type StudySpend struct {
 
 func (x *StudySpend) Reset() {
 	*x = StudySpend{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[15]
+	mi := &file_pomona_v1_budget_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1144,7 @@ func (x *StudySpend) String() string {
 func (*StudySpend) ProtoMessage() {}
 
 func (x *StudySpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[15]
+	mi := &file_pomona_v1_budget_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1157,7 @@ func (x *StudySpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudySpend.ProtoReflect.Descriptor instead.
 func (*StudySpend) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StudySpend) GetStudy() string {
@@ -1006,7 +1193,7 @@ type ListBudgetsRequest struct {
 
 func (x *ListBudgetsRequest) Reset() {
 	*x = ListBudgetsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	mi := &file_pomona_v1_budget_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1205,7 @@ func (x *ListBudgetsRequest) String() string {
 func (*ListBudgetsRequest) ProtoMessage() {}
 
 func (x *ListBudgetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	mi := &file_pomona_v1_budget_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1218,7 @@ func (x *ListBudgetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBudgetsRequest.ProtoReflect.Descriptor instead.
 func (*ListBudgetsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListBudgetsRequest) GetShard() uint32 {
@@ -1072,7 +1259,7 @@ type ListBudgetsResponse struct {
 
 func (x *ListBudgetsResponse) Reset() {
 	*x = ListBudgetsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[17]
+	mi := &file_pomona_v1_budget_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1271,7 @@ func (x *ListBudgetsResponse) String() string {
 func (*ListBudgetsResponse) ProtoMessage() {}
 
 func (x *ListBudgetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[17]
+	mi := &file_pomona_v1_budget_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1284,7 @@ func (x *ListBudgetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBudgetsResponse.ProtoReflect.Descriptor instead.
 func (*ListBudgetsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListBudgetsResponse) GetPolicyIds() []byte {
@@ -1148,7 +1335,7 @@ type GetEnrollmentRequest struct {
 
 func (x *GetEnrollmentRequest) Reset() {
 	*x = GetEnrollmentRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[18]
+	mi := &file_pomona_v1_budget_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1347,7 @@ func (x *GetEnrollmentRequest) String() string {
 func (*GetEnrollmentRequest) ProtoMessage() {}
 
 func (x *GetEnrollmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[18]
+	mi := &file_pomona_v1_budget_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1360,7 @@ func (x *GetEnrollmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnrollmentRequest.ProtoReflect.Descriptor instead.
 func (*GetEnrollmentRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetEnrollmentRequest) GetShard() uint32 {
@@ -1208,7 +1395,7 @@ type GetEnrollmentResponse struct {
 
 func (x *GetEnrollmentResponse) Reset() {
 	*x = GetEnrollmentResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[19]
+	mi := &file_pomona_v1_budget_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1407,7 @@ func (x *GetEnrollmentResponse) String() string {
 func (*GetEnrollmentResponse) ProtoMessage() {}
 
 func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[19]
+	mi := &file_pomona_v1_budget_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1420,7 @@ func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*GetEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetEnrollmentResponse) GetPatientCount() uint64 {
@@ -1264,7 +1451,7 @@ type PatientSelection struct {
 
 func (x *PatientSelection) Reset() {
 	*x = PatientSelection{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[20]
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1463,7 @@ func (x *PatientSelection) String() string {
 func (*PatientSelection) ProtoMessage() {}
 
 func (x *PatientSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[20]
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1476,7 @@ func (x *PatientSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientSelection.ProtoReflect.Descriptor instead.
 func (*PatientSelection) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PatientSelection) GetForm() isPatientSelection_Form {
@@ -1348,7 +1535,7 @@ type ReserveBudgetRequest struct {
 
 func (x *ReserveBudgetRequest) Reset() {
 	*x = ReserveBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[21]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1547,7 @@ func (x *ReserveBudgetRequest) String() string {
 func (*ReserveBudgetRequest) ProtoMessage() {}
 
 func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[21]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1560,7 @@ func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReserveBudgetRequest) GetKey() string {
@@ -1405,15 +1592,15 @@ func (x *ReserveBudgetRequest) GetTimeout() *durationpb.Duration {
 }
 
 type ReserveBudgetResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Transaction *Outcome               `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// A patient set. Only these patients' data may be used. Omitted once the
-	// transaction has ended.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always RESERVED. Its cost is zero under a policy whose ceiling it exceeds.
+	Transaction *Outcome `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// A patient set. Only these patients' data may be used.
 	AdmittedPatientSet []byte `protobuf:"bytes,2,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
 	// Shards that were left out. Their patients count as denied.
 	UnavailableShards []uint32 `protobuf:"varint,3,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
-	// When the request had tokens and the transaction is still reserved: the
-	// zero-based positions of those that were denied.
+	// When the request had tokens: the zero-based positions of those that were
+	// denied.
 	DeniedPositions []uint32 `protobuf:"varint,4,rep,packed,name=denied_positions,json=deniedPositions,proto3" json:"denied_positions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1421,7 +1608,7 @@ type ReserveBudgetResponse struct {
 
 func (x *ReserveBudgetResponse) Reset() {
 	*x = ReserveBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1620,7 @@ func (x *ReserveBudgetResponse) String() string {
 func (*ReserveBudgetResponse) ProtoMessage() {}
 
 func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1633,7 @@ func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReserveBudgetResponse) GetTransaction() *Outcome {
@@ -1490,7 +1677,7 @@ type CommitBudgetRequest struct {
 
 func (x *CommitBudgetRequest) Reset() {
 	*x = CommitBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1689,7 @@ func (x *CommitBudgetRequest) String() string {
 func (*CommitBudgetRequest) ProtoMessage() {}
 
 func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1702,7 @@ func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetRequest.ProtoReflect.Descriptor instead.
 func (*CommitBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitBudgetRequest) GetKey() string {
@@ -1548,7 +1735,7 @@ type CommitBudgetResponse struct {
 
 func (x *CommitBudgetResponse) Reset() {
 	*x = CommitBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1747,7 @@ func (x *CommitBudgetResponse) String() string {
 func (*CommitBudgetResponse) ProtoMessage() {}
 
 func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1760,7 @@ func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetResponse.ProtoReflect.Descriptor instead.
 func (*CommitBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitBudgetResponse) GetTransaction() *Outcome {
@@ -1596,7 +1783,7 @@ type BatchTransactionsRequest struct {
 
 func (x *BatchTransactionsRequest) Reset() {
 	*x = BatchTransactionsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1795,7 @@ func (x *BatchTransactionsRequest) String() string {
 func (*BatchTransactionsRequest) ProtoMessage() {}
 
 func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1808,7 @@ func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchTransactionsRequest) GetCalls() []*TransactionCall {
@@ -1651,7 +1838,7 @@ type TransactionCall struct {
 
 func (x *TransactionCall) Reset() {
 	*x = TransactionCall{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1850,7 @@ func (x *TransactionCall) String() string {
 func (*TransactionCall) ProtoMessage() {}
 
 func (x *TransactionCall) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1863,7 @@ func (x *TransactionCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionCall.ProtoReflect.Descriptor instead.
 func (*TransactionCall) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionCall) GetKind() isTransactionCall_Kind {
@@ -1730,7 +1917,7 @@ type BatchTransactionsResponse struct {
 
 func (x *BatchTransactionsResponse) Reset() {
 	*x = BatchTransactionsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1929,7 @@ func (x *BatchTransactionsResponse) String() string {
 func (*BatchTransactionsResponse) ProtoMessage() {}
 
 func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1942,7 @@ func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchTransactionsResponse) GetResults() []*TransactionResult {
@@ -1782,7 +1969,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1981,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1994,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionResult) GetKind() isTransactionResult_Kind {
@@ -1882,7 +2069,7 @@ type ReleaseBudgetRequest struct {
 
 func (x *ReleaseBudgetRequest) Reset() {
 	*x = ReleaseBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2081,7 @@ func (x *ReleaseBudgetRequest) String() string {
 func (*ReleaseBudgetRequest) ProtoMessage() {}
 
 func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2094,7 @@ func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseBudgetRequest) GetKey() string {
@@ -1926,7 +2113,7 @@ type ReleaseBudgetResponse struct {
 
 func (x *ReleaseBudgetResponse) Reset() {
 	*x = ReleaseBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2125,7 @@ func (x *ReleaseBudgetResponse) String() string {
 func (*ReleaseBudgetResponse) ProtoMessage() {}
 
 func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2138,7 @@ func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseBudgetResponse) GetTransaction() *Outcome {
@@ -1970,7 +2157,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2169,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2182,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTransactionRequest) GetKey() string {
@@ -2014,7 +2201,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2213,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2226,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransactionResponse) GetTransaction() *Outcome {
@@ -2063,7 +2250,7 @@ type GetAllowanceHistogramRequest struct {
 
 func (x *GetAllowanceHistogramRequest) Reset() {
 	*x = GetAllowanceHistogramRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2262,7 @@ func (x *GetAllowanceHistogramRequest) String() string {
 func (*GetAllowanceHistogramRequest) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2275,7 @@ func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramRequest.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetAllowanceHistogramRequest) GetShard() uint32 {
@@ -2122,7 +2309,7 @@ type GetAllowanceHistogramResponse struct {
 
 func (x *GetAllowanceHistogramResponse) Reset() {
 	*x = GetAllowanceHistogramResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2321,7 @@ func (x *GetAllowanceHistogramResponse) String() string {
 func (*GetAllowanceHistogramResponse) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2334,7 @@ func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramResponse.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetAllowanceHistogramResponse) GetHistograms() []*AllowanceHistogram {
@@ -2174,7 +2361,7 @@ type AllowanceHistogram struct {
 
 func (x *AllowanceHistogram) Reset() {
 	*x = AllowanceHistogram{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2373,7 @@ func (x *AllowanceHistogram) String() string {
 func (*AllowanceHistogram) ProtoMessage() {}
 
 func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2386,7 @@ func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowanceHistogram.ProtoReflect.Descriptor instead.
 func (*AllowanceHistogram) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AllowanceHistogram) GetPolicyId() uint32 {
@@ -2234,25 +2421,36 @@ var File_pomona_v1_budget_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/budget.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\"\x99\x01\n" +
+	"\x16pomona/v1/budget.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\"\xab\x02\n" +
 	"\x06Policy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilon\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x01R\x05delta\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\rR\x05order\x12%\n" +
-	"\x0ecapacity_units\x18\x06 \x01(\x04R\rcapacityUnits\"[\n" +
+	"\x0ecapacity_units\x18\x06 \x01(\x04R\rcapacityUnits\x12.\n" +
+	"\x13max_allowance_share\x18\a \x01(\x01R\x11maxAllowanceShare\x12=\n" +
+	"\x1binitial_max_allowance_share\x18\b \x01(\x01R\x18initialMaxAllowanceShare\x12!\n" +
+	"\fupdate_count\x18\t \x01(\x04R\vupdateCount\"[\n" +
 	"\tMechanism\x12)\n" +
 	"\x10noise_multiplier\x18\x01 \x01(\x01R\x0fnoiseMultiplier\x12#\n" +
-	"\rsampling_rate\x18\x02 \x01(\x01R\fsamplingRate\"\xa7\x01\n" +
+	"\rsampling_rate\x18\x02 \x01(\x01R\fsamplingRate\"\xd7\x01\n" +
 	"\x13CreatePolicyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\aepsilon\x18\x02 \x01(\x01H\x00R\aepsilon\x12'\n" +
 	"\x0ecapacity_units\x18\x03 \x01(\x04H\x00R\rcapacityUnits\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x01R\x05delta\x12\x14\n" +
-	"\x05order\x18\x05 \x01(\rR\x05orderB\v\n" +
+	"\x05order\x18\x05 \x01(\rR\x05order\x12.\n" +
+	"\x13max_allowance_share\x18\x06 \x01(\x01R\x11maxAllowanceShareB\v\n" +
 	"\tallowance\"A\n" +
 	"\x14CreatePolicyResponse\x12)\n" +
+	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"x\n" +
+	"\x13UpdatePolicyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x13max_allowance_share\x18\x02 \x01(\x01R\x11maxAllowanceShare\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"A\n" +
+	"\x14UpdatePolicyResponse\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\x15\n" +
 	"\x13ListPoliciesRequest\"E\n" +
 	"\x14ListPoliciesResponse\x12-\n" +
@@ -2263,11 +2461,13 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x06tokens\x18\x03 \x01(\fR\x06tokens\x12*\n" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x06R\trequestId\"\x97\x01\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\"\x81\x02\n" +
 	"\x16EnrollPatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12%\n" +
 	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\x12-\n" +
-	"\x12conflict_positions\x18\x03 \x03(\rR\x11conflictPositions\"0\n" +
+	"\x12conflict_positions\x18\x03 \x03(\rR\x11conflictPositions\x127\n" +
+	"\x18raised_prior_spend_count\x18\x04 \x01(\rR\x15raisedPriorSpendCount\x12/\n" +
+	"\x13unbounded_positions\x18\x05 \x03(\rR\x12unboundedPositions\"0\n" +
 	"\x16ResolvePatientsRequest\x12\x16\n" +
 	"\x06tokens\x18\x01 \x01(\fR\x06tokens\"o\n" +
 	"\x17ResolvePatientsResponse\x12'\n" +
@@ -2278,7 +2478,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x17WithdrawConsentResponse\"U\n" +
 	"\x10GetBudgetRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
-	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\xba\x02\n" +
+	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\xa7\x03\n" +
 	"\x11GetBudgetResponse\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fcommitted_units\x18\x02 \x01(\x04R\x0ecommittedUnits\x12%\n" +
@@ -2286,7 +2486,10 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x0fremaining_units\x18\x04 \x01(\x04R\x0eremainingUnits\x12 \n" +
 	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12+\n" +
 	"\x11consent_withdrawn\x18\x06 \x01(\bR\x10consentWithdrawn\x122\n" +
-	"\tstatement\x18\a \x01(\v2\x14.pomona.v1.StatementR\tstatement\"\xa2\x01\n" +
+	"\tstatement\x18\a \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
+	"\x18excess_prior_spend_units\x18\n" +
+	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\"\xa2\x01\n" +
 	"\tStatement\x12*\n" +
 	"\x11prior_spend_units\x18\x01 \x01(\x04R\x0fpriorSpendUnits\x128\n" +
 	"\x18direct_transaction_units\x18\x02 \x01(\x04R\x16directTransactionUnits\x12/\n" +
@@ -2392,76 +2595,79 @@ func file_pomona_v1_budget_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_budget_proto_rawDescData
 }
 
-var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_pomona_v1_budget_proto_goTypes = []any{
 	(*Policy)(nil),                        // 0: pomona.v1.Policy
 	(*Mechanism)(nil),                     // 1: pomona.v1.Mechanism
 	(*CreatePolicyRequest)(nil),           // 2: pomona.v1.CreatePolicyRequest
 	(*CreatePolicyResponse)(nil),          // 3: pomona.v1.CreatePolicyResponse
-	(*ListPoliciesRequest)(nil),           // 4: pomona.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),          // 5: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsRequest)(nil),         // 6: pomona.v1.EnrollPatientsRequest
-	(*EnrollPatientsResponse)(nil),        // 7: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsRequest)(nil),        // 8: pomona.v1.ResolvePatientsRequest
-	(*ResolvePatientsResponse)(nil),       // 9: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentRequest)(nil),        // 10: pomona.v1.WithdrawConsentRequest
-	(*WithdrawConsentResponse)(nil),       // 11: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetRequest)(nil),              // 12: pomona.v1.GetBudgetRequest
-	(*GetBudgetResponse)(nil),             // 13: pomona.v1.GetBudgetResponse
-	(*Statement)(nil),                     // 14: pomona.v1.Statement
-	(*StudySpend)(nil),                    // 15: pomona.v1.StudySpend
-	(*ListBudgetsRequest)(nil),            // 16: pomona.v1.ListBudgetsRequest
-	(*ListBudgetsResponse)(nil),           // 17: pomona.v1.ListBudgetsResponse
-	(*GetEnrollmentRequest)(nil),          // 18: pomona.v1.GetEnrollmentRequest
-	(*GetEnrollmentResponse)(nil),         // 19: pomona.v1.GetEnrollmentResponse
-	(*PatientSelection)(nil),              // 20: pomona.v1.PatientSelection
-	(*ReserveBudgetRequest)(nil),          // 21: pomona.v1.ReserveBudgetRequest
-	(*ReserveBudgetResponse)(nil),         // 22: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetRequest)(nil),           // 23: pomona.v1.CommitBudgetRequest
-	(*CommitBudgetResponse)(nil),          // 24: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsRequest)(nil),      // 25: pomona.v1.BatchTransactionsRequest
-	(*TransactionCall)(nil),               // 26: pomona.v1.TransactionCall
-	(*BatchTransactionsResponse)(nil),     // 27: pomona.v1.BatchTransactionsResponse
-	(*TransactionResult)(nil),             // 28: pomona.v1.TransactionResult
-	(*ReleaseBudgetRequest)(nil),          // 29: pomona.v1.ReleaseBudgetRequest
-	(*ReleaseBudgetResponse)(nil),         // 30: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionRequest)(nil),         // 31: pomona.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),        // 32: pomona.v1.GetTransactionResponse
-	(*GetAllowanceHistogramRequest)(nil),  // 33: pomona.v1.GetAllowanceHistogramRequest
-	(*GetAllowanceHistogramResponse)(nil), // 34: pomona.v1.GetAllowanceHistogramResponse
-	(*AllowanceHistogram)(nil),            // 35: pomona.v1.AllowanceHistogram
-	(*durationpb.Duration)(nil),           // 36: google.protobuf.Duration
-	(*Outcome)(nil),                       // 37: pomona.v1.Outcome
-	(*Error)(nil),                         // 38: pomona.v1.Error
+	(*UpdatePolicyRequest)(nil),           // 4: pomona.v1.UpdatePolicyRequest
+	(*UpdatePolicyResponse)(nil),          // 5: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesRequest)(nil),           // 6: pomona.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),          // 7: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsRequest)(nil),         // 8: pomona.v1.EnrollPatientsRequest
+	(*EnrollPatientsResponse)(nil),        // 9: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsRequest)(nil),        // 10: pomona.v1.ResolvePatientsRequest
+	(*ResolvePatientsResponse)(nil),       // 11: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentRequest)(nil),        // 12: pomona.v1.WithdrawConsentRequest
+	(*WithdrawConsentResponse)(nil),       // 13: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetRequest)(nil),              // 14: pomona.v1.GetBudgetRequest
+	(*GetBudgetResponse)(nil),             // 15: pomona.v1.GetBudgetResponse
+	(*Statement)(nil),                     // 16: pomona.v1.Statement
+	(*StudySpend)(nil),                    // 17: pomona.v1.StudySpend
+	(*ListBudgetsRequest)(nil),            // 18: pomona.v1.ListBudgetsRequest
+	(*ListBudgetsResponse)(nil),           // 19: pomona.v1.ListBudgetsResponse
+	(*GetEnrollmentRequest)(nil),          // 20: pomona.v1.GetEnrollmentRequest
+	(*GetEnrollmentResponse)(nil),         // 21: pomona.v1.GetEnrollmentResponse
+	(*PatientSelection)(nil),              // 22: pomona.v1.PatientSelection
+	(*ReserveBudgetRequest)(nil),          // 23: pomona.v1.ReserveBudgetRequest
+	(*ReserveBudgetResponse)(nil),         // 24: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetRequest)(nil),           // 25: pomona.v1.CommitBudgetRequest
+	(*CommitBudgetResponse)(nil),          // 26: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsRequest)(nil),      // 27: pomona.v1.BatchTransactionsRequest
+	(*TransactionCall)(nil),               // 28: pomona.v1.TransactionCall
+	(*BatchTransactionsResponse)(nil),     // 29: pomona.v1.BatchTransactionsResponse
+	(*TransactionResult)(nil),             // 30: pomona.v1.TransactionResult
+	(*ReleaseBudgetRequest)(nil),          // 31: pomona.v1.ReleaseBudgetRequest
+	(*ReleaseBudgetResponse)(nil),         // 32: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionRequest)(nil),         // 33: pomona.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),        // 34: pomona.v1.GetTransactionResponse
+	(*GetAllowanceHistogramRequest)(nil),  // 35: pomona.v1.GetAllowanceHistogramRequest
+	(*GetAllowanceHistogramResponse)(nil), // 36: pomona.v1.GetAllowanceHistogramResponse
+	(*AllowanceHistogram)(nil),            // 37: pomona.v1.AllowanceHistogram
+	(*durationpb.Duration)(nil),           // 38: google.protobuf.Duration
+	(*Outcome)(nil),                       // 39: pomona.v1.Outcome
+	(*Error)(nil),                         // 40: pomona.v1.Error
 }
 var file_pomona_v1_budget_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.CreatePolicyResponse.policy:type_name -> pomona.v1.Policy
-	0,  // 1: pomona.v1.ListPoliciesResponse.policies:type_name -> pomona.v1.Policy
-	0,  // 2: pomona.v1.GetBudgetResponse.policy:type_name -> pomona.v1.Policy
-	14, // 3: pomona.v1.GetBudgetResponse.statement:type_name -> pomona.v1.Statement
-	15, // 4: pomona.v1.Statement.studies:type_name -> pomona.v1.StudySpend
-	20, // 5: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
-	1,  // 6: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	36, // 7: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
-	37, // 8: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	20, // 9: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
-	1,  // 10: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	37, // 11: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	26, // 12: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
-	21, // 13: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
-	23, // 14: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
-	28, // 15: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
-	22, // 16: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
-	24, // 17: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
-	38, // 18: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
-	37, // 19: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	37, // 20: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
-	35, // 21: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	0,  // 1: pomona.v1.UpdatePolicyResponse.policy:type_name -> pomona.v1.Policy
+	0,  // 2: pomona.v1.ListPoliciesResponse.policies:type_name -> pomona.v1.Policy
+	0,  // 3: pomona.v1.GetBudgetResponse.policy:type_name -> pomona.v1.Policy
+	16, // 4: pomona.v1.GetBudgetResponse.statement:type_name -> pomona.v1.Statement
+	17, // 5: pomona.v1.Statement.studies:type_name -> pomona.v1.StudySpend
+	22, // 6: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
+	1,  // 7: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	38, // 8: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
+	39, // 9: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	22, // 10: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
+	1,  // 11: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	39, // 12: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	28, // 13: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
+	23, // 14: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
+	25, // 15: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
+	30, // 16: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
+	24, // 17: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
+	26, // 18: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
+	40, // 19: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
+	39, // 20: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	39, // 21: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
+	37, // 22: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_budget_proto_init() }
@@ -2475,15 +2681,15 @@ func file_pomona_v1_budget_proto_init() {
 		(*CreatePolicyRequest_Epsilon)(nil),
 		(*CreatePolicyRequest_CapacityUnits)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[20].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[22].OneofWrappers = []any{
 		(*PatientSelection_Tokens)(nil),
 		(*PatientSelection_PatientSet)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[26].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[28].OneofWrappers = []any{
 		(*TransactionCall_Reserve)(nil),
 		(*TransactionCall_Commit)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[28].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[30].OneofWrappers = []any{
 		(*TransactionResult_Reserve)(nil),
 		(*TransactionResult_Commit)(nil),
 		(*TransactionResult_Error)(nil),
@@ -2494,7 +2700,7 @@ func file_pomona_v1_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_budget_proto_rawDesc), len(file_pomona_v1_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xc0\x19\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x91\x1a\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -35,6 +35,7 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\vGetManifest\x12\x1d.pomona.v1.GetManifestRequest\x1a\x1e.pomona.v1.GetManifestResponse\x12X\n" +
 	"\x0fPublishManifest\x12!.pomona.v1.PublishManifestRequest\x1a\".pomona.v1.PublishManifestResponse\x12O\n" +
 	"\fCreatePolicy\x12\x1e.pomona.v1.CreatePolicyRequest\x1a\x1f.pomona.v1.CreatePolicyResponse\x12O\n" +
+	"\fUpdatePolicy\x12\x1e.pomona.v1.UpdatePolicyRequest\x1a\x1f.pomona.v1.UpdatePolicyResponse\x12O\n" +
 	"\fListPolicies\x12\x1e.pomona.v1.ListPoliciesRequest\x1a\x1f.pomona.v1.ListPoliciesResponse\x12U\n" +
 	"\x0eEnrollPatients\x12 .pomona.v1.EnrollPatientsRequest\x1a!.pomona.v1.EnrollPatientsResponse\x12X\n" +
 	"\x0fResolvePatients\x12!.pomona.v1.ResolvePatientsRequest\x1a\".pomona.v1.ResolvePatientsResponse\x12X\n" +
@@ -81,78 +82,80 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*GetManifestRequest)(nil),            // 5: pomona.v1.GetManifestRequest
 	(*PublishManifestRequest)(nil),        // 6: pomona.v1.PublishManifestRequest
 	(*CreatePolicyRequest)(nil),           // 7: pomona.v1.CreatePolicyRequest
-	(*ListPoliciesRequest)(nil),           // 8: pomona.v1.ListPoliciesRequest
-	(*EnrollPatientsRequest)(nil),         // 9: pomona.v1.EnrollPatientsRequest
-	(*ResolvePatientsRequest)(nil),        // 10: pomona.v1.ResolvePatientsRequest
-	(*WithdrawConsentRequest)(nil),        // 11: pomona.v1.WithdrawConsentRequest
-	(*GetBudgetRequest)(nil),              // 12: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 13: pomona.v1.ListBudgetsRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 14: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 15: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 16: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 17: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 18: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 19: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 20: pomona.v1.GetTransactionRequest
-	(*CreateStudyRequest)(nil),            // 21: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 22: pomona.v1.GetStudyRequest
-	(*ListStudiesRequest)(nil),            // 23: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 24: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 25: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 26: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 27: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 28: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 29: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 30: pomona.v1.ListAuditRecordsRequest
-	(*GetReceiptRequest)(nil),             // 31: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 32: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 33: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 34: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 35: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 36: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 37: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 38: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 39: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 40: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 41: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 42: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 43: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 44: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 45: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 46: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 47: pomona.v1.CreatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 48: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 49: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 50: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 51: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 52: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 53: pomona.v1.ListBudgetsResponse
-	(*GetAllowanceHistogramResponse)(nil), // 54: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 55: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 56: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 57: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 58: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 59: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 60: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 61: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 62: pomona.v1.GetStudyResponse
-	(*ListStudiesResponse)(nil),           // 63: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 64: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 65: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 66: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 67: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 68: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 69: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 70: pomona.v1.ListAuditRecordsResponse
-	(*GetReceiptResponse)(nil),            // 71: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 72: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 73: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 74: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 75: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 76: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 77: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 78: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 79: pomona.v1.FailRoundResponse
+	(*UpdatePolicyRequest)(nil),           // 8: pomona.v1.UpdatePolicyRequest
+	(*ListPoliciesRequest)(nil),           // 9: pomona.v1.ListPoliciesRequest
+	(*EnrollPatientsRequest)(nil),         // 10: pomona.v1.EnrollPatientsRequest
+	(*ResolvePatientsRequest)(nil),        // 11: pomona.v1.ResolvePatientsRequest
+	(*WithdrawConsentRequest)(nil),        // 12: pomona.v1.WithdrawConsentRequest
+	(*GetBudgetRequest)(nil),              // 13: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 14: pomona.v1.ListBudgetsRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 15: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 16: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 17: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 18: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 19: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 20: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 21: pomona.v1.GetTransactionRequest
+	(*CreateStudyRequest)(nil),            // 22: pomona.v1.CreateStudyRequest
+	(*GetStudyRequest)(nil),               // 23: pomona.v1.GetStudyRequest
+	(*ListStudiesRequest)(nil),            // 24: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 25: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 26: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 27: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 28: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 29: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 30: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 31: pomona.v1.ListAuditRecordsRequest
+	(*GetReceiptRequest)(nil),             // 32: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 33: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 34: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 35: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 36: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 37: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 38: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 39: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 40: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 41: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 42: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 43: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 44: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 45: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 46: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 47: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 48: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 49: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 50: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 51: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 52: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 53: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetResponse)(nil),             // 54: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 55: pomona.v1.ListBudgetsResponse
+	(*GetAllowanceHistogramResponse)(nil), // 56: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 57: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 58: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 59: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 60: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 61: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 62: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 63: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 64: pomona.v1.GetStudyResponse
+	(*ListStudiesResponse)(nil),           // 65: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 66: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 67: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 68: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 69: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 70: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 71: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 72: pomona.v1.ListAuditRecordsResponse
+	(*GetReceiptResponse)(nil),            // 73: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 74: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 75: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 76: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 77: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 78: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 79: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 80: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 81: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -163,80 +166,82 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	5,  // 5: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
 	6,  // 6: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
 	7,  // 7: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
-	8,  // 8: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
-	9,  // 9: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
-	10, // 10: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
-	11, // 11: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
-	12, // 12: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	13, // 13: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	14, // 14: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	15, // 15: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	16, // 16: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	17, // 17: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	18, // 18: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	19, // 19: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	20, // 20: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	21, // 21: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	22, // 22: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	23, // 23: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	24, // 24: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	25, // 25: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	26, // 26: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	27, // 27: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	28, // 28: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	29, // 29: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	30, // 30: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	31, // 31: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	32, // 32: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	33, // 33: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	34, // 34: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	35, // 35: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	36, // 36: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	37, // 37: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	38, // 38: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	39, // 39: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	40, // 40: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	41, // 41: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	42, // 42: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	43, // 43: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	44, // 44: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	45, // 45: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	46, // 46: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	47, // 47: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	48, // 48: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	49, // 49: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	50, // 50: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	51, // 51: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	52, // 52: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	53, // 53: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	54, // 54: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	55, // 55: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	56, // 56: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	57, // 57: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	58, // 58: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	59, // 59: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	60, // 60: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	61, // 61: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	62, // 62: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	63, // 63: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	64, // 64: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	65, // 65: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	66, // 66: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	67, // 67: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	68, // 68: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	69, // 69: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	70, // 70: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	71, // 71: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	72, // 72: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	73, // 73: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	74, // 74: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	75, // 75: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	76, // 76: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	77, // 77: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	78, // 78: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	79, // 79: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	8,  // 8: pomona.v1.LedgerService.UpdatePolicy:input_type -> pomona.v1.UpdatePolicyRequest
+	9,  // 9: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
+	10, // 10: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
+	11, // 11: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
+	12, // 12: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
+	13, // 13: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	14, // 14: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	15, // 15: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	16, // 16: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	17, // 17: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	18, // 18: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	19, // 19: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	20, // 20: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	21, // 21: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	22, // 22: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	23, // 23: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	24, // 24: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	25, // 25: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	26, // 26: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	27, // 27: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	28, // 28: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	29, // 29: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	30, // 30: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	31, // 31: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	32, // 32: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	33, // 33: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	34, // 34: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	35, // 35: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	36, // 36: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	37, // 37: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	38, // 38: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	39, // 39: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	40, // 40: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	41, // 41: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	42, // 42: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	43, // 43: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	44, // 44: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	45, // 45: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	46, // 46: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	47, // 47: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	48, // 48: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	49, // 49: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	50, // 50: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	51, // 51: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	52, // 52: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	53, // 53: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	54, // 54: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	55, // 55: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	56, // 56: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	57, // 57: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	58, // 58: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	59, // 59: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	60, // 60: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	61, // 61: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	62, // 62: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	63, // 63: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	64, // 64: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	65, // 65: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	66, // 66: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	67, // 67: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	68, // 68: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	69, // 69: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	70, // 70: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	71, // 71: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	72, // 72: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	73, // 73: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	74, // 74: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	75, // 75: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	76, // 76: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	77, // 77: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	78, // 78: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	79, // 79: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	80, // 80: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	81, // 81: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	41, // [41:82] is the sub-list for method output_type
+	0,  // [0:41] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

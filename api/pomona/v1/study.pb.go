@@ -711,7 +711,10 @@ type Study struct {
 	// Every training round is applied, however noisy its sum is.
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
 	// For aggregators only. Unset until a training round has been checked.
-	NoiseCheck    *NoiseCheck `protobuf:"bytes,31,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
+	NoiseCheck *NoiseCheck `protobuf:"bytes,31,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
+	// By policy ID: each policy's max_allowance_share when the study was created.
+	// The study keeps it if the operator lowers it.
+	CeilingShares []float64 `protobuf:"fixed64,20,rep,packed,name=ceiling_shares,json=ceilingShares,proto3" json:"ceiling_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +857,13 @@ func (x *Study) GetAllowNoisyRounds() bool {
 func (x *Study) GetNoiseCheck() *NoiseCheck {
 	if x != nil {
 		return x.NoiseCheck
+	}
+	return nil
+}
+
+func (x *Study) GetCeilingShares() []float64 {
+	if x != nil {
+		return x.CeilingShares
 	}
 	return nil
 }
@@ -1933,7 +1943,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\xf5\x04\n" +
+	"\x06_beta2\"\x9c\x05\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -1953,7 +1963,8 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x0fundecided_state\x18\x0e \x01(\x0e2\x17.pomona.v1.OutcomeStateR\x0eundecidedState\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x126\n" +
 	"\vnoise_check\x18\x1f \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
-	"noiseCheck\"\x94\x01\n" +
+	"noiseCheck\x12%\n" +
+	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +

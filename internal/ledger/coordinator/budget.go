@@ -95,8 +95,16 @@ func SummarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 		budget.Provisional = budget.Provisional || state != statev1.HoldState_HOLD_STATE_UNDECIDED
 		isOutdated = isOutdated || state == statev1.HoldState_HOLD_STATE_SETTLED
 	}
+	// The shard charges excess prior spend from a refund when it settles the hold.
+	refundedUnits := budget.RemainingUnits
+	if budget.PriorSpendUnbounded = balance.PriorSpendUnbounded; !budget.PriorSpendUnbounded {
+		refundedUnits = min(refundedUnits, balance.ExcessPriorSpendUnits)
+		budget.ExcessPriorSpendUnits = balance.ExcessPriorSpendUnits - refundedUnits
+	}
+	budget.RemainingUnits -= refundedUnits
 	budget.CommittedUnits = balance.Policy.CapacityUnits - budget.RemainingUnits - budget.ReservedUnits
 	if statement := budget.Statement; statement != nil {
+		statement.PriorSpendUnits += refundedUnits
 		statement.DirectTransactionUnits = budget.CommittedUnits - statement.PriorSpendUnits
 		for _, spend := range statement.Studies {
 			statement.DirectTransactionUnits -= spend.CommittedUnits

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -52,11 +53,12 @@ func (part shardTokens) visitBatches(visit func(batch shardTokens) error) error 
 func (coordinator *Coordinator) EnrollTokens(ctx context.Context, requestID uint64, hospital string, policy *pomonav1.Policy, tokens []patient.Token, priorSpendUnits []uint64) (*pomonav1.EnrollPatientsResponse, error) {
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(tokens))}
 	parts := coordinator.splitTokens(tokens)
-	enrolledCounts, conflicts, errs := make([]uint32, len(parts)), make([][]uint32, len(parts)), make([]error, len(parts))
+	errs := make([]error, len(parts))
+	var mutex sync.Mutex // guards the counts and positions of response
 	runInParallel(len(parts), func(index int) {
 		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
 			enroll := &statev1.Enroll{Hospital: hospital, Policy: policy, TokenDigests: batch.digests, RequestId: requestID + uint64(batch.positions[0])}
-			if len(priorSpendUnits) > 0 {
+			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
 				for _, position := range batch.positions {
 					enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, priorSpendUnits[position])
 				}
@@ -65,20 +67,23 @@ func (coordinator *Coordinator) EnrollTokens(ctx context.Context, requestID uint
 			for offset, patientIndex := range result.Enrollment.GetPatientIndexes() {
 				response.PatientIndexes[batch.positions[offset]] = patientIndex
 			}
+			mutex.Lock()
+			defer mutex.Unlock()
 			for _, offset := range result.Enrollment.GetConflictPositions() {
-				conflicts[index] = append(conflicts[index], batch.positions[offset])
+				response.ConflictPositions = append(response.ConflictPositions, batch.positions[offset])
 			}
-			enrolledCounts[index] += result.Enrollment.GetEnrolledCount()
+			for _, offset := range result.Enrollment.GetUnboundedPositions() {
+				response.UnboundedPositions = append(response.UnboundedPositions, batch.positions[offset])
+			}
+			response.EnrolledCount += result.Enrollment.GetEnrolledCount()
+			response.RaisedPriorSpendCount += result.Enrollment.GetRaisedPriorSpendCount()
 			return err
 		})
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	for _, enrolledCount := range enrolledCounts {
-		response.EnrolledCount += enrolledCount
-	}
-	response.ConflictPositions = slices.Concat(conflicts...)
+	slices.Sort(response.UnboundedPositions)
 	slices.Sort(response.ConflictPositions)
 	return response, nil
 }

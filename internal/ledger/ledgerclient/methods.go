@@ -61,6 +61,15 @@ func (client *Client) CreatePolicy(ctx context.Context, request *pomonav1.Create
 	return callLedger(ctx, client, stub.CreatePolicy, request, smallCall)
 }
 
+// UpdatePolicy calls LedgerService.UpdatePolicy.
+func (client *Client) UpdatePolicy(
+	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
+) (*pomonav1.UpdatePolicyResponse, error) {
+	request = proto.CloneOf(request)
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
+	return callLedger(ctx, client, stub.UpdatePolicy, request, smallCall)
+}
+
 // ListPolicies calls LedgerService.ListPolicies.
 func (client *Client) ListPolicies(ctx context.Context, request *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
 	return callLedger(ctx, client, stub.ListPolicies, request, smallCall)

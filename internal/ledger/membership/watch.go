@@ -10,6 +10,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -105,6 +106,7 @@ func (manager *Manager) pollPeer(ctx context.Context, peer *router.Peer) {
 	request := &peerv1.WatchCatalogRequest{PlacementVersion: manager.Placements.GetPlacement().Version}
 	policies, _ := manager.Policies.WatchPolicies()
 	request.PolicyCount = uint32(len(policies))
+	request.PolicyUpdateCount = policycache.ComputeVersion(policies) - uint64(len(policies))
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if response, err := peer.WatchCatalog(ctx, request); err == nil {
@@ -124,7 +126,7 @@ func (manager *Manager) WatchCatalog(ctx context.Context, request *peerv1.WatchC
 		if current.Version > request.PlacementVersion {
 			response.Placement = current
 		}
-		if len(policies) > int(request.PolicyCount) {
+		if policycache.ComputeVersion(policies) > uint64(request.PolicyCount)+request.PolicyUpdateCount {
 			response.Policies = policies
 		}
 		if current.Version == 0 || current.Version != request.PlacementVersion || response.Policies != nil {

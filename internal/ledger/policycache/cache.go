@@ -1,12 +1,13 @@
 // Package policycache keeps the catalog's policies on a ledger node, in memory
 // and in a file, so that no round waits for the catalog.
 //
-// Policies are immutable and only appended, so every copy is a prefix of the
-// catalog's list, and the longer of two is the newer. A stale copy is safe: a
-// reservation then has no cost for a new policy, which denies its patients.
+// Policies are only appended, and each change of a ceiling raises an update count, so the newer of two lists has the
+// higher [ComputeVersion]. A stale copy cannot overspend: a reservation then has no cost for a new policy, which denies
+// its patients, and a node applies a policy's previous ceiling until it learns of the new one.
 package policycache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,12 +17,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 const (
@@ -53,11 +57,14 @@ func Open(path string, router *router.Router, logger *slog.Logger) *Cache {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("ignoring the policy cache, which the catalog will replace", "path", path, "error", err)
 	}
-	cache.policies.Store(&record.Policies)
+	cache.policies.Store(new(completeCeilings(record.Policies)))
 	return cache
 }
 
-// WatchPolicies returns the cached list, and a channel that is closed when it grows.
+// GetPolicies returns the cached list.
+func (cache *Cache) GetPolicies() []*pomonav1.Policy { return *cache.policies.Load() }
+
+// WatchPolicies returns the cached list, and a channel that is closed when it changes.
 func (cache *Cache) WatchPolicies() ([]*pomonav1.Policy, <-chan struct{}) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -104,13 +111,26 @@ func findByName(policies []*pomonav1.Policy, name string) *pomonav1.Policy {
 
 // CreatePolicy adds a policy to the catalog, and then to every reachable node's cache.
 func (cache *Cache) CreatePolicy(ctx context.Context, command *statev1.CreatePolicy) (*pomonav1.Policy, error) {
-	result, err := cache.router.ProposeToCatalog(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_CreatePolicy{CreatePolicy: command}})
+	operation := &statev1.CatalogCommand_CreatePolicy{CreatePolicy: command}
+	return cache.proposeChange(ctx, command.Policy.Name, &statev1.CatalogCommand{Operation: operation})
+}
+
+// UpdatePolicy changes a policy in the catalog, and then in every reachable node's cache.
+func (cache *Cache) UpdatePolicy(ctx context.Context, command *statev1.UpdatePolicy) (*pomonav1.Policy, error) {
+	operation := &statev1.CatalogCommand_UpdatePolicy{UpdatePolicy: command}
+	return cache.proposeChange(ctx, command.Name, &statev1.CatalogCommand{Operation: operation})
+}
+
+func (cache *Cache) proposeChange(
+	ctx context.Context, name string, command *statev1.CatalogCommand,
+) (*pomonav1.Policy, error) {
+	result, err := cache.router.ProposeToCatalog(ctx, command)
 	if err != nil {
 		return nil, err
 	}
 	policies := cache.MergePolicies(result.Policies)
 	cache.router.CallEachPeer(func(peer *router.Peer) { cache.exchangeWithPeer(ctx, peer) })
-	return findByName(policies, command.Policy.Name), nil
+	return findByName(policies, name), nil
 }
 
 // exchangeWithPeer ignores a failure, because each node also watches the catalog.
@@ -127,13 +147,35 @@ func (cache *Cache) ExchangePolicies(_ context.Context, request *peerv1.Exchange
 	return &peerv1.ExchangePoliciesResponse{Policies: cache.MergePolicies(request.Policies)}, nil
 }
 
-// MergePolicies keeps and returns the longer of policies and the cached list.
+// ComputeVersion returns the number of creations and updates that led to policies.
+func ComputeVersion(policies []*pomonav1.Policy) uint64 {
+	version := uint64(len(policies))
+	for _, policy := range policies {
+		version += policy.UpdateCount
+	}
+	return version
+}
+
+// completeCeilings returns copies of policies. One that was created before ceilings existed gets the default, and an
+// initial ceiling of 1, so that the studies of that time keep their share.
+func completeCeilings(policies []*pomonav1.Policy) []*pomonav1.Policy {
+	completed := make([]*pomonav1.Policy, len(policies))
+	for id, policy := range policies {
+		completed[id] = proto.CloneOf(policy)
+		completed[id].MaxAllowanceShare = cmp.Or(policy.MaxAllowanceShare, accounting.DefaultCeilingShare)
+		completed[id].InitialMaxAllowanceShare = cmp.Or(policy.InitialMaxAllowanceShare, 1)
+	}
+	return completed
+}
+
+// MergePolicies keeps and returns the newer of policies and the cached list.
 func (cache *Cache) MergePolicies(policies []*pomonav1.Policy) []*pomonav1.Policy {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cached := *cache.policies.Load(); len(cached) >= len(policies) {
+	if cached := *cache.policies.Load(); ComputeVersion(cached) >= ComputeVersion(policies) {
 		return cached
 	}
+	policies = completeCeilings(policies)
 	cache.policies.Store(&policies)
 	close(cache.changed)
 	cache.changed = make(chan struct{})

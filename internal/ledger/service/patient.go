@@ -68,6 +68,7 @@ func (service *Service) EnrollPatients(ctx context.Context, request *pomonav1.En
 	if err != nil {
 		return nil, err
 	}
+	policy = omitCeiling(policy)
 	for position, units := range request.PriorSpendUnits {
 		if units > policy.CapacityUnits {
 			return nil, apierror.New(apierror.InvalidArgument, "prior_spend_units[%d] is %d, expected at most capacity_units %d of policy %q", position, units, policy.CapacityUnits, policy.Name)
@@ -110,7 +111,9 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 	if err != nil {
 		return nil, err
 	}
-	return service.coordinator.ReadBudget(ctx, getHospital(ctx), token, request.IncludeStatement)
+	response, err := service.coordinator.ReadBudget(ctx, getHospital(ctx), token, request.IncludeStatement)
+	service.restoreCeiling(response)
+	return response, err
 }
 
 // ListBudgets implements LedgerService.

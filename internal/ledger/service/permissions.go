@@ -36,7 +36,8 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServicePublishManifestProcedure: {operator, hospital},
 
 		pomonav1connect.LedgerServiceCreatePolicyProcedure: {operator},
-		pomonav1connect.LedgerServiceListPoliciesProcedure: {operator, auditor, hospital, researcher},
+		pomonav1connect.LedgerServiceUpdatePolicyProcedure: {operator},
+		pomonav1connect.LedgerServiceListPoliciesProcedure: {operator, auditor, hospital, researcher, client},
 
 		pomonav1connect.LedgerServiceEnrollPatientsProcedure:  {operator, hospital},
 		pomonav1connect.LedgerServiceResolvePatientsProcedure: {operator, hospital, client},

@@ -11,7 +11,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
-	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // CreatePolicy implements LedgerService.
@@ -29,6 +28,9 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 
 func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.PolicyParameters {
 	parameters := &statev1.PolicyParameters{Name: request.Name, Delta: request.Delta, Order: request.Order}
+	if request.MaxAllowanceShare != accounting.DefaultCeilingShare {
+		parameters.MaxAllowanceShare = request.MaxAllowanceShare
+	}
 	switch allowance := request.Allowance.(type) {
 	case *pomonav1.CreatePolicyRequest_Epsilon:
 		parameters.Allowance = &statev1.PolicyParameters_Epsilon{Epsilon: allowance.Epsilon}
@@ -39,11 +41,13 @@ func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.Policy
 }
 
 func derivePolicy(request *pomonav1.CreatePolicyRequest) (*pomonav1.Policy, error) {
-	err := identity.ValidateName("name", request.Name)
+	share := cmp.Or(request.MaxAllowanceShare, accounting.DefaultCeilingShare)
+	err := cmp.Or(identity.ValidateName("name", request.Name), accounting.ValidateAllowanceShare(share))
 	if err != nil {
 		return nil, err
 	}
 	policy := &pomonav1.Policy{Name: request.Name, Epsilon: request.GetEpsilon(), Delta: request.Delta, CapacityUnits: request.GetCapacityUnits()}
+	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare = share, share
 	order := int(request.Order)
 	switch request.Allowance.(type) {
 	case *pomonav1.CreatePolicyRequest_Epsilon:
@@ -92,17 +96,4 @@ func (service *Service) computeCosts(ctx context.Context, mechanism *pomonav1.Me
 		}
 	}
 	return costUnits, policies, nil
-}
-
-// computeSpendLimits returns the study's limit under each policy, or nil if its
-// max_allowance_share is 1.
-func computeSpendLimits(policies []*pomonav1.Policy, spec *studyspec.Spec) []uint64 {
-	if spec.GetMaxAllowanceShare() == 1 {
-		return nil
-	}
-	limitUnits := make([]uint64, len(policies))
-	for id, policy := range policies {
-		limitUnits[id] = spec.ComputeSpendLimitUnits(policy.CapacityUnits)
-	}
-	return limitUnits
 }

@@ -87,7 +87,7 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 			Study: request.Study, Incarnation: request.Incarnation, RequestId: request.RequestId, Slot: request.Slot,
 		},
 		CostUnits:       costUnits,
-		SpendLimitUnits: computeSpendLimits(policies, study.Spec),
+		SpendLimitUnits: study.computeSpendLimits(policies),
 		TimeoutMs:       uint64(study.getAttemptTimeout().Milliseconds()),
 		Epoch:           uint64(identity.GetEpoch(now)),
 		WallTimeUnixMs:  now.UnixMilli(),

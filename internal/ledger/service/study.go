@@ -25,8 +25,9 @@ const shortPageLength = 8
 // studyDefinition is the part of a study that never changes.
 type studyDefinition struct {
 	*studyspec.Spec
-	owner string
-	group sharding.GroupID
+	owner         string
+	group         sharding.GroupID
+	ceilingShares []float64
 }
 
 func (service *Service) readStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
@@ -53,7 +54,8 @@ func (service *Service) findStudy(ctx context.Context, name string) (*studyDefin
 		if err != nil {
 			return nil, err
 		}
-		cached, _ = service.definitionsByStudy.LoadOrStore(name, &studyDefinition{spec, study.Owner, service.layout.GetDecisionGroup(name)})
+		definition := &studyDefinition{spec, study.Owner, service.layout.GetDecisionGroup(name), study.CeilingShares}
+		cached, _ = service.definitionsByStudy.LoadOrStore(name, definition)
 	}
 	definition := cached.(*studyDefinition)
 	if principal := transport.GetPrincipal(ctx); principal.Role == researcher && principal.String() != definition.owner {
@@ -94,6 +96,9 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 		InitialWeights:       staging.AddBlob(request.InitialWeights),
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
+	}
+	if create.CeilingShares, err = service.listCeilingShares(ctx); err != nil {
+		return nil, err
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
 	if err != nil {

@@ -56,7 +56,7 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 	if timeout < time.Millisecond || timeout > maxTransactionTimeout {
 		return nil, apierror.New(apierror.InvalidArgument, "timeout is %v, expected %v to %v", timeout, time.Millisecond, maxTransactionTimeout)
 	}
-	costUnits, _, err := service.computeCosts(ctx, request.Mechanism)
+	costUnits, policies, err := service.computeCosts(ctx, request.Mechanism)
 	if err != nil {
 		return nil, err
 	}
@@ -69,10 +69,13 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 	}
 
 	shards := service.coordinator.ListReachableShards(cohort)
-	if unavailable := cohort.CheckMajority(len(shards)); unavailable != nil {
-		// Opening would fix too few shards. A retry of an existing transaction opens nothing.
-		if _, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id)); err != nil {
-			return nil, unavailable
+	if refusal := cmp.Or(applyCeilings(costUnits, policies), cohort.CheckMajority(len(shards))); refusal != nil {
+		// Opening would admit nobody, or fix too few shards. A retry of an existing transaction opens nothing.
+		_, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id))
+		if apierror.GetReason(err) == apierror.NotFound {
+			return nil, refusal
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	opened, err := service.router.ProposeDecision(ctx, group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: &statev1.OpenTransaction{
@@ -90,9 +93,13 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 	if err != nil {
 		return nil, err
 	}
+	if reservation.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_RESERVED {
+		// The admitted set is no longer stored, and a further use of its patients would not be charged.
+		return nil, apierror.New(apierror.Stale, "%s; reserve under a new key", decision.DescribeEnd(reservation.Outcome))
+	}
 
 	response := &pomonav1.ReserveBudgetResponse{Transaction: reservation.Outcome, AdmittedPatientSet: reservation.AdmittedPatientSet, UnavailableShards: reservation.UnavailableShards}
-	if resolution := cohort.Resolution; resolution != nil && reservation.Outcome.State == pomonav1.OutcomeState_OUTCOME_STATE_RESERVED {
+	if resolution := cohort.Resolution; resolution != nil {
 		admitted := patient.OpenPackedSet(reservation.AdmittedPatientSet)
 		for position, index := range resolution.Indexes {
 			if !resolution.IsResolved[position] || !admitted.Contains(index) {

@@ -24,9 +24,9 @@ const (
 	hospitalCount = 8
 	dropoutRate   = 0.05
 
-	policyEpsilon = 4
+	policyEpsilon = 10
 	policyDelta   = 1e-5
-	// noiseMultiplier is just large enough for maxRoundCount rounds to fit in the allowance.
+	// noiseMultiplier lets maxRoundCount rounds fit under the policy's default ceiling: they cost 21% of the allowance.
 	noiseMultiplier = 3.7
 	maxRoundCount   = 10
 
@@ -170,7 +170,7 @@ func (demo *demo) enrollPatients(ctx context.Context) error {
 	}
 	demo.printLine("%d patients at %d hospitals; %d are treated at more than one.", len(demo.accounts), hospitalCount, demo.population.countMultiHospitalPeople())
 	demo.printLine("Each has one lifetime allowance: epsilon %v at delta %v.", demo.policy.GetEpsilon(), demo.policy.GetDelta())
-	demo.printLine("About %.0f%% have already spent part of it in other studies.", 100*priorSpendProbability)
+	demo.printLine("About %.0f%% have already spent most of it in other studies.", 100*priorSpendProbability)
 	return nil
 }
 
@@ -220,7 +220,7 @@ func (demo *demo) submitStudy(ctx context.Context, random *rand.Rand) (client.Ap
 		ClipNorm:             1,
 		NoiseMultiplier:      noiseMultiplier,
 		MaxCohortSize:        uint64(demo.PatientCount),
-		MaxAllowanceShare:    1,
+		MaxAllowanceShare:    demo.policy.GetMaxAllowanceShare(),
 		ClientCount:          uint32(len(demo.clients)),
 		JoinTimeout:          durationpb.New(demo.UploadTimeout / 2),
 		UploadTimeout:        durationpb.New(demo.UploadTimeout),

@@ -87,7 +87,9 @@ func searchNoiseMultiplier(isSufficient func(float64) bool) (noiseMultiplier flo
 type PolicyPlan struct {
 	// RoundCostUnits is what one round reserves.
 	RoundCostUnits uint64
-	// AllowedRoundCount is the number of the study's rounds that fit in max_allowance_share.
+	// AllowedShare is the lower of the study's max_allowance_share and the policy's ceiling.
+	AllowedShare float64
+	// AllowedRoundCount is the number of the study's rounds that fit in AllowedShare.
 	AllowedRoundCount uint64
 	// Epsilon and AllowanceShare are what all of the study's rounds would cost, without that limit.
 	// AllowanceShare is 0 for a policy without capacity.
@@ -96,9 +98,10 @@ type PolicyPlan struct {
 	MinNoiseMultiplier float64
 }
 
-// PlanPolicy returns the study's cost under policy.
-func PlanPolicy(spec *studyspec.Spec, policy *pomonav1.Policy) (plan PolicyPlan, err error) {
-	rounds, order := GetRounds(spec), int(policy.GetOrder())
+// PlanPolicy returns the cost of rounds under policy, of whose capacity they may spend allowedShare.
+func PlanPolicy(rounds Rounds, policy *pomonav1.Policy, allowedShare float64) (plan PolicyPlan, err error) {
+	order := int(policy.GetOrder())
+	plan.AllowedShare = allowedShare
 	if plan.RoundCostUnits, err = accounting.ComputeCostUnits(rounds.NoiseMultiplier, rounds.SamplingRate, order); err != nil {
 		return PolicyPlan{}, err
 	}
@@ -106,7 +109,7 @@ func PlanPolicy(spec *studyspec.Spec, policy *pomonav1.Policy) (plan PolicyPlan,
 	if plan.Epsilon, err = accounting.ComputeEpsilon(totalCost, policy.GetDelta(), order); err != nil {
 		return PolicyPlan{}, err
 	}
-	limitUnits := spec.ComputeSpendLimitUnits(policy.GetCapacityUnits())
+	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), allowedShare)
 	plan.AllowedRoundCount = min(rounds.Count, limitUnits/plan.RoundCostUnits)
 	if policy.GetCapacityUnits() > 0 {
 		plan.AllowanceShare = totalCost / accounting.RoundDownToRDP(policy.GetCapacityUnits())

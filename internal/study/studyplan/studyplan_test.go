@@ -55,11 +55,12 @@ func TestFindNoiseMultiplierReturnsTheSmallest(t *testing.T) {
 func TestPlanPolicyAppliesMaxAllowanceShare(t *testing.T) {
 	// A round costs just over 8/(2*10²) = 0.04, and the study may spend 0.25.
 	policy := &pomonav1.Policy{Delta: 1e-5, Order: 8, CapacityUnits: 1e15}
-	plan, err := PlanPolicy(newSpec(t, 10), policy)
+	plan, err := PlanPolicy(GetRounds(newSpec(t, 10)), policy, 0.25)
 	if err != nil || plan.AllowedRoundCount != 6 || plan.MinNoiseMultiplier != 12.65 || math.Abs(plan.AllowanceShare-0.4) > 1e-9 {
 		t.Fatalf("plan %+v, error %v; expected 6 rounds, 12.65 and a share of 0.4", plan, err)
 	}
-	if plan, err = PlanPolicy(newSpec(t, plan.MinNoiseMultiplier), policy); err != nil || plan.AllowedRoundCount != 10 {
+	plan, err = PlanPolicy(GetRounds(newSpec(t, plan.MinNoiseMultiplier)), policy, 0.25)
+	if err != nil || plan.AllowedRoundCount != 10 {
 		t.Fatalf("plan %+v, error %v; expected 10 rounds", plan, err)
 	}
 	var forecast Forecast
@@ -70,7 +71,8 @@ func TestPlanPolicyAppliesMaxAllowanceShare(t *testing.T) {
 		t.Errorf("forecast %+v, expected %+v", forecast, expected)
 	}
 	policy.CapacityUnits = 0
-	if plan, err = PlanPolicy(newSpec(t, 10), policy); err != nil || plan.AllowedRoundCount != 0 || plan.MinNoiseMultiplier != 0 {
+	plan, err = PlanPolicy(GetRounds(newSpec(t, 10)), policy, 0.25)
+	if err != nil || plan.AllowedRoundCount != 0 || plan.MinNoiseMultiplier != 0 {
 		t.Errorf("without capacity: plan %+v, error %v; expected no rounds", plan, err)
 	}
 }

@@ -1,12 +1,16 @@
 package studyspec
 
-import "math/big"
+import pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 
-// ComputeSpendLimitUnits returns the most that the study may charge one patient whose policy has
-// capacityUnits: max_allowance_share of it, rounded down.
-func (spec *Spec) ComputeSpendLimitUnits(capacityUnits uint64) uint64 {
-	// 128 bits hold the product of a 64-bit integer and a 53-bit mantissa exactly.
-	limit := new(big.Float).SetPrec(128).SetUint64(capacityUnits)
-	units, _ := limit.Mul(limit, big.NewFloat(spec.GetMaxAllowanceShare())).Uint64()
-	return units
+// ComputeAllowedShare returns the share of a policy's capacity that the study may charge one patient: the lower of its
+// own max_allowance_share and the policy's ceiling. The study keeps the ceiling under which it was created if the
+// current one is lower. created is nil for a study that does not exist yet.
+func (spec *Spec) ComputeAllowedShare(policy *pomonav1.Policy, created *pomonav1.Study) float64 {
+	var keptShare float64
+	if shares := created.GetCeilingShares(); int(policy.GetId()) < len(shares) {
+		keptShare = shares[policy.GetId()]
+	} else if created != nil {
+		keptShare = policy.GetInitialMaxAllowanceShare()
+	}
+	return min(spec.GetMaxAllowanceShare(), max(keptShare, policy.GetMaxAllowanceShare()))
 }

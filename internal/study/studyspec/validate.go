@@ -74,8 +74,8 @@ func (spec *Spec) validateFields() error {
 	if length := len(spec.GetInitialWeightsSha256()); length != sha256.Size {
 		return fmt.Errorf("initial_weights_sha256 has %d bytes, expected %d", length, sha256.Size)
 	}
-	if share := spec.GetMaxAllowanceShare(); !(share > 0 && share <= 1) {
-		return fmt.Errorf("max_allowance_share is %v, expected more than 0 and at most 1", share)
+	if err := accounting.ValidateAllowanceShare(spec.GetMaxAllowanceShare()); err != nil {
+		return err
 	}
 	return cmp.Or(
 		ValidateName(spec.GetName()),

@@ -52,7 +52,8 @@ func startCluster(t *testing.T) *testCluster {
 	cluster.admin = ledgerclient.New(clustertest.LoadConfig(t, cluster.Cluster, "admin").NewDialer(), cluster.ListLedgerAddresses())
 	t.Cleanup(cluster.admin.Close)
 	cluster.policy = requireValue(cluster.admin.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
-		Name: "default", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-6, Order: policyOrder,
+		MaxAllowanceShare: 1,
+		Name:              "default", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-6, Order: policyOrder,
 	}))(t).GetPolicy()
 	return cluster
 }

@@ -549,8 +549,10 @@ type WatchCatalogRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	PlacementVersion uint64                 `protobuf:"varint,1,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	PolicyCount      uint32                 `protobuf:"varint,2,opt,name=policy_count,json=policyCount,proto3" json:"policy_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sum of the policies' update_count.
+	PolicyUpdateCount uint64 `protobuf:"varint,10,opt,name=policy_update_count,json=policyUpdateCount,proto3" json:"policy_update_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchCatalogRequest) Reset() {
@@ -593,6 +595,13 @@ func (x *WatchCatalogRequest) GetPlacementVersion() uint64 {
 func (x *WatchCatalogRequest) GetPolicyCount() uint32 {
 	if x != nil {
 		return x.PolicyCount
+	}
+	return 0
+}
+
+func (x *WatchCatalogRequest) GetPolicyUpdateCount() uint64 {
+	if x != nil {
+		return x.PolicyUpdateCount
 	}
 	return 0
 }
@@ -870,10 +879,12 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x17ExchangePoliciesRequest\x12-\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"I\n" +
 	"\x18ExchangePoliciesResponse\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"e\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\x95\x01\n" +
 	"\x13WatchCatalogRequest\x12+\n" +
 	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\x12!\n" +
-	"\fpolicy_count\x18\x02 \x01(\rR\vpolicyCount\"\x7f\n" +
+	"\fpolicy_count\x18\x02 \x01(\rR\vpolicyCount\x12.\n" +
+	"\x13policy_update_count\x18\n" +
+	" \x01(\x04R\x11policyUpdateCount\"\x7f\n" +
 	"\x14WatchCatalogResponse\x128\n" +
 	"\tplacement\x18\x01 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\",\n" +

@@ -32,6 +32,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ApplyPlan
 	//	*CatalogCommand_FinishMove
 	//	*CatalogCommand_RecordManifest
+	//	*CatalogCommand_UpdatePolicy
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *CatalogCommand) GetRecordManifest() *RecordManifest {
 	return nil
 }
 
+func (x *CatalogCommand) GetUpdatePolicy() *UpdatePolicy {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_UpdatePolicy); ok {
+			return x.UpdatePolicy
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -158,6 +168,10 @@ type CatalogCommand_RecordManifest struct {
 	RecordManifest *RecordManifest `protobuf:"bytes,20,opt,name=record_manifest,json=recordManifest,proto3,oneof"`
 }
 
+type CatalogCommand_UpdatePolicy struct {
+	UpdatePolicy *UpdatePolicy `protobuf:"bytes,30,opt,name=update_policy,json=updatePolicy,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -169,6 +183,8 @@ func (*CatalogCommand_ApplyPlan) isCatalogCommand_Operation() {}
 func (*CatalogCommand_FinishMove) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RecordManifest) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_UpdatePolicy) isCatalogCommand_Operation() {}
 
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +273,7 @@ type CatalogResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set when the operation was rejected and changed nothing.
 	Error *v1.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// For create_policy and list_policies: every policy, in order of ID.
+	// For the operations on policies: every policy, in order of ID.
 	Policies []*v1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
 	// For the other operations.
 	Placement     *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
@@ -373,6 +389,67 @@ func (x *CreatePolicy) GetPolicy() *v1.Policy {
 	return nil
 }
 
+// UpdatePolicy changes a policy's ceiling, unless its request_id is recent.
+type UpdatePolicy struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MaxAllowanceShare float64                `protobuf:"fixed64,2,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
+	RequestId         uint64                 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpdatePolicy) Reset() {
+	*x = UpdatePolicy{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePolicy) ProtoMessage() {}
+
+func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
+func (*UpdatePolicy) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UpdatePolicy) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdatePolicy) GetMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.MaxAllowanceShare
+	}
+	return 0
+}
+
+func (x *UpdatePolicy) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // PolicyParameters are the values from which the ledger derives a policy.
 type PolicyParameters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -381,16 +458,18 @@ type PolicyParameters struct {
 	//
 	//	*PolicyParameters_Epsilon
 	//	*PolicyParameters_CapacityUnits
-	Allowance     isPolicyParameters_Allowance `protobuf_oneof:"allowance"`
-	Delta         float64                      `protobuf:"fixed64,4,opt,name=delta,proto3" json:"delta,omitempty"`
-	Order         uint32                       `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Allowance isPolicyParameters_Allowance `protobuf_oneof:"allowance"`
+	Delta     float64                      `protobuf:"fixed64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Order     uint32                       `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
+	// Zero for the default.
+	MaxAllowanceShare float64 `protobuf:"fixed64,6,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PolicyParameters) Reset() {
 	*x = PolicyParameters{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +481,7 @@ func (x *PolicyParameters) String() string {
 func (*PolicyParameters) ProtoMessage() {}
 
 func (x *PolicyParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +494,7 @@ func (x *PolicyParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyParameters.ProtoReflect.Descriptor instead.
 func (*PolicyParameters) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PolicyParameters) GetName() string {
@@ -464,6 +543,13 @@ func (x *PolicyParameters) GetOrder() uint32 {
 	return 0
 }
 
+func (x *PolicyParameters) GetMaxAllowanceShare() float64 {
+	if x != nil {
+		return x.MaxAllowanceShare
+	}
+	return 0
+}
+
 type isPolicyParameters_Allowance interface {
 	isPolicyParameters_Allowance()
 }
@@ -493,7 +579,7 @@ type UpdateNodes struct {
 
 func (x *UpdateNodes) Reset() {
 	*x = UpdateNodes{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +591,7 @@ func (x *UpdateNodes) String() string {
 func (*UpdateNodes) ProtoMessage() {}
 
 func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +604,7 @@ func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodes.ProtoReflect.Descriptor instead.
 func (*UpdateNodes) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateNodes) GetAddedNodes() []*v1.LedgerNode {
@@ -558,13 +644,15 @@ type CatalogRecord struct {
 	Placement *Placement      `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The digests of the longest published chain of manifests, from the first.
 	ManifestDigests [][]byte `protobuf:"bytes,20,rep,name=manifest_digests,json=manifestDigests,proto3" json:"manifest_digests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of the latest UpdatePolicy commands, oldest first.
+	RecentPolicyRequestIds []uint64 `protobuf:"fixed64,30,rep,packed,name=recent_policy_request_ids,json=recentPolicyRequestIds,proto3" json:"recent_policy_request_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CatalogRecord) Reset() {
 	*x = CatalogRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +664,7 @@ func (x *CatalogRecord) String() string {
 func (*CatalogRecord) ProtoMessage() {}
 
 func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +677,7 @@ func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecord.ProtoReflect.Descriptor instead.
 func (*CatalogRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogRecord) GetFormatVersion() uint32 {
@@ -620,6 +708,13 @@ func (x *CatalogRecord) GetManifestDigests() [][]byte {
 	return nil
 }
 
+func (x *CatalogRecord) GetRecentPolicyRequestIds() []uint64 {
+	if x != nil {
+		return x.RecentPolicyRequestIds
+	}
+	return nil
+}
+
 // RecordManifest orders publications. It is a conflict unless one of this chain
 // and the recorded one is a prefix of the other.
 type RecordManifest struct {
@@ -631,7 +726,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +738,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +751,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordManifest) GetDigests() [][]byte {
@@ -678,7 +773,7 @@ type PolicyCacheRecord struct {
 
 func (x *PolicyCacheRecord) Reset() {
 	*x = PolicyCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +785,7 @@ func (x *PolicyCacheRecord) String() string {
 func (*PolicyCacheRecord) ProtoMessage() {}
 
 func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +798,7 @@ func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyCacheRecord.ProtoReflect.Descriptor instead.
 func (*PolicyCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PolicyCacheRecord) GetFormatVersion() uint32 {
@@ -731,7 +826,7 @@ type PlacementCacheRecord struct {
 
 func (x *PlacementCacheRecord) Reset() {
 	*x = PlacementCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +838,7 @@ func (x *PlacementCacheRecord) String() string {
 func (*PlacementCacheRecord) ProtoMessage() {}
 
 func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +851,7 @@ func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementCacheRecord.ProtoReflect.Descriptor instead.
 func (*PlacementCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlacementCacheRecord) GetFormatVersion() uint32 {
@@ -781,7 +876,7 @@ type GetPlacement struct {
 
 func (x *GetPlacement) Reset() {
 	*x = GetPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +888,7 @@ func (x *GetPlacement) String() string {
 func (*GetPlacement) ProtoMessage() {}
 
 func (x *GetPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +901,7 @@ func (x *GetPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlacement.ProtoReflect.Descriptor instead.
 func (*GetPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 // Placement lists the ledger nodes, and the nodes of each group.
@@ -828,7 +923,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +935,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +948,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -910,7 +1005,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1017,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1030,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -986,7 +1081,7 @@ type ApplyPlan struct {
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1093,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1106,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -1040,7 +1135,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1147,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1160,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -1086,7 +1181,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc0\x03\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x86\x04\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1095,7 +1190,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"apply_plan\x18\x04 \x01(\v2\x1a.pomona.state.v1.ApplyPlanH\x00R\tapplyPlan\x12>\n" +
 	"\vfinish_move\x18\x05 \x01(\v2\x1b.pomona.state.v1.FinishMoveH\x00R\n" +
 	"finishMove\x12J\n" +
-	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifestB\v\n" +
+	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12D\n" +
+	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicyB\v\n" +
 	"\toperation\"\xa8\x01\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
@@ -1107,25 +1203,32 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
-	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\xa4\x01\n" +
+	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"q\n" +
+	"\fUpdatePolicy\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x13max_allowance_share\x18\x02 \x01(\x01R\x11maxAllowanceShare\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xd4\x01\n" +
 	"\x10PolicyParameters\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\aepsilon\x18\x02 \x01(\x01H\x00R\aepsilon\x12'\n" +
 	"\x0ecapacity_units\x18\x03 \x01(\x04H\x00R\rcapacityUnits\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x01R\x05delta\x12\x14\n" +
-	"\x05order\x18\x05 \x01(\rR\x05orderB\v\n" +
+	"\x05order\x18\x05 \x01(\rR\x05order\x12.\n" +
+	"\x13max_allowance_share\x18\x06 \x01(\x01R\x11maxAllowanceShareB\v\n" +
 	"\tallowance\"\xbc\x01\n" +
 	"\vUpdateNodes\x126\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x15.pomona.v1.LedgerNodeR\n" +
 	"addedNodes\x12(\n" +
 	"\x10drained_node_ids\x18\x02 \x03(\x04R\x0edrainedNodeIds\x12(\n" +
 	"\x10removed_node_ids\x18\x03 \x03(\x04R\x0eremovedNodeIds\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\xd6\x01\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\x91\x02\n" +
 	"\rCatalogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1d.pomona.state.v1.CreatePolicyR\bpolicies\x128\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12)\n" +
-	"\x10manifest_digests\x18\x14 \x03(\fR\x0fmanifestDigests\"*\n" +
+	"\x10manifest_digests\x18\x14 \x03(\fR\x0fmanifestDigests\x129\n" +
+	"\x19recent_policy_request_ids\x18\x1e \x03(\x06R\x16recentPolicyRequestIds\"*\n" +
 	"\x0eRecordManifest\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\"i\n" +
 	"\x11PolicyCacheRecord\x12%\n" +
@@ -1167,55 +1270,57 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
 	(*CatalogResult)(nil),          // 2: pomona.state.v1.CatalogResult
 	(*CreatePolicy)(nil),           // 3: pomona.state.v1.CreatePolicy
-	(*PolicyParameters)(nil),       // 4: pomona.state.v1.PolicyParameters
-	(*UpdateNodes)(nil),            // 5: pomona.state.v1.UpdateNodes
-	(*CatalogRecord)(nil),          // 6: pomona.state.v1.CatalogRecord
-	(*RecordManifest)(nil),         // 7: pomona.state.v1.RecordManifest
-	(*PolicyCacheRecord)(nil),      // 8: pomona.state.v1.PolicyCacheRecord
-	(*PlacementCacheRecord)(nil),   // 9: pomona.state.v1.PlacementCacheRecord
-	(*GetPlacement)(nil),           // 10: pomona.state.v1.GetPlacement
-	(*Placement)(nil),              // 11: pomona.state.v1.Placement
-	(*GroupPlacement)(nil),         // 12: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 13: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 14: pomona.state.v1.FinishMove
-	(*v1.ListPoliciesRequest)(nil), // 15: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 16: pomona.v1.Error
-	(*v1.Policy)(nil),              // 17: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 18: pomona.v1.LedgerNode
+	(*UpdatePolicy)(nil),           // 4: pomona.state.v1.UpdatePolicy
+	(*PolicyParameters)(nil),       // 5: pomona.state.v1.PolicyParameters
+	(*UpdateNodes)(nil),            // 6: pomona.state.v1.UpdateNodes
+	(*CatalogRecord)(nil),          // 7: pomona.state.v1.CatalogRecord
+	(*RecordManifest)(nil),         // 8: pomona.state.v1.RecordManifest
+	(*PolicyCacheRecord)(nil),      // 9: pomona.state.v1.PolicyCacheRecord
+	(*PlacementCacheRecord)(nil),   // 10: pomona.state.v1.PlacementCacheRecord
+	(*GetPlacement)(nil),           // 11: pomona.state.v1.GetPlacement
+	(*Placement)(nil),              // 12: pomona.state.v1.Placement
+	(*GroupPlacement)(nil),         // 13: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 14: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 15: pomona.state.v1.FinishMove
+	(*v1.ListPoliciesRequest)(nil), // 16: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 17: pomona.v1.Error
+	(*v1.Policy)(nil),              // 18: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 19: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
-	11, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
-	5,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
-	13, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	14, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
-	7,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	15, // 6: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	10, // 7: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	16, // 8: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	17, // 9: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	11, // 10: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	4,  // 11: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	17, // 12: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	18, // 13: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 14: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	11, // 15: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	17, // 16: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	11, // 17: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	18, // 18: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	12, // 19: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	12, // 20: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
+	6,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
+	14, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	15, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	8,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
+	4,  // 6: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
+	16, // 7: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	11, // 8: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	17, // 9: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	18, // 10: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	12, // 11: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	5,  // 12: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	18, // 13: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	19, // 14: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 15: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	12, // 16: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	18, // 17: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	12, // 18: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	19, // 19: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	13, // 20: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	13, // 21: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1230,12 +1335,13 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_ApplyPlan)(nil),
 		(*CatalogCommand_FinishMove)(nil),
 		(*CatalogCommand_RecordManifest)(nil),
+		(*CatalogCommand_UpdatePolicy)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
 		(*CatalogQuery_GetPlacement)(nil),
 	}
-	file_pomona_state_v1_catalog_proto_msgTypes[4].OneofWrappers = []any{
+	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
 		(*PolicyParameters_CapacityUnits)(nil),
 	}
@@ -1245,7 +1351,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2324,8 +2324,10 @@ type CreateStudy struct {
 	InitialWeightsSha256 []byte `protobuf:"bytes,8,opt,name=initial_weights_sha256,json=initialWeightsSha256,proto3" json:"initial_weights_sha256,omitempty"`
 	// The one field that SetStudyState can change in a stored definition.
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in pomona.v1.Study. The state machine only stores it.
+	CeilingShares []float64 `protobuf:"fixed64,20,rep,packed,name=ceiling_shares,json=ceilingShares,proto3" json:"ceiling_shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateStudy) Reset() {
@@ -2419,6 +2421,13 @@ func (x *CreateStudy) GetAllowNoisyRounds() bool {
 		return x.AllowNoisyRounds
 	}
 	return false
+}
+
+func (x *CreateStudy) GetCeilingShares() []float64 {
+	if x != nil {
+		return x.CeilingShares
+	}
+	return nil
 }
 
 type ReleaseModel struct {
@@ -3992,7 +4001,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xda\x02\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\x81\x03\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -4003,7 +4012,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04load\x18\x06 \x01(\x04R\x04load\x12>\n" +
 	"\x0finitial_weights\x18\a \x01(\v2\x15.pomona.state.v1.BlobR\x0einitialWeights\x124\n" +
 	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\x12,\n" +
-	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\"\xed\x03\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12%\n" +
+	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\"\xed\x03\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +

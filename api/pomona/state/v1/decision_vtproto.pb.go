@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -2753,6 +2754,18 @@ func (m *CreateStudy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.CeilingShares) > 0 {
+		for iNdEx := len(m.CeilingShares) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float64bits(float64(m.CeilingShares[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CeilingShares)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.InitialWeightsSha256) > 0 {
 		i -= len(m.InitialWeightsSha256)
 		copy(dAtA[i:], m.InitialWeightsSha256)
@@ -5441,6 +5454,9 @@ func (m *CreateStudy) SizeVT() (n int) {
 	l = len(m.InitialWeightsSha256)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.CeilingShares) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CeilingShares)*8)) + len(m.CeilingShares)*8
 	}
 	if m.AllowNoisyRounds {
 		n += 3
@@ -12101,6 +12117,60 @@ func (m *CreateStudy) UnmarshalVT(dAtA []byte) error {
 				m.InitialWeightsSha256 = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				v2 := float64(math.Float64frombits(v))
+				m.CeilingShares = append(m.CeilingShares, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CeilingShares) == 0 {
+					m.CeilingShares = make([]float64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					v2 := float64(math.Float64frombits(v))
+					m.CeilingShares = append(m.CeilingShares, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CeilingShares", wireType)
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowNoisyRounds", wireType)

@@ -453,10 +453,13 @@ type Enroll struct {
 	TokenDigests    []byte     `protobuf:"bytes,3,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
 	PriorSpendUnits []uint64   `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Unique to the command, or zero.
-	RequestId     uint64  `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Caller        *Caller `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64  `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Caller    *Caller `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Also counts the prior spend of patients that are already enrolled. Without
+	// it, a differing value is only reported as a conflict.
+	MergesPriorSpend bool `protobuf:"varint,10,opt,name=merges_prior_spend,json=mergesPriorSpend,proto3" json:"merges_prior_spend,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Enroll) Reset() {
@@ -529,6 +532,13 @@ func (x *Enroll) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Enroll) GetMergesPriorSpend() bool {
+	if x != nil {
+		return x.MergesPriorSpend
+	}
+	return false
 }
 
 type WithdrawConsent struct {
@@ -1144,9 +1154,12 @@ type Balance struct {
 	Holds            []*PatientHold `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
 	ConsentWithdrawn bool           `protobuf:"varint,5,opt,name=consent_withdrawn,json=consentWithdrawn,proto3" json:"consent_withdrawn,omitempty"`
 	// The prior spend and the settled spend by study, if requested.
-	Statement     *v1.Statement `protobuf:"bytes,6,opt,name=statement,proto3" json:"statement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Statement *v1.Statement `protobuf:"bytes,6,opt,name=statement,proto3" json:"statement,omitempty"`
+	// As in pomona.v1.GetBudgetResponse.
+	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
+	PriorSpendUnbounded   bool   `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -1219,6 +1232,20 @@ func (x *Balance) GetStatement() *v1.Statement {
 		return x.Statement
 	}
 	return nil
+}
+
+func (x *Balance) GetExcessPriorSpendUnits() uint64 {
+	if x != nil {
+		return x.ExcessPriorSpendUnits
+	}
+	return 0
+}
+
+func (x *Balance) GetPriorSpendUnbounded() bool {
+	if x != nil {
+		return x.PriorSpendUnbounded
+	}
+	return false
 }
 
 type PatientHold struct {
@@ -1380,8 +1407,12 @@ type ShardRecord struct {
 	WithdrawnPatientSet []byte       `protobuf:"bytes,4,opt,name=withdrawn_patient_set,json=withdrawnPatientSet,proto3" json:"withdrawn_patient_set,omitempty"`
 	// The latest enrollments that added patients, oldest first.
 	RecentEnrollments []*RecentEnrollment `protobuf:"bytes,5,rep,name=recent_enrollments,json=recentEnrollments,proto3" json:"recent_enrollments,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The patients that have a PriorSpendRecord, and those of them whose prior
+	// spend is not charged in full.
+	ItemizedPatientSet []byte `protobuf:"bytes,10,opt,name=itemized_patient_set,json=itemizedPatientSet,proto3" json:"itemized_patient_set,omitempty"`
+	ExcessPatientSet   []byte `protobuf:"bytes,11,opt,name=excess_patient_set,json=excessPatientSet,proto3" json:"excess_patient_set,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -1449,12 +1480,27 @@ func (x *ShardRecord) GetRecentEnrollments() []*RecentEnrollment {
 	return nil
 }
 
+func (x *ShardRecord) GetItemizedPatientSet() []byte {
+	if x != nil {
+		return x.ItemizedPatientSet
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetExcessPatientSet() []byte {
+	if x != nil {
+		return x.ExcessPatientSet
+	}
+	return nil
+}
+
 type RecentEnrollment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	EnrolledCount uint32                 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	RequestId             uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	EnrolledCount         uint32                 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
+	RaisedPriorSpendCount uint32                 `protobuf:"varint,10,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecentEnrollment) Reset() {
@@ -1497,6 +1543,13 @@ func (x *RecentEnrollment) GetRequestId() uint64 {
 func (x *RecentEnrollment) GetEnrolledCount() uint32 {
 	if x != nil {
 		return x.EnrolledCount
+	}
+	return 0
+}
+
+func (x *RecentEnrollment) GetRaisedPriorSpendCount() uint32 {
+	if x != nil {
+		return x.RaisedPriorSpendCount
 	}
 	return 0
 }
@@ -1739,6 +1792,132 @@ func (x *RecentChargeRecord) GetPatientSet() []byte {
 	return nil
 }
 
+// PriorSpendRecord is what each hospital has declared as one patient's prior spend.
+type PriorSpendRecord struct {
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	Declarations []*PriorSpendDeclaration `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// The value of an enrollment without merges_prior_spend, or zero.
+	UnattributedUnits uint64 `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
+	// Two values have differed, so all are added from then on.
+	Additive      bool `protobuf:"varint,3,opt,name=additive,proto3" json:"additive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PriorSpendRecord) Reset() {
+	*x = PriorSpendRecord{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriorSpendRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriorSpendRecord) ProtoMessage() {}
+
+func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
+func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PriorSpendRecord) GetDeclarations() []*PriorSpendDeclaration {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
+func (x *PriorSpendRecord) GetUnattributedUnits() uint64 {
+	if x != nil {
+		return x.UnattributedUnits
+	}
+	return 0
+}
+
+func (x *PriorSpendRecord) GetAdditive() bool {
+	if x != nil {
+		return x.Additive
+	}
+	return false
+}
+
+type PriorSpendDeclaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the operator.
+	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	// The hospital's highest value.
+	Units uint64 `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	// Its latest value is at a lower Rényi order than the patient's.
+	Unbounded     bool `protobuf:"varint,3,opt,name=unbounded,proto3" json:"unbounded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PriorSpendDeclaration) Reset() {
+	*x = PriorSpendDeclaration{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriorSpendDeclaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriorSpendDeclaration) ProtoMessage() {}
+
+func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
+func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PriorSpendDeclaration) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *PriorSpendDeclaration) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *PriorSpendDeclaration) GetUnbounded() bool {
+	if x != nil {
+		return x.Unbounded
+	}
+	return false
+}
+
 var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
@@ -1780,7 +1959,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"statistics\x12[\n" +
 	"\x14allowance_histograms\x18\n" +
 	" \x01(\v2(.pomona.v1.GetAllowanceHistogramResponseR\x13allowanceHistograms\x12K\n" +
-	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\xf0\x01\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\x9e\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -1788,7 +1967,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12/\n" +
-	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x81\x01\n" +
+	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12,\n" +
+	"\x12merges_prior_spend\x18\n" +
+	" \x01(\bR\x10mergesPriorSpend\"\x81\x01\n" +
 	"\x0fWithdrawConsent\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
@@ -1832,14 +2013,17 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\x97\x02\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\x84\x03\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fremaining_units\x18\x03 \x01(\x04R\x0eremainingUnits\x122\n" +
 	"\x05holds\x18\x04 \x03(\v2\x1c.pomona.state.v1.PatientHoldR\x05holds\x12+\n" +
 	"\x11consent_withdrawn\x18\x05 \x01(\bR\x10consentWithdrawn\x122\n" +
-	"\tstatement\x18\x06 \x01(\v2\x14.pomona.v1.StatementR\tstatement\"k\n" +
+	"\tstatement\x18\x06 \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
+	"\x18excess_prior_spend_units\x18\n" +
+	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\"k\n" +
 	"\vPatientHold\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1849,17 +2033,22 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fShardStatistics\x12#\n" +
 	"\rpatient_count\x18\x01 \x01(\x04R\fpatientCount\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x02 \x01(\x04R\tholdCount\"\x8e\x02\n" +
+	"hold_count\x18\x02 \x01(\x04R\tholdCount\"\xee\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rpatient_count\x18\x02 \x01(\rR\fpatientCount\x12-\n" +
 	"\bpolicies\x18\x03 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x122\n" +
 	"\x15withdrawn_patient_set\x18\x04 \x01(\fR\x13withdrawnPatientSet\x12P\n" +
-	"\x12recent_enrollments\x18\x05 \x03(\v2!.pomona.state.v1.RecentEnrollmentR\x11recentEnrollments\"X\n" +
+	"\x12recent_enrollments\x18\x05 \x03(\v2!.pomona.state.v1.RecentEnrollmentR\x11recentEnrollments\x120\n" +
+	"\x14itemized_patient_set\x18\n" +
+	" \x01(\fR\x12itemizedPatientSet\x12,\n" +
+	"\x12excess_patient_set\x18\v \x01(\fR\x10excessPatientSet\"\x91\x01\n" +
 	"\x10RecentEnrollment\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12%\n" +
-	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\"\xa9\x01\n" +
+	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\x127\n" +
+	"\x18raised_prior_spend_count\x18\n" +
+	" \x01(\rR\x15raisedPriorSpendCount\"\xa9\x01\n" +
 	"\x14DecisionCursorRecord\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12%\n" +
@@ -1878,7 +2067,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSetBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"patientSet\"\xa9\x01\n" +
+	"\x10PriorSpendRecord\x12J\n" +
+	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
+	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12\x1a\n" +
+	"\badditive\x18\x03 \x01(\bR\badditive\"g\n" +
+	"\x15PriorSpendDeclaration\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
+	"\tunbounded\x18\x03 \x01(\bR\tunboundedBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_shard_proto_rawDescOnce sync.Once
@@ -1892,7 +2089,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
@@ -1918,18 +2115,20 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*HospitalRecord)(nil),                   // 21: pomona.state.v1.HospitalRecord
 	(*ChargingStudyRecord)(nil),              // 22: pomona.state.v1.ChargingStudyRecord
 	(*RecentChargeRecord)(nil),               // 23: pomona.state.v1.RecentChargeRecord
-	(*v1.ListBudgetsRequest)(nil),            // 24: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 25: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 26: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 27: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 28: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 29: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 30: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 31: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 32: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 33: pomona.v1.ListAccessRecordsResponse
-	(*v1.Policy)(nil),                        // 34: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 35: pomona.v1.Statement
+	(*PriorSpendRecord)(nil),                 // 24: pomona.state.v1.PriorSpendRecord
+	(*PriorSpendDeclaration)(nil),            // 25: pomona.state.v1.PriorSpendDeclaration
+	(*v1.ListBudgetsRequest)(nil),            // 26: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 27: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 28: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 29: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 30: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 31: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 32: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 33: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 34: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 35: pomona.v1.ListAccessRecordsResponse
+	(*v1.Policy)(nil),                        // 36: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 37: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -1939,37 +2138,38 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
 	12, // 5: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
 	13, // 6: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	24, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	25, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	26, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	27, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
 	16, // 9: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	26, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	28, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
 	7,  // 11: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	27, // 12: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	28, // 13: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	29, // 14: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	29, // 12: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	30, // 13: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	31, // 14: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
 	14, // 15: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	30, // 16: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	31, // 17: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	32, // 16: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	33, // 17: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
 	17, // 18: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	32, // 19: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	33, // 20: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	34, // 21: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	34, // 19: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	35, // 20: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	36, // 21: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
 	5,  // 22: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
 	5,  // 23: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
 	5,  // 24: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
 	8,  // 25: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
 	11, // 26: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	34, // 27: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	36, // 27: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
 	15, // 28: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	35, // 29: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	37, // 29: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
 	8,  // 30: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	34, // 31: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	36, // 31: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
 	19, // 32: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 33: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -2000,7 +2200,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,6 +55,9 @@ const (
 	// LedgerServiceCreatePolicyProcedure is the fully-qualified name of the LedgerService's
 	// CreatePolicy RPC.
 	LedgerServiceCreatePolicyProcedure = "/pomona.v1.LedgerService/CreatePolicy"
+	// LedgerServiceUpdatePolicyProcedure is the fully-qualified name of the LedgerService's
+	// UpdatePolicy RPC.
+	LedgerServiceUpdatePolicyProcedure = "/pomona.v1.LedgerService/UpdatePolicy"
 	// LedgerServiceListPoliciesProcedure is the fully-qualified name of the LedgerService's
 	// ListPolicies RPC.
 	LedgerServiceListPoliciesProcedure = "/pomona.v1.LedgerService/ListPolicies"
@@ -167,9 +170,12 @@ type LedgerServiceClient interface {
 	GetManifest(context.Context, *v1.GetManifestRequest) (*v1.GetManifestResponse, error)
 	// Makes a fully signed successor the deployment's manifest. Operator, hospital.
 	PublishManifest(context.Context, *v1.PublishManifestRequest) (*v1.PublishManifestResponse, error)
-	// Creates an immutable policy. Operator.
+	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
-	// Operator, auditor, hospital, researcher.
+	// Changes a policy's ceiling. Existing studies and reservations keep their
+	// share. Operator.
+	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
+	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Enrolls patients, or adds a hospital to those already enrolled. Operator,
 	// hospital.
@@ -188,7 +194,8 @@ type LedgerServiceClient interface {
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
 	// Opens a direct transaction, and holds its cost on each patient with room.
-	// Operator, hospital.
+	// The same request returns the first answer until the transaction ends, and
+	// is STALE afterwards. Operator, hospital.
 	ReserveBudget(context.Context, *v1.ReserveBudgetRequest) (*v1.ReserveBudgetResponse, error)
 	// Charges a direct transaction. After a commit, the same request returns the
 	// same outcome and another is a CONFLICT. After a release or expiry it is
@@ -303,6 +310,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceCreatePolicyProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("CreatePolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		updatePolicy: connect.NewClient[v1.UpdatePolicyRequest, v1.UpdatePolicyResponse](
+			httpClient,
+			baseURL+LedgerServiceUpdatePolicyProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdatePolicy")),
 			connect.WithClientOptions(opts...),
 		),
 		listPolicies: connect.NewClient[v1.ListPoliciesRequest, v1.ListPoliciesResponse](
@@ -510,6 +523,7 @@ type ledgerServiceClient struct {
 	getManifest           *connect.Client[v1.GetManifestRequest, v1.GetManifestResponse]
 	publishManifest       *connect.Client[v1.PublishManifestRequest, v1.PublishManifestResponse]
 	createPolicy          *connect.Client[v1.CreatePolicyRequest, v1.CreatePolicyResponse]
+	updatePolicy          *connect.Client[v1.UpdatePolicyRequest, v1.UpdatePolicyResponse]
 	listPolicies          *connect.Client[v1.ListPoliciesRequest, v1.ListPoliciesResponse]
 	enrollPatients        *connect.Client[v1.EnrollPatientsRequest, v1.EnrollPatientsResponse]
 	resolvePatients       *connect.Client[v1.ResolvePatientsRequest, v1.ResolvePatientsResponse]
@@ -610,6 +624,15 @@ func (c *ledgerServiceClient) PublishManifest(ctx context.Context, req *v1.Publi
 // CreatePolicy calls pomona.v1.LedgerService.CreatePolicy.
 func (c *ledgerServiceClient) CreatePolicy(ctx context.Context, req *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error) {
 	response, err := c.createPolicy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdatePolicy calls pomona.v1.LedgerService.UpdatePolicy.
+func (c *ledgerServiceClient) UpdatePolicy(ctx context.Context, req *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error) {
+	response, err := c.updatePolicy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -923,9 +946,12 @@ type LedgerServiceHandler interface {
 	GetManifest(context.Context, *v1.GetManifestRequest) (*v1.GetManifestResponse, error)
 	// Makes a fully signed successor the deployment's manifest. Operator, hospital.
 	PublishManifest(context.Context, *v1.PublishManifestRequest) (*v1.PublishManifestResponse, error)
-	// Creates an immutable policy. Operator.
+	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
-	// Operator, auditor, hospital, researcher.
+	// Changes a policy's ceiling. Existing studies and reservations keep their
+	// share. Operator.
+	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
+	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Enrolls patients, or adds a hospital to those already enrolled. Operator,
 	// hospital.
@@ -944,7 +970,8 @@ type LedgerServiceHandler interface {
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
 	// Opens a direct transaction, and holds its cost on each patient with room.
-	// Operator, hospital.
+	// The same request returns the first answer until the transaction ends, and
+	// is STALE afterwards. Operator, hospital.
 	ReserveBudget(context.Context, *v1.ReserveBudgetRequest) (*v1.ReserveBudgetResponse, error)
 	// Charges a direct transaction. After a commit, the same request returns the
 	// same outcome and another is a CONFLICT. After a release or expiry it is
@@ -1055,6 +1082,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceCreatePolicyProcedure,
 		svc.CreatePolicy,
 		connect.WithSchema(ledgerServiceMethods.ByName("CreatePolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdatePolicyHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdatePolicyProcedure,
+		svc.UpdatePolicy,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdatePolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListPoliciesHandler := connect.NewUnaryHandlerSimple(
@@ -1267,6 +1300,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePublishManifestHandler.ServeHTTP(w, r)
 		case LedgerServiceCreatePolicyProcedure:
 			ledgerServiceCreatePolicyHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdatePolicyProcedure:
+			ledgerServiceUpdatePolicyHandler.ServeHTTP(w, r)
 		case LedgerServiceListPoliciesProcedure:
 			ledgerServiceListPoliciesHandler.ServeHTTP(w, r)
 		case LedgerServiceEnrollPatientsProcedure:
@@ -1370,6 +1405,10 @@ func (UnimplementedLedgerServiceHandler) PublishManifest(context.Context, *v1.Pu
 
 func (UnimplementedLedgerServiceHandler) CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.CreatePolicy is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.UpdatePolicy is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error) {

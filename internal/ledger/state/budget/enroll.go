@@ -9,6 +9,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // maxRecentEnrollmentCount covers the retries of every import that can run at once.
@@ -21,7 +22,7 @@ type hospital struct {
 }
 
 // enroll adds the patients that are new, and adds the hospital to all of them.
-// A patient's first enrollment fixes the policy and the prior spend.
+// A patient's first enrollment fixes the policy. priorspend.go describes prior spend.
 func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 	digests, err := splitDigests(command.TokenDigests)
 	if err == nil {
@@ -35,56 +36,82 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 	shard.policies[policy.Id] = policy
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(digests))}
 	hasPriorSpend := len(command.PriorSpendUnits) > 0
+	var declarer *hospital
+	if command.MergesPriorSpend && hasPriorSpend {
+		declarer = modifyHospital(shard.declarers, command.Hospital)
+	}
 	for position, digest := range digests {
 		var priorSpendUnits uint64
 		if hasPriorSpend {
 			priorSpendUnits = command.PriorSpendUnits[position]
 		}
 		slot, found := shard.directory.findSlot(digest)
-		switch {
-		case !found:
+		if !found {
 			slot = shard.directory.add(digest)
 			shard.policyIDs = append(shard.policyIDs, uint8(policy.Id))
 			shard.priorSpendUnits = append(shard.priorSpendUnits, priorSpendUnits)
 			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
 			shard.dirtyPages[slot/pageSlotCount] = true
 			response.EnrolledCount++
-		case shard.policyIDs[slot] != uint8(policy.Id), hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits:
+		}
+		isConflict := shard.policyIDs[slot] != uint8(policy.Id)
+		if !command.MergesPriorSpend {
+			isConflict = isConflict || hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits
+		} else if priorSpendUnits > 0 {
+			// Rényi divergence never decreases with the order, so a value bounds the spend at its own order and below only.
+			isUnbounded := policy.Order < shard.policies[shard.policyIDs[slot]].Order
+			if isUnbounded {
+				response.UnboundedPositions = append(response.UnboundedPositions, uint32(position))
+			}
+			declared := shard.declarePriorSpend(declarer, slot, priorSpendUnits, isUnbounded)
+			if declared.isRaised {
+				response.RaisedPriorSpendCount++
+			}
+			isConflict = isConflict || declared.isBelowEarlier
+		}
+		if isConflict {
 			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
 		}
 		response.PatientIndexes[position] = patient.MakeIndex(shard.id, slot)
 	}
 
 	if command.Hospital != "" {
-		enrolling := shard.hospitals.Get(command.Hospital)
-		if enrolling == nil {
-			enrolling = &hospital{name: command.Hospital, patients: patient.NewSet()}
-		}
-		enrolling.patients.AddMany(response.PatientIndexes)
-		shard.hospitals.Set(enrolling.name, enrolling)
+		modifyHospital(shard.hospitals, command.Hospital).patients.AddMany(response.PatientIndexes)
 	}
-	response.EnrolledCount = shard.recordEnrolledCount(command.RequestId, response.EnrolledCount)
+	shard.recordEnrollmentCounts(command.RequestId, response)
 	return &statev1.ShardResult{Enrollment: response}
 }
 
-// recordEnrolledCount returns how many patients the request added: now, or when
-// it was first applied. The rest of a repeated enrollment's answer is the same
-// without any record.
-func (shard *Shard) recordEnrolledCount(requestID uint64, enrolledCount uint32) uint32 {
-	if requestID == 0 {
-		return enrolledCount
+// modifyHospital returns the row of a hospital, which it creates if necessary, and marks it for the next flush.
+func modifyHospital(table *statestore.Table[string, *hospital], name string) *hospital {
+	row := table.Get(name)
+	if row == nil {
+		row = &hospital{name: name, patients: patient.NewSet()}
 	}
-	if enrolledCount > 0 {
+	table.Set(name, row)
+	return row
+}
+
+// recordEnrollmentCounts remembers the counts of response, or restores those of
+// the request's first application. The rest of a repeated enrollment's answer is
+// the same without any record.
+func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse) {
+	if requestID == 0 {
+		return
+	}
+	if response.EnrolledCount > 0 || response.RaisedPriorSpendCount > 0 {
 		kept := shard.recentEnrollments[max(0, len(shard.recentEnrollments)+1-maxRecentEnrollmentCount):]
-		shard.recentEnrollments = append(kept, &statev1.RecentEnrollment{RequestId: requestID, EnrolledCount: enrolledCount})
-		return enrolledCount
+		shard.recentEnrollments = append(kept, &statev1.RecentEnrollment{
+			RequestId: requestID, EnrolledCount: response.EnrolledCount, RaisedPriorSpendCount: response.RaisedPriorSpendCount,
+		})
+		return
 	}
 	for _, recent := range shard.recentEnrollments {
 		if recent.RequestId == requestID {
-			return recent.EnrolledCount
+			response.EnrolledCount, response.RaisedPriorSpendCount = recent.EnrolledCount, recent.RaisedPriorSpendCount
+			return
 		}
 	}
-	return 0
 }
 
 func (shard *Shard) validateEnrollment(command *statev1.Enroll, digests []patient.Digest) error {

@@ -41,6 +41,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 	for _, held := range shard.holds.Select(func(candidate *hold) bool { return candidate.containsPatient(index) }) {
 		balance.Holds = append(balance.Holds, &statev1.PatientHold{Id: held.record.Id, HeldUnits: held.record.CostUnits[policyID], Study: held.record.Study})
 	}
+	balance.ExcessPriorSpendUnits, balance.PriorSpendUnbounded = shard.readExcess(index)
 	if query.IncludeStatement {
 		balance.Statement = shard.readStatement(index)
 	}

@@ -123,4 +123,5 @@ func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged 
 		}
 		shard.credit(uncharged.SelectBlock(firstIndex), &actualCosts)
 	}
+	shard.chargeExcess(ended.admitted)
 }

@@ -7,7 +7,7 @@
 //
 //	remaining = capacity - committed - held
 //
-// Reserve is the only operation that lowers it, and never below zero, so
+// Only Reserve and prior spend lower it, and never below zero, so
 // committed + held <= capacity after every command. A hold is one set of
 // patients with one cost per policy. No per-patient lock or record exists, and
 // a patient in every study costs no more than any other.
@@ -57,9 +57,14 @@ type Shard struct {
 	studies           *statestore.Table[string, *statev1.ChargingStudyRecord]
 	cursors           *statestore.Table[uint64, *decisionCursor]
 
-	// flushedPatientCount and dirtyPages locate the column pages that differ
-	// from the store.
+	// declarers has the patients whose prior spend each hospital has declared. itemized and withExcess are as in
+	// priorspend.go.
+	declarers            *statestore.Table[string, *hospital]
+	itemized, withExcess *patient.Set
+
+	// These three locate the column pages that differ from the store.
 	flushedPatientCount int
+	dirtyPatientPages   [patient.MaxSlotCount / pageSlotCount]bool
 	dirtyPages          [patient.MaxSlotCount / pageSlotCount]bool
 
 	// Commands reuse these buffers.

@@ -20,6 +20,8 @@ import (
 //	"p" page:8           per slot: digest:16, policy ID:1, prior spend:8
 //	"b" page:8           per slot: remaining units:8
 //	"o" hospital name    HospitalRecord
+//	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared
+//	"q" slot:8           PriorSpendRecord
 //	"h" hold key:8       Reserve, with the admitted patients as its set
 //	"c" decision group:8 DecisionCursorRecord
 //	"s" study name       ChargingStudyRecord
@@ -114,6 +116,17 @@ func (shard *Shard) load() (err error) {
 	if shard.hospitals, err = statestore.OpenTable(shard.store, hospitalCodec); err != nil {
 		return err
 	}
+	if shard.itemized, err = patient.DecodeSet(header.ItemizedPatientSet); err != nil {
+		return fmt.Errorf("decode the itemized patients: %w", err)
+	}
+	if shard.withExcess, err = patient.DecodeSet(header.ExcessPatientSet); err != nil {
+		return fmt.Errorf("decode the patients with excess prior spend: %w", err)
+	}
+	declarerCodec := hospitalCodec
+	declarerCodec.Prefix = 'd'
+	if shard.declarers, err = statestore.OpenTable(shard.store, declarerCodec); err != nil {
+		return err
+	}
 	if shard.holds, err = statestore.OpenTable(shard.store, holdCodec); err != nil {
 		return err
 	}
@@ -171,6 +184,8 @@ func (shard *Shard) FlushWithBuffer(buffer []byte) {
 		FormatVersion:       formatVersion,
 		PatientCount:        uint32(patientCount),
 		WithdrawnPatientSet: patient.EncodeSet(shard.withdrawn),
+		ItemizedPatientSet:  patient.EncodeSet(shard.itemized),
+		ExcessPatientSet:    patient.EncodeSet(shard.withExcess),
 		RecentEnrollments:   shard.recentEnrollments,
 	}
 	for _, policy := range shard.policies {
@@ -180,13 +195,14 @@ func (shard *Shard) FlushWithBuffer(buffer []byte) {
 	}
 	shard.store.Set([]byte(headerKey), statestore.Marshal(header))
 	shard.hospitals.Flush()
+	shard.declarers.Flush()
 	shard.holds.Flush()
 	shard.cursors.Flush()
 	shard.studies.Flush()
 
 	for firstSlot := 0; firstSlot < patientCount; firstSlot += pageSlotCount {
 		endSlot := min(firstSlot+pageSlotCount, patientCount)
-		if endSlot > shard.flushedPatientCount {
+		if endSlot > shard.flushedPatientCount || shard.dirtyPatientPages[firstSlot/pageSlotCount] {
 			shard.store.Set(makePageKey(patientPagePrefix, firstSlot), shard.encodePatientPage(firstSlot, endSlot))
 		}
 		if shard.dirtyPages[firstSlot/pageSlotCount] {
@@ -197,6 +213,7 @@ func (shard *Shard) FlushWithBuffer(buffer []byte) {
 	}
 	shard.flushedPatientCount = patientCount
 	clear(shard.dirtyPages[:])
+	clear(shard.dirtyPatientPages[:])
 }
 
 func (shard *Shard) encodePatientPage(firstSlot, endSlot int) []byte {

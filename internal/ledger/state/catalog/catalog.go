@@ -1,5 +1,5 @@
 // Package catalog is the state machine of the catalog group, which holds what
-// all ledger nodes share: the immutable policies, the placement of replicas on
+// all ledger nodes share: the policies, the placement of replicas on
 // nodes, and the order of manifests. Every node caches it, so no round waits for this group.
 //
 // api/pomona/state/v1/catalog.proto defines the commands and queries. The stored
@@ -8,7 +8,9 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -53,6 +56,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	}
 	if command.GetCreatePolicy() != nil {
 		return catalog.createPolicy(command.GetCreatePolicy())
+	}
+	if command.GetUpdatePolicy() != nil {
+		return catalog.updatePolicy(command.GetUpdatePolicy())
 	}
 	if command.GetRecordManifest() != nil {
 		return catalog.recordManifest(command.GetRecordManifest().Digests)
@@ -97,7 +103,10 @@ func (catalog *Catalog) createPolicy(command *statev1.CreatePolicy) []byte {
 			continue
 		}
 		if !proto.Equal(existing.Request, command.Request) {
-			return reject(apierror.Conflict, "policy %q already exists, with epsilon %v, delta %v and order %d", policy.Name, existing.Policy.Epsilon, existing.Policy.Delta, existing.Policy.Order)
+			return reject(apierror.Conflict,
+				"policy %q already exists, with epsilon %v, delta %v and order %d, and was created with max_allowance_share %v",
+				policy.Name, existing.Policy.Epsilon, existing.Policy.Delta, existing.Policy.Order,
+				cmp.Or(existing.Request.GetMaxAllowanceShare(), accounting.DefaultCeilingShare))
 		}
 		return catalog.listPolicies()
 	}
@@ -107,6 +116,24 @@ func (catalog *Catalog) createPolicy(command *statev1.CreatePolicy) []byte {
 	policy.Id = uint32(len(catalog.record.Policies))
 	catalog.record.Policies = append(catalog.record.Policies, command)
 	catalog.saveRecord()
+	return catalog.listPolicies()
+}
+
+func (catalog *Catalog) updatePolicy(command *statev1.UpdatePolicy) []byte {
+	const maxRecentCount = 256
+	record := catalog.record
+	id := slices.IndexFunc(record.Policies, func(created *statev1.CreatePolicy) bool {
+		return created.Policy.Name == command.Name
+	})
+	if id < 0 {
+		return reject(apierror.NotFound, "policy %.80q does not exist", command.Name)
+	}
+	if recentIDs := record.RecentPolicyRequestIds; !slices.Contains(recentIDs, command.RequestId) {
+		record.RecentPolicyRequestIds = append(recentIDs[max(0, len(recentIDs)+1-maxRecentCount):], command.RequestId)
+		record.Policies[id].Policy.MaxAllowanceShare = command.MaxAllowanceShare
+		record.Policies[id].Policy.UpdateCount++
+		catalog.saveRecord()
+	}
 	return catalog.listPolicies()
 }
 

@@ -83,11 +83,7 @@ func (group *Group) rejectEnded(named subject) *statev1.DecisionResult {
 	if record == nil {
 		return reject(apierror.NotFound, "%s does not exist", describeSubject(named))
 	}
-	explanation := describeEnum(record.Outcome.State)
-	if record.Outcome.Reason != "" {
-		explanation += ", because " + record.Outcome.Reason
-	}
-	result := reject(apierror.Stale, "%s has ended: %s", describeSubject(named), explanation)
+	result := reject(apierror.Stale, "%s", DescribeEnd(record.Outcome))
 	result.Outcome = record.Outcome
 	return result
 }

@@ -156,6 +156,7 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			AggregatorName:    lease.GetAggregatorName(),
 			AggregatorAddress: lease.GetAddress(),
 			SpentUnits:        study.SpentUnits,
+			CeilingShares:     study.Definition.CeilingShares,
 			ChargedSlot:       study.ChargedSlot,
 			AllowNoisyRounds:  study.Definition.AllowNoisyRounds,
 			NoiseCheck:        study.NoiseCheck,

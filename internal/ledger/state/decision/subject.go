@@ -72,6 +72,15 @@ func describeSubject(named subject) string {
 	return fmt.Sprintf("transaction %q", named.GetTransaction().GetKey())
 }
 
+// DescribeEnd says how and why a decided transaction ended.
+func DescribeEnd(outcome *pomonav1.Outcome) string {
+	text := describeSubject(outcome) + " has ended: " + describeEnum(outcome.State)
+	if outcome.Reason != "" {
+		text += ", because " + outcome.Reason
+	}
+	return text
+}
+
 // describeEnum turns OUTCOME_STATE_MODEL_RELEASED into "model released".
 func describeEnum(value fmt.Stringer) string {
 	_, name, _ := strings.Cut(value.String(), "_STATE_")

@@ -132,10 +132,11 @@ func (generator *Generator) visitStudies(ctx context.Context, parallelCount int,
 func (generator *Generator) CreatePolicies(ctx context.Context) error {
 	for class := range generator.Workload.AllowanceClasses {
 		response, err := generator.operator.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
-			Name:      formatPolicyName(class),
-			Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: generator.patients.GetCapacityUnits(class)},
-			Delta:     policyDelta,
-			Order:     workload.PolicyOrder,
+			MaxAllowanceShare: 1,
+			Name:              formatPolicyName(class),
+			Allowance:         &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: generator.patients.GetCapacityUnits(class)},
+			Delta:             policyDelta,
+			Order:             workload.PolicyOrder,
 		})
 		if err != nil {
 			return err

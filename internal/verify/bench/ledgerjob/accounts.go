@@ -64,7 +64,8 @@ func enrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 		return nil, err
 	}
 	if _, err := ledger.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
-		Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits}, Delta: 1e-6, Order: policyOrder,
+		MaxAllowanceShare: 1,
+		Name:              policyName, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits}, Delta: 1e-6, Order: policyOrder,
 	}); err != nil {
 		return nil, err
 	}

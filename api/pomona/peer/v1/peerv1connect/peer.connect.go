@@ -58,7 +58,7 @@ type PeerServiceClient interface {
 	ExecuteCalls(context.Context, *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error)
 	// Describes the node's replicas.
 	ListReplicas(context.Context, *v1.ListReplicasRequest) (*v1.ListReplicasResponse, error)
-	// Gives both nodes the longer of their policy lists.
+	// Gives both nodes the newer of their policy lists.
 	ExchangePolicies(context.Context, *v1.ExchangePoliciesRequest) (*v1.ExchangePoliciesResponse, error)
 	// Gives both nodes the newer of their manifests.
 	ExchangeManifest(context.Context, *v1.ExchangeManifestRequest) (*v1.ExchangeManifestResponse, error)
@@ -189,7 +189,7 @@ type PeerServiceHandler interface {
 	ExecuteCalls(context.Context, *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error)
 	// Describes the node's replicas.
 	ListReplicas(context.Context, *v1.ListReplicasRequest) (*v1.ListReplicasResponse, error)
-	// Gives both nodes the longer of their policy lists.
+	// Gives both nodes the newer of their policy lists.
 	ExchangePolicies(context.Context, *v1.ExchangePoliciesRequest) (*v1.ExchangePoliciesResponse, error)
 	// Gives both nodes the newer of their manifests.
 	ExchangeManifest(context.Context, *v1.ExchangeManifestRequest) (*v1.ExchangeManifestResponse, error)

@@ -1,0 +1,88 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+)
+
+// This file applies each policy's ceiling, max_allowance_share, to studies and direct transactions.
+
+// UpdatePolicy implements LedgerService.
+func (service *Service) UpdatePolicy(
+	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
+) (*pomonav1.UpdatePolicyResponse, error) {
+	share := request.MaxAllowanceShare
+	if err := cmp.Or(identity.ValidateName("name", request.Name), accounting.ValidateAllowanceShare(share)); err != nil {
+		return nil, asInvalidArgument(err)
+	}
+	policy, err := service.policies.UpdatePolicy(ctx, &statev1.UpdatePolicy{
+		Name: request.Name, MaxAllowanceShare: share, RequestId: cmp.Or(request.RequestId, rand.Uint64()),
+	})
+	return &pomonav1.UpdatePolicyResponse{Policy: policy}, err
+}
+
+// listCeilingShares returns the ceilings that a new study keeps, by policy ID.
+func (service *Service) listCeilingShares(ctx context.Context) (shares []float64, err error) {
+	response, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
+	for _, policy := range response.GetPolicies() {
+		shares = append(shares, policy.MaxAllowanceShare)
+	}
+	return shares, err
+}
+
+// computeSpendLimits returns the study's limit under each policy, or nil if it may spend every allowance in full.
+func (definition *studyDefinition) computeSpendLimits(policies []*pomonav1.Policy) []uint64 {
+	created := &pomonav1.Study{CeilingShares: definition.ceilingShares}
+	limitUnits, isLimited := make([]uint64, len(policies)), false
+	for id, policy := range policies {
+		share := definition.ComputeAllowedShare(policy, created)
+		limitUnits[id], isLimited = accounting.ComputeShareUnits(policy.CapacityUnits, share), isLimited || share < 1
+	}
+	if !isLimited {
+		return nil
+	}
+	return limitUnits
+}
+
+// applyCeilings zeroes a direct transaction's cost, which denies the patients, under each policy whose ceiling it
+// exceeds. It returns an error if that is every policy.
+func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
+	exceededCount := 0
+	for id, policy := range policies {
+		units, limitUnits := costUnits[id], accounting.ComputeShareUnits(policy.CapacityUnits, policy.MaxAllowanceShare)
+		if policy.MaxAllowanceShare == 1 || units <= limitUnits {
+			continue
+		}
+		costUnits[id] = 0
+		if exceededCount++; exceededCount == len(policies) {
+			return apierror.New(apierror.InvalidArgument, "mechanism exceeds the max_allowance_share of every policy: "+
+				"it costs %.6g under policy %q, whose max_allowance_share %v allows %.6g; "+
+				"raise noise_multiplier, or ask the operator to raise the ceiling",
+				accounting.RoundUpToRDP(units), policy.Name, policy.MaxAllowanceShare, accounting.RoundDownToRDP(limitUnits))
+		}
+	}
+	return nil
+}
+
+// omitCeiling returns the immutable part of policy, which is what a shard stores.
+func omitCeiling(policy *pomonav1.Policy) *pomonav1.Policy {
+	policy = proto.CloneOf(policy)
+	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare, policy.UpdateCount = 0, 0, 0
+	return policy
+}
+
+// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's, if it has one.
+func (service *Service) restoreCeiling(budget *pomonav1.GetBudgetResponse) {
+	if policies := service.policies.GetPolicies(); budget != nil && int(budget.Policy.GetId()) < len(policies) {
+		budget.Policy = policies[budget.Policy.GetId()]
+	}
+}

@@ -1,0 +1,158 @@
+package budget
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// Each hospital may declare what a patient has spent outside the ledger, and its highest value stands. While all
+// declarations agree, they describe one total. Once two differ, the ledger cannot know how they overlap, so it adds
+// them all.
+//
+// The priorSpendUnits column is the part of that total which is charged. It is less than the total if the allowance was
+// already spent or held, because the escrow invariant covers prior spend too. Such a patient has an excess and a
+// balance of zero, and whatever a hold returns is charged as prior spend at once.
+//
+// Most patients have a single value that is charged in full. The column and one bit for each declaring hospital
+// describe them. Only the others, the itemized patients, have a PriorSpendRecord, which is not kept in memory.
+const priorSpendPrefix = 'q'
+
+// declarationResult is the effect of one declaration of prior spend.
+type declarationResult struct {
+	// isRaised reports that the patient's total rose, and isBelowEarlier that the hospital had declared more.
+	isRaised, isBelowEarlier bool
+}
+
+// declarePriorSpend merges a positive value into the patient's prior spend.
+func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uint64, isUnbounded bool) declarationResult {
+	index := patient.MakeIndex(shard.id, slot)
+	defer declarer.patients.Add(index)
+	if chargedUnits := shard.priorSpendUnits[slot]; !isUnbounded && !shard.itemized.Contains(index) {
+		if chargedUnits == units {
+			return declarationResult{}
+		}
+		if chargedUnits == 0 && units <= shard.remainingUnits[slot] {
+			shard.chargePriorSpend(index, units)
+			return declarationResult{isRaised: true}
+		}
+	}
+
+	record := shard.readPriorSpend(index)
+	previousUnits, _ := sumPriorSpend(record)
+	isBelowEarlier := mergeDeclaration(record,
+		&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units, Unbounded: isUnbounded})
+	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
+	shard.itemized.Add(index)
+	totalUnits, _ := sumPriorSpend(record)
+	shard.chargePriorSpend(index, totalUnits)
+	return declarationResult{isRaised: totalUnits > previousUnits, isBelowEarlier: isBelowEarlier}
+}
+
+// mergeDeclaration reports whether record already has a higher value from the same hospital.
+func mergeDeclaration(record *statev1.PriorSpendRecord, latest *statev1.PriorSpendDeclaration) (isBelowEarlier bool) {
+	position := slices.IndexFunc(record.Declarations, func(earlier *statev1.PriorSpendDeclaration) bool {
+		return earlier.Hospital == latest.Hospital
+	})
+	switch {
+	case position >= 0:
+		earlierUnits := record.Declarations[position].Units
+		isBelowEarlier = latest.Units < earlierUnits
+		latest.Units = max(latest.Units, earlierUnits)
+		record.Declarations[position] = latest
+	case latest.Units == record.UnattributedUnits && !latest.Unbounded:
+		// This repeats the first enrollment, whose hospital is unknown.
+		return false
+	default:
+		record.Declarations = append(record.Declarations, latest)
+	}
+	differs := func(other *statev1.PriorSpendDeclaration) bool { return other.Units != latest.Units }
+	record.Additive = record.Additive || slices.ContainsFunc(record.Declarations, differs) ||
+		record.UnattributedUnits != 0 && record.UnattributedUnits != latest.Units
+	return isBelowEarlier
+}
+
+// sumPriorSpend saturates at math.MaxUint64, which is also the total of an unbounded spend.
+func sumPriorSpend(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbounded bool) {
+	totalUnits = record.UnattributedUnits
+	for _, declaration := range record.Declarations {
+		switch {
+		case declaration.Unbounded:
+			return math.MaxUint64, true
+		case record.Additive:
+			totalUnits += min(declaration.Units, math.MaxUint64-totalUnits)
+		default:
+			totalUnits = declaration.Units
+		}
+	}
+	return totalUnits, false
+}
+
+// chargePriorSpend sets the patient's charged prior spend to as much of totalUnits as the allowance covers.
+func (shard *Shard) chargePriorSpend(index patient.Index, totalUnits uint64) {
+	slot := patient.GetSlot(index)
+	availableUnits := shard.priorSpendUnits[slot] + shard.remainingUnits[slot]
+	shard.priorSpendUnits[slot] = min(totalUnits, availableUnits)
+	shard.remainingUnits[slot] = availableUnits - shard.priorSpendUnits[slot]
+	shard.dirtyPages[slot/pageSlotCount], shard.dirtyPatientPages[slot/pageSlotCount] = true, true
+	if totalUnits > availableUnits {
+		shard.withExcess.Add(index)
+	} else {
+		shard.withExcess.Remove(index)
+	}
+}
+
+// chargeExcess follows the refund of a hold on patients.
+func (shard *Shard) chargeExcess(patients patient.PackedSet) {
+	if shard.withExcess.IsEmpty() {
+		return
+	}
+	affected := patients.Unpack()
+	affected.And(shard.withExcess)
+	for _, index := range affected.ToArray() {
+		totalUnits, _ := sumPriorSpend(shard.readPriorSpend(index))
+		shard.chargePriorSpend(index, totalUnits)
+	}
+}
+
+// readExcess returns the part of the patient's prior spend that is not charged, or zero if the spend is unbounded.
+func (shard *Shard) readExcess(index patient.Index) (excessUnits uint64, isUnbounded bool) {
+	if !shard.withExcess.Contains(index) {
+		return 0, false
+	}
+	totalUnits, isUnbounded := sumPriorSpend(shard.readPriorSpend(index))
+	if isUnbounded {
+		return 0, true
+	}
+	return totalUnits - shard.priorSpendUnits[patient.GetSlot(index)], false
+}
+
+// readPriorSpend returns the stored record of an itemized patient, and derives that of any other.
+func (shard *Shard) readPriorSpend(index patient.Index) *statev1.PriorSpendRecord {
+	record := new(statev1.PriorSpendRecord)
+	if shard.itemized.Contains(index) {
+		if encoded, found := shard.store.Get(makePriorSpendKey(index)); !found || proto.Unmarshal(encoded, record) != nil {
+			panic(fmt.Sprintf("budget shard %d: the prior spend of index %d is missing or corrupt", shard.id, index))
+		}
+		return record
+	}
+	units := shard.priorSpendUnits[patient.GetSlot(index)]
+	for _, declarer := range shard.declarers.Select(func(row *hospital) bool { return row.patients.Contains(index) }) {
+		record.Declarations = append(record.Declarations,
+			&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units})
+	}
+	if len(record.Declarations) == 0 {
+		record.UnattributedUnits = units
+	}
+	return record
+}
+
+func makePriorSpendKey(index patient.Index) []byte {
+	return statestore.AppendIntegerKey([]byte{priorSpendPrefix}, uint64(patient.GetSlot(index)))
+}

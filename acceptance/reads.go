@@ -32,7 +32,7 @@ func hashWords[T uint32 | float32](words []T) string {
 // readFromNode reads models, budgets and audit heads at one node. Reads start at a fixed rate, so
 // a paused node has recent ones queued when it continues.
 func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
-	node, nodeName := run.operatorNodes[nodeIndex], run.cluster.servers[roleLedger][nodeIndex].name
+	node, nodeName := run.auditorNodes[nodeIndex], run.cluster.servers[roleLedger][nodeIndex].name
 	random, studyNames := run.newRandom(nodeName), slices.Sorted(maps.Keys(run.record.Studies))
 	var readers errgroup.Group
 	for sleepFor(ctx, 60*time.Millisecond) {
@@ -159,7 +159,7 @@ func (run *run) readAllBudgets(ctx context.Context) error {
 	readers.SetLimit(16)
 	for patient := range run.record.Patients {
 		readers.Go(func() error {
-			read, err := run.readBudget(ctx, run.operator, "operator", patient)
+			read, err := run.readBudget(ctx, run.auditor, "auditor", patient)
 			appendLocked(run, &run.record.FinalBudgets, read)
 			if read.Reserved > 0 {
 				return fmt.Errorf("patient %d has reserved_units %d", patient, read.Reserved)

@@ -35,7 +35,8 @@ type run struct {
 
 	operator      *client.Ledger
 	hospitals     []*client.Ledger
-	operatorNodes []pomonav1connect.LedgerServiceClient
+	auditor       *client.Ledger
+	auditorNodes  []pomonav1connect.LedgerServiceClient
 	hospitalNodes [][]pomonav1connect.LedgerServiceClient
 	// closers end the clients, which would otherwise restore manifest.json while its directory is deleted.
 	closers    []func()
@@ -161,11 +162,11 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 }
 
 func (run *run) connectClients() error {
-	names := []string{"admin"}
+	names := []string{"admin", "auditor"}
 	for index := range hospitalCount {
 		names = append(names, formatHospitalName(index))
 	}
-	for index, name := range names {
+	for _, name := range names {
 		config, err := client.LoadConfig(run.cluster.getPath(name + ".toml"))
 		if err != nil {
 			return err
@@ -176,9 +177,12 @@ func (run *run) connectClients() error {
 			return err
 		}
 		run.closers = append(run.closers, ledger.Close)
-		if index == 0 {
-			run.operator, run.operatorNodes = ledger, nodes
-		} else {
+		switch name {
+		case "admin":
+			run.operator = ledger
+		case "auditor":
+			run.auditor, run.auditorNodes = ledger, nodes
+		default:
 			run.hospitals, run.hospitalNodes = append(run.hospitals, ledger), append(run.hospitalNodes, nodes)
 		}
 	}
@@ -197,7 +201,7 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	for index := range 2 * hospitalCount {
 		workers.Go(func() { run.sendTransactions(loadCtx, index) })
 	}
-	for index := range run.operatorNodes {
+	for index := range run.auditorNodes {
 		workers.Go(func() { run.readFromNode(loadCtx, index) })
 	}
 	for name := range run.approvals {

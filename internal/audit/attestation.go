@@ -16,8 +16,19 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// formatVersion is the version of exported logs and of receipts.
-const formatVersion = 1
+const (
+	// formatVersion is the version of receipts, and of a group's complete log.
+	formatVersion = 1
+	// restrictedFormatVersion is the version of a group's log that omits restricted records.
+	restrictedFormatVersion = 2
+)
+
+func getFormatVersion(head *pomonav1.AuditHead) uint32 {
+	if head.RestrictedCount > 0 {
+		return restrictedFormatVersion
+	}
+	return formatVersion
+}
 
 // attestedMessage is an AuditHead or a Receipt.
 type attestedMessage interface {
@@ -54,9 +65,9 @@ func verifyAttestation(message attestedMessage, manifest *identity.Manifest) err
 	return nil
 }
 
-func checkFormatVersion(version uint32) error {
-	if version != formatVersion {
-		return fmt.Errorf("format_version is %d, and this release reads %d", version, formatVersion)
+func checkFormatVersion(version, expectedVersion uint32) error {
+	if version != expectedVersion {
+		return fmt.Errorf("format_version is %d, and this release reads %d", version, expectedVersion)
 	}
 	return nil
 }

@@ -91,10 +91,10 @@ func (ledger *fakeLedger) ListAuditRecords(_ context.Context, request *pomonav1.
 	return response, nil
 }
 
-// exportLines returns a head and four records, and then a head and three records.
-func (ledger *fakeLedger) exportLines() []string {
+// exportLines returns, for a new fakeLedger, a head and four records, and then a head and three records.
+func exportLines(t testing.TB, ledger audit.Ledger) []string {
 	var exported strings.Builder
-	testutil.RequireNoError(ledger.t, audit.FetchLog(context.Background(), ledger, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(&exported, line) }))
+	testutil.RequireNoError(t, audit.FetchLog(context.Background(), ledger, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(&exported, line) }))
 	return slices.Collect(strings.Lines(exported.String()))
 }
 
@@ -116,7 +116,7 @@ func expectErrorText(t *testing.T, err error, expectedText string) {
 
 func TestIntactCopyVerifiesWithEitherLineEnding(t *testing.T) {
 	ledger := newFakeLedger(t)
-	exported := strings.Join(ledger.exportLines(), "")
+	exported := strings.Join(exportLines(t, ledger), "")
 	expected := audit.Summary{RecordCount: 7, ChargedTransactionCount: 3, ChargedRoundCount: 2, ReleasedModelCount: 2}
 	for _, text := range []string{exported, strings.ReplaceAll(exported, "\n", "\r\n\r\n")} {
 		if _, summary, err := ledger.verifyLines([]string{text}); err != nil || summary != expected {
@@ -127,11 +127,11 @@ func TestIntactCopyVerifiesWithEitherLineEnding(t *testing.T) {
 
 func TestTamperedCopyFails(t *testing.T) {
 	ledger := newFakeLedger(t)
-	lines := ledger.exportLines()
+	lines := exportLines(t, ledger)
 	// A forger can recompute every hash, but cannot sign as a ledger node.
 	ledger.outcomesByGroup[1][0].ChargedCount, ledger.signer = 1, "hospital/hospital-0/admin"
 	ledger.outcomesByGroup[1] = append(ledger.outcomesByGroup[1], ledger.outcomesByGroup[1][0])
-	forged := ledger.exportLines()
+	forged := exportLines(t, ledger)
 	replaceText := func(index int, old, replacement string) []string {
 		return slices.Concat(lines[:index], []string{strings.Replace(lines[index], old, replacement, 1)}, lines[index+1:])
 	}
@@ -183,7 +183,7 @@ func TestOperatorCannotSignAnImpossibleHistory(t *testing.T) {
 
 func TestEarlierCopyExposesRewriteAndRollback(t *testing.T) {
 	ledger := newFakeLedger(t)
-	verifier, _, err := ledger.verifyLines(ledger.exportLines())
+	verifier, _, err := ledger.verifyLines(exportLines(t, ledger))
 	testutil.RequireNoError(t, err)
 	transactions := ledger.outcomesByGroup[1]
 	ledger.outcomesByGroup[1] = append(transactions, transactions[0])
@@ -220,7 +220,7 @@ func TestReceiptNeedsBothTheLedgerAndTheTrustees(t *testing.T) {
 // Each fuzzing process has its own keys, so the input is an edit of a valid log and receipt.
 func FuzzVerify(f *testing.F) {
 	ledger := newFakeLedger(f)
-	exported, receipt := strings.Join(ledger.exportLines(), ""), string(ledger.encodeReceipt(ledger.outcomesByGroup[0][1]))
+	exported, receipt := strings.Join(exportLines(f, ledger), ""), string(ledger.encodeReceipt(ledger.outcomesByGroup[0][1]))
 	_, expected, _ := ledger.verifyLines([]string{exported})
 	f.Add(uint16(20), uint16(3), `"record":{"outcome":{"state":6}}`)
 	f.Fuzz(func(t *testing.T, offset, removedLength uint16, inserted string) {

@@ -22,7 +22,7 @@ func TestRoundIsVerifiedByTheCommitteeOfItsTime(t *testing.T) {
 		for _, outcome := range ledger.outcomesByGroup[0] {
 			outcome.OpenTimeUnixMs = openTime.UnixMilli()
 		}
-		_, _, err := ledger.verifyLines(ledger.exportLines())
+		_, _, err := ledger.verifyLines(exportLines(t, ledger))
 		return err
 	}
 	testutil.RequireNoError(t, verifyWithOpenTime(changeTime.AddDate(0, 0, -100)))

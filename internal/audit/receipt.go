@@ -38,7 +38,7 @@ func VerifyReceipt(encoded []byte, manifest *identity.Manifest) (*pomonav1.Recei
 	if err := protojson.Unmarshal(encoded, receipt); err != nil {
 		return nil, fmt.Errorf("not a receipt: %w", err)
 	}
-	if err := checkFormatVersion(receipt.FormatVersion); err != nil {
+	if err := checkFormatVersion(receipt.FormatVersion, formatVersion); err != nil {
 		return nil, err
 	}
 	if err := verifyAttestation(receipt, manifest); err != nil {

@@ -41,18 +41,26 @@ func FetchLog(ctx context.Context, ledger Ledger, visit VisitFunc) error {
 
 func fetchGroup(ctx context.Context, ledger Ledger, group uint32, visit VisitFunc) (head *pomonav1.AuditHead, err error) {
 	for position := uint64(0); head == nil || position < head.RecordCount; {
-		page, err := ledger.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: position})
+		request := &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: position, SkipRestricted: true}
+		page, err := ledger.ListAuditRecords(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		if page.Head == nil || len(page.Records) == 0 && position < max(head.GetRecordCount(), page.Head.RecordCount) {
-			return nil, fmt.Errorf("the ledger returned no record at position %d", position)
+		if page.Head == nil {
+			return nil, fmt.Errorf("the ledger returned no head at position %d", position)
 		}
 		if head == nil {
-			head = page.Head
-			if err := visit(&pomonav1.AuditLine{FormatVersion: formatVersion, Content: &pomonav1.AuditLine_Head{Head: head}}); err != nil {
+			head, position = page.Head, min(page.Head.RestrictedCount, page.Head.RecordCount)
+			line := &pomonav1.AuditLine{FormatVersion: getFormatVersion(head), Content: &pomonav1.AuditLine_Head{Head: head}}
+			if err := visit(line); err != nil {
 				return nil, err
 			}
+		}
+		if count := page.Head.RestrictedCount; count > position {
+			return nil, fmt.Errorf("restricted_count rose to %d at position %d: repeat the command", count, position)
+		}
+		if len(page.Records) == 0 && position < head.RecordCount {
+			return nil, fmt.Errorf("the ledger returned no record at position %d", position)
 		}
 		for _, encoded := range page.Records[:min(uint64(len(page.Records)), head.RecordCount-position)] {
 			record, hash := new(pomonav1.AuditRecord), sha256.Sum256(encoded)

@@ -12,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -22,6 +23,8 @@ type Summary struct {
 	ChargedTransactionCount uint64 `json:"charged_transaction_count"`
 	ChargedRoundCount       uint64 `json:"charged_round_count"`
 	ReleasedModelCount      uint64 `json:"released_model_count"`
+	// RestrictedCount counts the records that only auditors read. The other counts omit them.
+	RestrictedCount uint64 `json:"restricted_count"`
 }
 
 // Verifier checks a log line by line, in memory proportional to its studies.
@@ -55,7 +58,8 @@ func VerifyCluster(ctx context.Context, ledger Ledger, manifest *identity.Manife
 func (verifier *Verifier) VerifyLine(line *pomonav1.AuditLine) error {
 	switch {
 	case line.GetHead() != nil:
-		return errors.Join(checkFormatVersion(line.FormatVersion), verifier.startGroup(line.GetHead()))
+		head := line.GetHead()
+		return errors.Join(checkFormatVersion(line.FormatVersion, getFormatVersion(head)), verifier.startGroup(head))
 	case line.GetRecord() == nil:
 		return errors.New("the line has neither a head nor a record")
 	case len(verifier.heads) == 0:
@@ -92,7 +96,9 @@ func (verifier *Verifier) startGroup(head *pomonav1.AuditHead) error {
 	if int(head.DecisionGroup) != len(verifier.heads) {
 		return fmt.Errorf("a decision group is missing, repeated or out of order: found %d, expected %d", head.DecisionGroup, len(verifier.heads))
 	}
-	verifier.heads, verifier.position, verifier.previousSHA256 = append(verifier.heads, head), 0, nil
+	verifier.heads = append(verifier.heads, head)
+	verifier.position, verifier.previousSHA256 = head.RestrictedCount, head.LastRestrictedSha256
+	verifier.summary.RestrictedCount += head.RestrictedCount
 	return nil
 }
 
@@ -116,6 +122,8 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 	attempt := outcome.GetAttempt()
 	latest := verifier.latestByStudy[attempt.GetStudy()]
 	isReleasePending := latest.GetState() == pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED
+	// A study's first unrestricted record may continue from restricted ones.
+	followsRestricted := attempt != nil && latest == nil && verifier.heads[len(verifier.heads)-1].RestrictedCount > 0
 	switch state := outcome.GetState(); state {
 	case pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED:
 		return nil
@@ -124,16 +132,20 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 			verifier.summary.ChargedTransactionCount++
 			return nil
 		}
-		if latestRound := latest.GetAttempt().GetRound(); attempt.Round != latestRound+1 || isReleasePending {
+		latestRound := latest.GetAttempt().GetRound()
+		if !followsRestricted && (attempt.Round != latestRound+1 || isReleasePending) {
 			return fmt.Errorf("round %d of study %q is charged after round %d in state %v", attempt.Round, attempt.Study, latestRound, latest.GetState())
 		}
-		openTime := time.UnixMilli(outcome.OpenTimeUnixMs)
-		if err := verifyCertificate(attempt, outcome.Certificate, verifier.manifest, openTime, openTime.Add(maxAttemptDuration)); err != nil {
+		if err := verifier.verifyRoundCertificate(outcome); err != nil {
 			return err
 		}
 		verifier.summary.ChargedRoundCount++
 	case pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED, pomonav1.OutcomeState_OUTCOME_STATE_FAILED:
-		if !isReleasePending || !proto.Equal(selectCharge(latest), selectCharge(outcome)) {
+		if followsRestricted {
+			if err := verifier.verifyRoundCertificate(outcome); err != nil {
+				return err
+			}
+		} else if !isReleasePending || !proto.Equal(selectCharge(latest), selectCharge(outcome)) {
 			return fmt.Errorf("round %d of study %q ends in state %v without a matching charge before it", attempt.GetRound(), attempt.GetStudy(), state)
 		}
 		if state == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
@@ -144,6 +156,12 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 	}
 	verifier.latestByStudy[attempt.Study] = outcome
 	return nil
+}
+
+func (verifier *Verifier) verifyRoundCertificate(outcome *pomonav1.Outcome) error {
+	openTime := time.UnixMilli(outcome.OpenTimeUnixMs)
+	endTime := openTime.Add(maxAttemptDuration)
+	return verifyCertificate(outcome.GetAttempt(), outcome.Certificate, verifier.manifest, openTime, endTime)
 }
 
 // selectCharge returns the fields that a round's commit fixes.
@@ -188,22 +206,48 @@ func (verifier *Verifier) Finish() (Summary, error) {
 
 // CompareWithCluster checks that the cluster still has the last record of each
 // verified group. Together with [VerifyCluster], that shows that the cluster's
-// log continues this one, and was neither rewritten nor rolled back.
+// log continues this one, and was neither rewritten nor rolled back. For a
+// record that is restricted to auditors, other callers rely on the ledger's answer.
 func (verifier *Verifier) CompareWithCluster(ctx context.Context, ledger Ledger) error {
 	for _, head := range verifier.heads {
 		if head.RecordCount == 0 {
 			continue
 		}
-		page, err := ledger.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: head.DecisionGroup, FirstPosition: head.RecordCount - 1, Limit: 1})
-		if err != nil {
+		if err := compareHead(ctx, ledger, head); err != nil {
 			return err
 		}
-		if len(page.Records) == 0 {
-			return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d", head.DecisionGroup, page.Head.GetRecordCount(), head.RecordCount)
+	}
+	return nil
+}
+
+func compareHead(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead) error {
+	group, lastPosition := head.DecisionGroup, head.RecordCount-1
+	request := &pomonav1.ListAuditRecordsRequest{
+		DecisionGroup: group, FirstPosition: lastPosition, Limit: 1, SkipRestricted: true,
+	}
+	page, err := ledger.ListAuditRecords(ctx, request)
+	if err != nil {
+		return err
+	}
+	var isEqual bool
+	switch {
+	case lastPosition < page.Head.GetRestrictedCount():
+		// The caller may not read the record, so the ledger compares the hashes.
+		request = proto.CloneOf(request)
+		request.FirstPosition, request.ExpectedPreviousSha256 = head.RecordCount, head.LastSha256
+		if _, err = ledger.ListAuditRecords(ctx, request); err != nil && apierror.GetReason(err) != apierror.Conflict {
+			return err
 		}
-		if hash := sha256.Sum256(page.Records[0]); !bytes.Equal(hash[:], head.LastSha256) {
-			return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", head.DecisionGroup, head.RecordCount-1)
-		}
+		isEqual = err == nil
+	case len(page.Records) == 0:
+		return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d",
+			group, page.Head.GetRecordCount(), head.RecordCount)
+	default:
+		hash := sha256.Sum256(page.Records[0])
+		isEqual = bytes.Equal(hash[:], head.LastSha256)
+	}
+	if !isEqual {
+		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, lastPosition)
 	}
 	return nil
 }

@@ -22,6 +22,16 @@ func requireArguments(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// allowArgument accepts the named positional argument, or none.
+func allowArgument(name string) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 {
+			return nil
+		}
+		return requireArguments(name)(command, arguments)
+	}
+}
+
 // tokenArgumentPattern captures a token in hex or base64, also one that lost or gained characters.
 var tokenArgumentPattern = regexp.MustCompile(`([[:xdigit:]]{40,})|(?:^|=)-*([\w+/-]{36,48}=|[\w+/-]{41,43})$`)
 

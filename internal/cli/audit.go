@@ -21,8 +21,9 @@ import (
 const maxReceiptBytes = 1 << 20
 
 func (app *application) newAuditCommand() *cobra.Command {
-	return newGroupCommand("audit", "Export and verify the log of all decisions, and models' receipts",
-		app.newAuditExportCommand(), app.newAuditVerifyCommand(), app.newReceiptCommand(), app.newVerifyReceiptCommand())
+	return newGroupCommand("audit", "Verify the log of all decisions and models' receipts, and read the access log",
+		app.newAuditExportCommand(), app.newAuditVerifyCommand(), app.newReceiptCommand(), app.newVerifyReceiptCommand(),
+		app.newAuditAccessCommand())
 }
 
 func (app *application) newAuditExportCommand() *cobra.Command {
@@ -52,12 +53,7 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 		Example: `  pomona audit verify
   pomona audit verify audit.jsonl --manifest manifest.json
   pomona audit verify audit.jsonl --live`,
-		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 0 {
-				return nil
-			}
-			return requireArguments("FILE")(command, arguments)
-		},
+		Args: allowArgument("FILE"),
 	}
 	verifyLog := func(ctx context.Context, session *session, arguments []string) error {
 		manifest, err := app.loadManifest(manifestPath)
@@ -121,6 +117,9 @@ func (app *application) printAuditSummary(conclusion string, summary audit.Summa
 	return app.printResult(summary, func(writer io.Writer) {
 		fmt.Fprintf(writer, "%s\nRecords:\t%d\nCharged rounds:\t%d\nReleased models:\t%d\nCharged transactions:\t%d\n",
 			conclusion, summary.RecordCount, summary.ChargedRoundCount, summary.ReleasedModelCount, summary.ChargedTransactionCount)
+		if summary.RestrictedCount > 0 {
+			fmt.Fprintf(writer, "Not verified:\t%d earlier records, which only auditors read\n", summary.RestrictedCount)
+		}
 	})
 }
 

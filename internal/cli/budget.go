@@ -44,6 +44,7 @@ type budgetResult struct {
 }
 
 type studySpendResult struct {
+	// Study and RoundCount are unset in the total of all studies, which callers other than auditors get.
 	Study      string     `json:"study"`
 	RoundCount uint64     `json:"round_count"`
 	Committed  renyiValue `json:"committed"`
@@ -56,8 +57,8 @@ func (app *application) newBudgetShowCommand() *cobra.Command {
 		Use:   "show TOKEN",
 		Short: "Print one patient's budget",
 		Long: `Print one patient's budget, as Rényi values at the order of the patient's policy, and the committed
-spend as epsilon at the policy's delta. The spend is also divided by study. Rényi values add up; epsilons
-do not.`,
+spend as epsilon at the policy's delta. The spend is also divided by purpose, and for an auditor by study.
+Rényi values add up; epsilons do not. The read is recorded in the access log.`,
 		Example: `  pomona budget show "$TOKEN" --json`,
 		Args:    requireArguments("TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
@@ -115,6 +116,10 @@ func (result budgetResult) printText(writer io.Writer) {
 		fmt.Fprintf(writer, "  direct transactions\t%s\n", result.DirectTransactions.formatAsSpend())
 	}
 	for _, spend := range result.Studies {
+		if spend.Study == "" {
+			fmt.Fprintf(writer, "  studies\t%s\n", spend.Committed.formatAsSpend())
+			continue
+		}
 		fmt.Fprintf(writer, "  study %s\t%s in %s (epsilon %s alone)\n", spend.Study, spend.Committed.formatAsSpend(), formatCount(spend.RoundCount, "round"), formatUpperBound(spend.Epsilon))
 	}
 	fmt.Fprintf(writer, "Reserved:\t%s\n", result.Reserved.formatAsSpend())

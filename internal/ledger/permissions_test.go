@@ -55,6 +55,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"ListModels":        "operator auditor hospital researcher",
 	"PinModel":          "operator researcher",
 	"ListAuditRecords":  "operator auditor hospital",
+	"ListAccessRecords": "auditor",
 	"GetReceipt":        "operator auditor hospital researcher",
 	"RenewLease":        "aggregator",
 	"OpenAttempt":       "aggregator",

@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x91\x1a\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xf1\x1a\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -60,7 +60,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"ListModels\x12\x1c.pomona.v1.ListModelsRequest\x1a\x1d.pomona.v1.ListModelsResponse\x12C\n" +
 	"\bPinModel\x12\x1a.pomona.v1.PinModelRequest\x1a\x1b.pomona.v1.PinModelResponse\x12[\n" +
-	"\x10ListAuditRecords\x12\".pomona.v1.ListAuditRecordsRequest\x1a#.pomona.v1.ListAuditRecordsResponse\x12I\n" +
+	"\x10ListAuditRecords\x12\".pomona.v1.ListAuditRecordsRequest\x1a#.pomona.v1.ListAuditRecordsResponse\x12^\n" +
+	"\x11ListAccessRecords\x12#.pomona.v1.ListAccessRecordsRequest\x1a$.pomona.v1.ListAccessRecordsResponse\x12I\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.pomona.v1.GetReceiptRequest\x1a\x1d.pomona.v1.GetReceiptResponse\x12I\n" +
 	"\n" +
@@ -106,56 +107,58 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*ListModelsRequest)(nil),             // 29: pomona.v1.ListModelsRequest
 	(*PinModelRequest)(nil),               // 30: pomona.v1.PinModelRequest
 	(*ListAuditRecordsRequest)(nil),       // 31: pomona.v1.ListAuditRecordsRequest
-	(*GetReceiptRequest)(nil),             // 32: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 33: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 34: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 35: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 36: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 37: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 38: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 39: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 40: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 41: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 42: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 43: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 44: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 45: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 46: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 47: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 48: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 49: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 50: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 51: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 52: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 53: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 54: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 55: pomona.v1.ListBudgetsResponse
-	(*GetAllowanceHistogramResponse)(nil), // 56: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 57: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 58: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 59: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 60: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 61: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 62: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 63: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 64: pomona.v1.GetStudyResponse
-	(*ListStudiesResponse)(nil),           // 65: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 66: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 67: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 68: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 69: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 70: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 71: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 72: pomona.v1.ListAuditRecordsResponse
-	(*GetReceiptResponse)(nil),            // 73: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 74: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 75: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 76: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 77: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 78: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 79: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 80: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 81: pomona.v1.FailRoundResponse
+	(*ListAccessRecordsRequest)(nil),      // 32: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 33: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 34: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 35: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 36: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 37: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 38: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 39: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 40: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 41: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 42: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 43: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 44: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 45: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 46: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 47: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 48: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 49: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 50: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 51: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 52: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 53: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 54: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetResponse)(nil),             // 55: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 56: pomona.v1.ListBudgetsResponse
+	(*GetAllowanceHistogramResponse)(nil), // 57: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 58: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 59: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 60: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 61: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 62: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 63: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 64: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 65: pomona.v1.GetStudyResponse
+	(*ListStudiesResponse)(nil),           // 66: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 67: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 68: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 69: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 70: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 71: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 72: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 73: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 74: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 75: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 76: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 77: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 78: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 79: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 80: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 81: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 82: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 83: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -190,58 +193,60 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	29, // 29: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
 	30, // 30: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
 	31, // 31: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	32, // 32: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	33, // 33: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	34, // 34: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	35, // 35: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	36, // 36: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	37, // 37: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	38, // 38: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	39, // 39: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	40, // 40: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	41, // 41: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	42, // 42: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	43, // 43: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	44, // 44: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	45, // 45: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	46, // 46: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	47, // 47: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	48, // 48: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	49, // 49: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	50, // 50: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	51, // 51: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	52, // 52: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	53, // 53: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	54, // 54: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	55, // 55: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	56, // 56: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	57, // 57: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	58, // 58: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	59, // 59: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	60, // 60: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	61, // 61: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	62, // 62: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	63, // 63: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	64, // 64: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	65, // 65: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	66, // 66: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	67, // 67: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	68, // 68: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	69, // 69: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	70, // 70: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	71, // 71: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	72, // 72: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	73, // 73: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	74, // 74: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	75, // 75: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	76, // 76: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	77, // 77: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	78, // 78: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	79, // 79: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	80, // 80: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	81, // 81: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	41, // [41:82] is the sub-list for method output_type
-	0,  // [0:41] is the sub-list for method input_type
+	32, // 32: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	33, // 33: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	34, // 34: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	35, // 35: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	36, // 36: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	37, // 37: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	38, // 38: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	39, // 39: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	40, // 40: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	41, // 41: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	42, // 42: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	43, // 43: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	44, // 44: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	45, // 45: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	46, // 46: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	47, // 47: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	48, // 48: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	49, // 49: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	50, // 50: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	51, // 51: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	52, // 52: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	53, // 53: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	54, // 54: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	55, // 55: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	56, // 56: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	57, // 57: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	58, // 58: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	59, // 59: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	60, // 60: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	61, // 61: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	62, // 62: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	63, // 63: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	64, // 64: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	65, // 65: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	66, // 66: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	67, // 67: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	68, // 68: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	69, // 69: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	70, // 70: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	71, // 71: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	72, // 72: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	73, // 73: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	74, // 74: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	75, // 75: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	76, // 76: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	77, // 77: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	78, // 78: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	79, // 79: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	80, // 80: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	81, // 81: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	82, // 82: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	83, // 83: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	42, // [42:84] is the sub-list for method output_type
+	0,  // [0:42] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -252,6 +257,7 @@ func file_pomona_v1_ledger_proto_init() {
 	if File_pomona_v1_ledger_proto != nil {
 		return
 	}
+	file_pomona_v1_access_proto_init()
 	file_pomona_v1_audit_proto_init()
 	file_pomona_v1_budget_proto_init()
 	file_pomona_v1_health_proto_init()

@@ -50,14 +50,14 @@ func (part shardTokens) visitBatches(visit func(batch shardTokens) error) error 
 
 // EnrollTokens enrolls on all shards in parallel. priorSpendUnits is empty or has
 // one value for each token. After an error, some patients may be enrolled.
-func (coordinator *Coordinator) EnrollTokens(ctx context.Context, requestID uint64, hospital string, policy *pomonav1.Policy, tokens []patient.Token, priorSpendUnits []uint64) (*pomonav1.EnrollPatientsResponse, error) {
+func (coordinator *Coordinator) EnrollTokens(ctx context.Context, caller *statev1.Caller, requestID uint64, hospital string, policy *pomonav1.Policy, tokens []patient.Token, priorSpendUnits []uint64) (*pomonav1.EnrollPatientsResponse, error) {
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(tokens))}
 	parts := coordinator.splitTokens(tokens)
 	errs := make([]error, len(parts))
 	var mutex sync.Mutex // guards the counts and positions of response
 	runInParallel(len(parts), func(index int) {
 		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
-			enroll := &statev1.Enroll{Hospital: hospital, Policy: policy, TokenDigests: batch.digests, RequestId: requestID + uint64(batch.positions[0])}
+			enroll := &statev1.Enroll{Caller: caller, Hospital: hospital, Policy: policy, TokenDigests: batch.digests, RequestId: requestID + uint64(batch.positions[0])}
 			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
 				for _, position := range batch.positions {
 					enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, priorSpendUnits[position])

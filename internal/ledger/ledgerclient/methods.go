@@ -208,6 +208,13 @@ func (client *Client) PinModel(ctx context.Context, request *pomonav1.PinModelRe
 	return callLedger(ctx, client, stub.PinModel, request, smallCall)
 }
 
+// ListAccessRecords calls LedgerService.ListAccessRecords.
+func (client *Client) ListAccessRecords(
+	ctx context.Context, request *pomonav1.ListAccessRecordsRequest,
+) (*pomonav1.ListAccessRecordsResponse, error) {
+	return callLedger(ctx, client, stub.ListAccessRecords, request, largeCall)
+}
+
 // ListAuditRecords calls LedgerService.ListAuditRecords.
 func (client *Client) ListAuditRecords(ctx context.Context, request *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
 	return callLedger(ctx, client, stub.ListAuditRecords, request, largeCall)

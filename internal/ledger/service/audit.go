@@ -18,8 +18,17 @@ func (service *Service) ListAuditRecords(ctx context.Context, request *pomonav1.
 	if err := checkIndex("decision_group", request.DecisionGroup, service.layout.DecisionGroupCount); err != nil {
 		return nil, err
 	}
-	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAuditRecords{ListAuditRecords: request}}
-	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), sharding.MakeDecisionGroupID(request.DecisionGroup), query)
+	group := sharding.MakeDecisionGroupID(request.DecisionGroup)
+	if err := service.ensureSaltKey(ctx, group); err != nil {
+		return nil, err
+	}
+	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListUnrestrictedRecords{
+		ListUnrestrictedRecords: &statev1.ListUnrestrictedRecords{Request: request},
+	}}
+	if hasRole(ctx, auditor) {
+		query.Operation = &statev1.DecisionQuery_ListAuditRecords{ListAuditRecords: request}
+	}
+	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), group, query)
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (service *Service) EnrollPatients(ctx context.Context, request *pomonav1.En
 			return nil, apierror.New(apierror.InvalidArgument, "prior_spend_units[%d] is %d, expected at most capacity_units %d of policy %q", position, units, policy.CapacityUnits, policy.Name)
 		}
 	}
-	return service.coordinator.EnrollTokens(ctx, cmp.Or(request.RequestId, rand.Uint64()), hospitalName, policy, tokens, request.PriorSpendUnits)
+	return service.coordinator.EnrollTokens(ctx, describeCaller(ctx), cmp.Or(request.RequestId, rand.Uint64()), hospitalName, policy, tokens, request.PriorSpendUnits)
 }
 
 // ResolvePatients implements LedgerService.
@@ -100,7 +100,7 @@ func (service *Service) WithdrawConsent(ctx context.Context, request *pomonav1.W
 		return nil, err
 	}
 	digest := token.GetDigest()
-	withdrawal := &statev1.WithdrawConsent{Hospital: getHospital(ctx), TokenDigest: digest[:]}
+	withdrawal := &statev1.WithdrawConsent{Hospital: getHospital(ctx), TokenDigest: digest[:], Caller: describeCaller(ctx)}
 	_, err = service.router.ProposeToShard(ctx, digest.GetShard(service.layout.ShardCount), &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawConsent{WithdrawConsent: withdrawal}})
 	return &pomonav1.WithdrawConsentResponse{}, err
 }
@@ -111,7 +111,7 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 	if err != nil {
 		return nil, err
 	}
-	response, err := service.coordinator.ReadBudget(ctx, getHospital(ctx), token, request.IncludeStatement)
+	response, err := service.readBudget(ctx, token, request.IncludeStatement)
 	service.restoreCeiling(response)
 	return response, err
 }

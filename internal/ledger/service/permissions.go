@@ -67,6 +67,8 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceListAuditRecordsProcedure: {operator, auditor, hospital},
 		pomonav1connect.LedgerServiceGetReceiptProcedure:       {operator, auditor, hospital, researcher},
 
+		pomonav1connect.LedgerServiceListAccessRecordsProcedure: {auditor},
+
 		pomonav1connect.LedgerServiceRenewLeaseProcedure:        {aggregator},
 		pomonav1connect.LedgerServiceOpenAttemptProcedure:       {aggregator},
 		pomonav1connect.LedgerServiceReserveAttemptProcedure:    {aggregator},
@@ -106,8 +108,13 @@ func (definition *studyDefinition) redactModel(ctx context.Context, model *pomon
 }
 
 // redactOutcome lists what a researcher may see, so that a new field is hidden by default.
+// It may modify outcome.
 func (definition *studyDefinition) redactOutcome(ctx context.Context, outcome *pomonav1.Outcome) *pomonav1.Outcome {
 	definition.redactEvaluation(ctx, outcome.GetEvaluation())
+	if !hasRole(ctx, auditor) {
+		// The digest has no salt if its audit record is restricted.
+		outcome.ChargesSha256 = nil
+	}
 	if !hasRole(ctx, researcher) {
 		return outcome
 	}

@@ -81,6 +81,9 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 	if err != nil {
 		return nil, err
 	}
+	if err := service.ensureSaltKey(ctx, study.group); err != nil {
+		return nil, err
+	}
 	now := time.Now()
 	open := &statev1.OpenAttempt{
 		Request: &statev1.AttemptOpening{

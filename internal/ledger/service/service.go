@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
@@ -41,6 +43,8 @@ type Service struct {
 	coordinator *coordinator.Coordinator
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
+	// hasSaltKey is indexed by decision group, and is true once the group is known to have its key.
+	hasSaltKey [budget.MaxDecisionGroupCount]atomic.Bool
 	// aggregatorClient carries the health probes.
 	aggregatorClient *http.Client
 	readiness        readinessCache

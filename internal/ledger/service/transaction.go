@@ -78,6 +78,9 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 			return nil, err
 		}
 	}
+	if err := service.ensureSaltKey(ctx, group); err != nil {
+		return nil, err
+	}
 	opened, err := service.router.ProposeDecision(ctx, group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: &statev1.OpenTransaction{
 		Id:             id,
 		RequestDigest:  hashRequest(request),
@@ -85,6 +88,7 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 		Shards:         shards,
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),
+		Actor:          getActor(ctx),
 	}}})
 	if err != nil {
 		return nil, err
@@ -139,6 +143,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 		return nil, err
 	}
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
+	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	outcome, err := service.proposeCommit(ctx, group, &coordinator.Staging{}, commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
 }
@@ -185,6 +190,7 @@ func (service *Service) ReleaseBudget(ctx context.Context, request *pomonav1.Rel
 		return nil, err
 	}
 	abort := &statev1.Abort{Subject: decision.MakeTransactionSubject(id), Reason: "its owner released it"}
+	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	result, err := service.router.ProposeDecision(ctx, group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
 	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, err
 }

@@ -123,6 +123,9 @@ const (
 	// LedgerServiceListAuditRecordsProcedure is the fully-qualified name of the LedgerService's
 	// ListAuditRecords RPC.
 	LedgerServiceListAuditRecordsProcedure = "/pomona.v1.LedgerService/ListAuditRecords"
+	// LedgerServiceListAccessRecordsProcedure is the fully-qualified name of the LedgerService's
+	// ListAccessRecords RPC.
+	LedgerServiceListAccessRecordsProcedure = "/pomona.v1.LedgerService/ListAccessRecords"
 	// LedgerServiceGetReceiptProcedure is the fully-qualified name of the LedgerService's GetReceipt
 	// RPC.
 	LedgerServiceGetReceiptProcedure = "/pomona.v1.LedgerService/GetReceipt"
@@ -231,6 +234,8 @@ type LedgerServiceClient interface {
 	PinModel(context.Context, *v1.PinModelRequest) (*v1.PinModelResponse, error)
 	// Reads part of a decision group's audit log. Operator, auditor, hospital.
 	ListAuditRecords(context.Context, *v1.ListAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
+	// Reads part of a group's access log. Auditor.
+	ListAccessRecords(context.Context, *v1.ListAccessRecordsRequest) (*v1.ListAccessRecordsResponse, error)
 	// Returns a model version's receipt. Operator, auditor, hospital, the
 	// researcher who owns the study.
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
@@ -456,6 +461,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("ListAuditRecords")),
 			connect.WithClientOptions(opts...),
 		),
+		listAccessRecords: connect.NewClient[v1.ListAccessRecordsRequest, v1.ListAccessRecordsResponse](
+			httpClient,
+			baseURL+LedgerServiceListAccessRecordsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListAccessRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		getReceipt: connect.NewClient[v1.GetReceiptRequest, v1.GetReceiptResponse](
 			httpClient,
 			baseURL+LedgerServiceGetReceiptProcedure,
@@ -547,6 +558,7 @@ type ledgerServiceClient struct {
 	listModels            *connect.Client[v1.ListModelsRequest, v1.ListModelsResponse]
 	pinModel              *connect.Client[v1.PinModelRequest, v1.PinModelResponse]
 	listAuditRecords      *connect.Client[v1.ListAuditRecordsRequest, v1.ListAuditRecordsResponse]
+	listAccessRecords     *connect.Client[v1.ListAccessRecordsRequest, v1.ListAccessRecordsResponse]
 	getReceipt            *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
 	renewLease            *connect.Client[v1.RenewLeaseRequest, v1.RenewLeaseResponse]
 	openAttempt           *connect.Client[v1.OpenAttemptRequest, v1.OpenAttemptResponse]
@@ -846,6 +858,15 @@ func (c *ledgerServiceClient) ListAuditRecords(ctx context.Context, req *v1.List
 	return nil, err
 }
 
+// ListAccessRecords calls pomona.v1.LedgerService.ListAccessRecords.
+func (c *ledgerServiceClient) ListAccessRecords(ctx context.Context, req *v1.ListAccessRecordsRequest) (*v1.ListAccessRecordsResponse, error) {
+	response, err := c.listAccessRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReceipt calls pomona.v1.LedgerService.GetReceipt.
 func (c *ledgerServiceClient) GetReceipt(ctx context.Context, req *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error) {
 	response, err := c.getReceipt.CallUnary(ctx, connect.NewRequest(req))
@@ -1007,6 +1028,8 @@ type LedgerServiceHandler interface {
 	PinModel(context.Context, *v1.PinModelRequest) (*v1.PinModelResponse, error)
 	// Reads part of a decision group's audit log. Operator, auditor, hospital.
 	ListAuditRecords(context.Context, *v1.ListAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
+	// Reads part of a group's access log. Auditor.
+	ListAccessRecords(context.Context, *v1.ListAccessRecordsRequest) (*v1.ListAccessRecordsResponse, error)
 	// Returns a model version's receipt. Operator, auditor, hospital, the
 	// researcher who owns the study.
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
@@ -1228,6 +1251,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("ListAuditRecords")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceListAccessRecordsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListAccessRecordsProcedure,
+		svc.ListAccessRecords,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListAccessRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetReceiptProcedure,
 		svc.GetReceipt,
@@ -1348,6 +1377,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePinModelHandler.ServeHTTP(w, r)
 		case LedgerServiceListAuditRecordsProcedure:
 			ledgerServiceListAuditRecordsHandler.ServeHTTP(w, r)
+		case LedgerServiceListAccessRecordsProcedure:
+			ledgerServiceListAccessRecordsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReceiptProcedure:
 			ledgerServiceGetReceiptHandler.ServeHTTP(w, r)
 		case LedgerServiceRenewLeaseProcedure:
@@ -1501,6 +1532,10 @@ func (UnimplementedLedgerServiceHandler) PinModel(context.Context, *v1.PinModelR
 
 func (UnimplementedLedgerServiceHandler) ListAuditRecords(context.Context, *v1.ListAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListAuditRecords is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListAccessRecords(context.Context, *v1.ListAccessRecordsRequest) (*v1.ListAccessRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListAccessRecords is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error) {

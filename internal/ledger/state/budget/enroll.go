@@ -79,6 +79,8 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 		modifyHospital(shard.hospitals, command.Hospital).patients.AddMany(response.PatientIndexes)
 	}
 	shard.recordEnrollmentCounts(command.RequestId, response)
+	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
+	shard.recordAccess(command.Caller, access, response.PatientIndexes...)
 	return &statev1.ShardResult{Enrollment: response}
 }
 
@@ -152,6 +154,7 @@ func (shard *Shard) withdrawConsent(command *statev1.WithdrawConsent) *statev1.S
 		return rejection
 	}
 	shard.withdrawn.Add(index)
+	shard.recordAccess(command.Caller, &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}, index)
 	return &statev1.ShardResult{}
 }
 

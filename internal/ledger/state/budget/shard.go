@@ -98,6 +98,8 @@ func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult 
 		return shard.reserve(operation.Reserve)
 	case *statev1.ShardCommand_Settle:
 		return shard.settle(operation.Settle)
+	case *statev1.ShardCommand_RecordStatementRead:
+		return shard.recordStatementRead(operation.RecordStatementRead)
 	default:
 		return reject(apierror.InvalidArgument, "shard command has no known operation")
 	}
@@ -124,6 +126,8 @@ func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
 		return shard.getAllowanceHistogram(operation.GetAllowanceHistogram)
 	case *statev1.ShardQuery_GetEnrollment:
 		return shard.getEnrollment(operation.GetEnrollment)
+	case *statev1.ShardQuery_ListAccessRecords:
+		return shard.listAccessRecords(operation.ListAccessRecords)
 	case *statev1.ShardQuery_GetStatistics:
 		return &statev1.ShardResult{Statistics: &statev1.ShardStatistics{
 			PatientCount: uint64(len(shard.remainingUnits)),

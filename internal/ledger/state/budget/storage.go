@@ -26,6 +26,7 @@ import (
 //	"c" decision group:8 DecisionCursorRecord
 //	"s" study name       ChargingStudyRecord
 //	"r", "t"             recent charges and totals by study; see statement.go
+//	"a"                  the access log; see access.go
 const (
 	formatVersion = 1
 

@@ -1,7 +1,6 @@
 package decision
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -116,6 +115,7 @@ func (group *Group) commit(command *statev1.Commit) *statev1.DecisionResult {
 		group.recordRoundCommit(group.studies.Get(outcome.GetAttempt().Study), round, costUnits)
 	}
 	group.decide(transaction, unchargedByShard, command.RequestDigest)
+	group.recordAccess(transaction, unchargedByShard, command)
 	return &statev1.DecisionResult{Outcome: outcome}
 }
 
@@ -125,7 +125,7 @@ func (group *Group) repeatCommit(command *statev1.Commit) *statev1.DecisionResul
 	if !IsCharged(record.GetOutcome().GetState()) {
 		return group.rejectEnded(command.Subject)
 	}
-	if !bytes.Equal(record.CommitDigest, command.RequestDigest) {
+	if !group.matchesDigest(command.Subject, record.CommitDigest, command.RequestDigest) {
 		return reject(apierror.Conflict, "%s was already committed with a different request", describeSubject(command.Subject))
 	}
 	return &statev1.DecisionResult{Outcome: record.Outcome}
@@ -194,6 +194,7 @@ func (group *Group) abort(command *statev1.Abort) *statev1.DecisionResult {
 	if transaction.Reservation != nil {
 		transaction.Outcome.Detail = command.Detail
 		group.endWithoutCharge(transaction, stateAborted, command.Reason)
+		group.recordAccess(transaction, nil, command)
 	}
 	return &statev1.DecisionResult{Outcome: transaction.Outcome}
 }
@@ -202,6 +203,7 @@ func (group *Group) expireTransactions() {
 	isExpired := func(transaction *statev1.TransactionRecord) bool { return transaction.DeadlineMs <= group.nowMs }
 	for _, transaction := range group.transactions.Select(isExpired) {
 		group.endWithoutCharge(transaction, stateExpired, "the deadline passed")
+		group.recordAccess(transaction, nil, nil)
 	}
 }
 
@@ -224,7 +226,8 @@ func (group *Group) decide(transaction *statev1.TransactionRecord, unchargedBySh
 		}
 		group.queues[shard].addDecision(decision)
 	}
-	group.appendHistory(&pomonav1.AuditRecord{Outcome: outcome, RequestDigest: transaction.RequestDigest, CommitDigest: commitDigest})
+	record := &pomonav1.AuditRecord{Outcome: outcome, RequestDigest: transaction.RequestDigest, CommitDigest: commitDigest}
+	group.appendHistory(group.saltDigests(record))
 	group.transactions.Delete(makeSubjectKey(outcome))
 	delete(group.undecided, reservation.Sequence)
 	for group.floorSequence < group.nextSequence && !group.isUndecided(group.floorSequence) {

@@ -59,6 +59,8 @@ type Group struct {
 
 	historyLength     uint64
 	historyHeadSHA256 []byte
+	// salt is nil until the first SetSaltKey. See salt.go.
+	salt *statev1.SaltRecord
 
 	studies     *statestore.Table[string, *statev1.StudyRecord]
 	leases      *statestore.Table[uint64, *statev1.LeaseRecord]
@@ -81,11 +83,13 @@ func isStorable(command *statev1.DecisionCommand) bool {
 		return !protocodec.HasUnknownFields(operation.StageChunk.Blob)
 	case *statev1.DecisionCommand_OpenTransaction:
 		id := operation.OpenTransaction.Id
-		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id)
+		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id) &&
+			utf8.ValidString(operation.OpenTransaction.Actor)
 	case *statev1.DecisionCommand_Admit:
 		return hasValidStrings(operation.Admit.Subject) && !slices.ContainsFunc(operation.Admit.Admitted, protocodec.HasUnknownFields)
 	case *statev1.DecisionCommand_Commit:
-		return hasValidStrings(operation.Commit.Subject) && operation.Commit.Round == nil
+		return hasValidStrings(operation.Commit.Subject) && operation.Commit.Round == nil &&
+			utf8.ValidString(operation.Commit.Actor)
 	default:
 		return false
 	}
@@ -108,6 +112,8 @@ func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionR
 		return group.openAttempt(operation.OpenAttempt)
 	case *statev1.DecisionCommand_Admit:
 		return group.admit(operation.Admit)
+	case *statev1.DecisionCommand_SetSaltKey:
+		return group.setSaltKey(operation.SetSaltKey)
 	case *statev1.DecisionCommand_Commit:
 		return group.commit(operation.Commit)
 	case *statev1.DecisionCommand_Abort:
@@ -161,7 +167,11 @@ func (group *Group) answer(query *statev1.DecisionQuery) *statev1.DecisionResult
 	case *statev1.DecisionQuery_GetCommittedRound:
 		return group.getCommittedRound(operation.GetCommittedRound)
 	case *statev1.DecisionQuery_ListAuditRecords:
-		return group.listAuditRecords(operation.ListAuditRecords)
+		return group.listAuditRecords(operation.ListAuditRecords, 0)
+	case *statev1.DecisionQuery_ListUnrestrictedRecords:
+		return group.listUnrestrictedRecords(operation.ListUnrestrictedRecords.Request)
+	case *statev1.DecisionQuery_ListAccessRecords:
+		return group.listAccessRecords(operation.ListAccessRecords)
 	case *statev1.DecisionQuery_GetReleaseRecord:
 		return group.getReleaseRecord(operation.GetReleaseRecord)
 	case *statev1.DecisionQuery_GetStatistics:

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -112,16 +113,40 @@ func (group *Group) listAttempts(query *pomonav1.ListAttemptsRequest) *statev1.D
 	return &statev1.DecisionResult{Attempts: response}
 }
 
-func (group *Group) listAuditRecords(query *pomonav1.ListAuditRecordsRequest) *statev1.DecisionResult {
-	response := &pomonav1.ListAuditRecordsResponse{
-		Head: &pomonav1.AuditHead{DecisionGroup: group.id, RecordCount: group.historyLength, LastSha256: group.historyHeadSHA256},
+// listAuditRecords omits the first restrictedCount records.
+func (group *Group) listAuditRecords(
+	query *pomonav1.ListAuditRecordsRequest, restrictedCount uint64,
+) *statev1.DecisionResult {
+	hasPrevious := query.FirstPosition > 0 && query.FirstPosition <= group.historyLength
+	if expected := query.ExpectedPreviousSha256; hasPrevious && len(expected) > 0 {
+		if position := query.FirstPosition - 1; !bytes.Equal(group.hashRecord(position), expected) {
+			return reject(apierror.Conflict, "expected_previous_sha256 is not the hash of record %d", position)
+		}
 	}
-	limit := clampLimit(query.Limit, maxListedRecordCount)
-	group.store.Scan(makeHistoryKey(query.FirstPosition), makeHistoryKey(max(query.FirstPosition, group.historyLength)), func(_, record []byte) bool {
+	head := &pomonav1.AuditHead{
+		DecisionGroup: group.id, RecordCount: group.historyLength, LastSha256: group.historyHeadSHA256,
+	}
+	if restrictedCount > 0 {
+		head.RestrictedCount, head.LastRestrictedSha256 = restrictedCount, group.hashRecord(restrictedCount-1)
+	}
+	response := &pomonav1.ListAuditRecordsResponse{Head: head}
+	first, limit := max(query.FirstPosition, restrictedCount), clampLimit(query.Limit, maxListedRecordCount)
+	group.store.Scan(makeHistoryKey(first), makeHistoryKey(max(first, group.historyLength)), func(_, record []byte) bool {
 		response.Records = append(response.Records, record)
 		return len(response.Records) < limit
 	})
+	if query.IncludeSalts {
+		for offset := range uint64(len(response.Records)) {
+			outcome := group.readHistory(makeHistoryKey(first + offset)).Outcome
+			response.Salts = append(response.Salts, group.deriveSalt(outcome))
+		}
+	}
 	return &statev1.DecisionResult{AuditRecords: response}
+}
+
+func (group *Group) hashRecord(position uint64) []byte {
+	hash := sha256.Sum256(group.mustGet(makeHistoryKey(position)))
+	return hash[:]
 }
 
 // getReleaseRecord looks only at the round's last attempt, because no attempt follows one that commits.

@@ -1,7 +1,6 @@
 package decision
 
 import (
-	"bytes"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -23,7 +22,7 @@ func (group *Group) openTransaction(command *statev1.OpenTransaction) *statev1.D
 		return reject(apierror.InvalidArgument, "key is empty")
 	}
 	if existing, found := group.findTransaction(named); found {
-		if !bytes.Equal(existing.RequestDigest, command.RequestDigest) {
+		if !group.matchesDigest(named, existing.RequestDigest, command.RequestDigest) {
 			return reject(apierror.Conflict, "key %q was already used with a different request", command.Id.Key)
 		}
 		return describeTransaction(existing)
@@ -37,11 +36,13 @@ func (group *Group) openTransaction(command *statev1.OpenTransaction) *statev1.D
 	if group.transactions.Len() >= MaxUndecidedCount {
 		return reject(apierror.Overloaded, "decision group %d has %d undecided transactions", group.id, group.transactions.Len())
 	}
-	return describeTransaction(group.addTransaction(&pomonav1.Outcome{
+	transaction := group.addTransaction(&pomonav1.Outcome{
 		Subject:        &pomonav1.Outcome_Transaction{Transaction: command.Id},
 		OpenTimeUnixMs: command.WallTimeUnixMs,
 		CostUnits:      command.CostUnits,
-	}, command.RequestDigest, command.Shards, command.TimeoutMs))
+	}, command.RequestDigest, command.Shards, command.TimeoutMs)
+	transaction.Actor = command.Actor
+	return describeTransaction(transaction)
 }
 
 // openAttempt starts the next attempt of a study's current round, and aborts

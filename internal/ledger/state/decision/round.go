@@ -139,7 +139,12 @@ func (group *Group) findPendingRound(attempt *pomonav1.AttemptID, finalState pom
 func (group *Group) endRound(study *statev1.StudyRecord, updateOutcome func(*pomonav1.Outcome)) *statev1.DecisionResult {
 	record := group.findHistory(MakeAttemptSubject(getLatestAttemptID(study)))
 	updateOutcome(record.Outcome)
+	isUnsalted := record.Position < group.salt.GetUnsaltedCount()
 	group.appendHistory(record)
+	if isUnsalted {
+		// The record repeats the digests of its commit.
+		group.restrictHistory()
+	}
 	group.deleteBlobs(getSealedSumBlobs(study.CommittedRound)...)
 
 	study.CommittedRound, study.LatestAttempt = nil, 0

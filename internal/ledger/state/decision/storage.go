@@ -23,6 +23,7 @@ import (
 //	"c" blob ID:8 chunk:4   the chunk's bytes
 //	"h" position:8          AuditRecord
 //	"i" subject key         the key of the subject's latest AuditRecord
+//	"a" sequence:8          TransactionAccessRecord
 const (
 	formatVersion = 1
 
@@ -31,6 +32,7 @@ const (
 	chunkPrefix        = 'c'
 	historyPrefix      = 'h'
 	subjectIndexPrefix = 'i'
+	accessPrefix       = 'a'
 )
 
 var (
@@ -74,7 +76,7 @@ func (group *Group) load() error {
 		return err
 	}
 
-	group.nowMs = header.NowMs
+	group.nowMs, group.salt = header.NowMs, header.Salt
 	group.historyLength, group.historyHeadSHA256 = header.HistoryLength, header.HistoryHeadSha256
 	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
 	for transaction := range group.transactions.IterateUnordered() {
@@ -126,6 +128,7 @@ func (group *Group) Flush() {
 		FormatVersion:     formatVersion,
 		NowMs:             group.nowMs,
 		NextSequence:      group.nextSequence,
+		Salt:              group.salt,
 		HistoryLength:     group.historyLength,
 		HistoryHeadSha256: group.historyHeadSHA256,
 	}

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+)
+
+// AccessLedger is the part of the LedgerService client that [FetchAccessLog] calls.
+type AccessLedger interface {
+	GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error)
+	ListAccessRecords(context.Context, *pomonav1.ListAccessRecordsRequest) (*pomonav1.ListAccessRecordsResponse, error)
+}
+
+// accessReader holds the unvisited records of one page of a group's access log.
+type accessReader struct {
+	group      sharding.GroupID
+	records    []*pomonav1.AccessRecord
+	cursor     []byte
+	isLastPage bool
+}
+
+// FetchAccessLog visits the access records of all groups, merged by time, with one
+// page of each group in memory. A nonempty token selects one patient's records.
+func FetchAccessLog(
+	ctx context.Context, ledger AccessLedger, token []byte, visit func(*pomonav1.AccessRecord) error,
+) error {
+	counts, err := ledger.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return err
+	}
+	layout := sharding.Layout{ShardCount: int(counts.ShardCount), DecisionGroupCount: int(counts.DecisionGroupCount)}
+	var readers []*accessReader
+	for _, group := range layout.ListGroups() {
+		if group != sharding.Catalog {
+			readers = append(readers, &accessReader{group: group})
+		}
+	}
+	for {
+		for _, reader := range readers {
+			if err := reader.fetchRecords(ctx, ledger, token); err != nil {
+				return fmt.Errorf("read the access log of %s: %w", reader.group, err)
+			}
+		}
+		readers = slices.DeleteFunc(readers, func(reader *accessReader) bool { return len(reader.records) == 0 })
+		if len(readers) == 0 {
+			return nil
+		}
+		oldest := slices.MinFunc(readers, func(first, second *accessReader) int {
+			return cmp.Compare(first.records[0].TimeUnixMs, second.records[0].TimeUnixMs)
+		})
+		if err := visit(oldest.records[0]); err != nil {
+			return err
+		}
+		oldest.records = oldest.records[1:]
+	}
+}
+
+// fetchRecords reads pages until the reader has a record or its log ends.
+func (reader *accessReader) fetchRecords(ctx context.Context, ledger AccessLedger, token []byte) error {
+	for len(reader.records) == 0 && !reader.isLastPage {
+		page, err := ledger.ListAccessRecords(ctx, &pomonav1.ListAccessRecordsRequest{
+			GroupKind:    reader.group.GetKind(),
+			GroupIndex:   reader.group.GetIndex(),
+			Cursor:       reader.cursor,
+			PatientToken: token,
+		})
+		if err != nil {
+			return err
+		}
+		reader.records, reader.cursor, reader.isLastPage = page.Records, page.NextCursor, len(page.NextCursor) == 0
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// accessTimeLayout is RFC 3339 with milliseconds, at a fixed width.
+const accessTimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+type accessResult struct {
+	Time           string          `json:"time"`
+	Kind           string          `json:"kind"`
+	Actor          string          `json:"actor"`
+	PatientIndexes []patient.Index `json:"patient_indexes"`
+	// Hospital is set for an enrollment, and the fields after it for a direct transaction.
+	Hospital                string          `json:"hospital,omitempty"`
+	Key                     string          `json:"key,omitempty"`
+	State                   string          `json:"state,omitempty"`
+	UnchargedPatientIndexes []patient.Index `json:"uncharged_patient_indexes,omitempty"`
+	EndActor                string          `json:"end_actor,omitempty"`
+	EndTime                 string          `json:"end_time,omitempty"`
+}
+
+func (app *application) newAuditAccessCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "access [TOKEN]",
+		Short: "Print who enrolled, withdrew, read or charged patients, for auditors",
+		Long: `Print each enrollment, withdrawal of consent, statement read and direct transaction with its actor and
+time, oldest first. TOKEN selects one patient's records. With --json, each record is one line, and lists
+its patients by index. Only an auditor may run this command.`,
+		Example: `  pomona audit access "$TOKEN"
+  pomona audit access --json > access.jsonl`,
+		Args: allowArgument("TOKEN"),
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
+			var token []byte
+			if len(arguments) == 1 {
+				if token, err = session.parseTokenArgument(arguments[0]); err != nil {
+					return err
+				}
+			}
+			writer := bufio.NewWriter(app.stdout)
+			err = audit.FetchAccessLog(ctx, session, token, func(record *pomonav1.AccessRecord) error {
+				result, err := newAccessResult(record)
+				if err != nil {
+					return err
+				}
+				if app.isJSON {
+					return json.NewEncoder(writer).Encode(result)
+				}
+				_, err = fmt.Fprintln(writer, result.formatLine())
+				return err
+			})
+			return cmp.Or(err, writer.Flush())
+		}),
+	}
+}
+
+func newAccessResult(record *pomonav1.AccessRecord) (accessResult, error) {
+	patients, patientsError := patient.DecodeSet(record.GetPatientSet())
+	uncharged, unchargedError := patient.DecodeSet(record.GetUnchargedPatientSet())
+	if err := cmp.Or(patientsError, unchargedError); err != nil {
+		return accessResult{}, fmt.Errorf("decode the patients of an access record: %w", err)
+	}
+	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(accessTimeLayout) }
+	result := accessResult{
+		Time:                    formatTime(record.GetTimeUnixMs()),
+		Kind:                    health.FormatEnum(record.GetKind(), "ACCESS_KIND_"),
+		Actor:                   record.GetActor(),
+		PatientIndexes:          patients.ToArray(),
+		Hospital:                record.GetHospital(),
+		UnchargedPatientIndexes: uncharged.ToArray(),
+	}
+	if outcome := record.GetTransaction(); outcome != nil {
+		result.Key, result.State = outcome.GetTransaction().GetKey(), formatOutcomeState(outcome.GetState())
+	}
+	if record.GetEndActor() != "" {
+		result.EndActor, result.EndTime = record.GetEndActor(), formatTime(record.GetEndTimeUnixMs())
+	}
+	return result, nil
+}
+
+func (result accessResult) formatLine() string {
+	// A transaction that was opened before the access log existed has only an EndActor.
+	actor, patientCount := cmp.Or(result.Actor, "unknown"), formatCount(len(result.PatientIndexes), "patient")
+	line := fmt.Sprintf("%s  %-18s  %s  %s", result.Time, result.Kind, actor, patientCount)
+	if result.Hospital != "" {
+		line += " for " + result.Hospital
+	}
+	if result.Key != "" {
+		line += fmt.Sprintf(", key %q, %s", result.Key, result.State)
+	}
+	if result.EndActor != "" {
+		line += fmt.Sprintf(" by %s at %s", result.EndActor, result.EndTime)
+	}
+	if unchargedCount := len(result.UnchargedPatientIndexes); unchargedCount > 0 {
+		line += fmt.Sprintf(", %d not charged", unchargedCount)
+	}
+	return line
+}

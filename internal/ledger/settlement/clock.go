@@ -21,7 +21,9 @@ const (
 	advanceInterval = 250 * time.Millisecond
 	// observeInterval bounds the time that a change of leader adds to a deadline.
 	observeInterval = 100 * time.Millisecond
-	proposalTimeout = 5 * time.Second
+	// maxDelayCorrection bounds the step of the clock at a change of leader, which must end no renewed lease.
+	maxDelayCorrection = time.Second
+	proposalTimeout    = 5 * time.Second
 )
 
 // Replica is this node's replica of one decision group. All fields are required.
@@ -40,6 +42,19 @@ type clockReading struct {
 	observedTime time.Time
 }
 
+// mergeReading returns later, with as early an observedTime as reading shows to be safe. A loaded log delivers
+// each value late, and a new leader that continued from the latest one alone would lose that delay for good.
+func (reading clockReading) mergeReading(later clockReading) clockReading {
+	if reading.observedTime.IsZero() || later.nowMs < reading.nowMs {
+		return later
+	}
+	elapsed := later.observedTime.Sub(reading.observedTime)
+	// The hundredth keeps a difference between the rates of two nodes' clocks from accumulating.
+	delay := elapsed - elapsed/100 - time.Duration(later.nowMs-reading.nowMs)*time.Millisecond
+	later.observedTime = later.observedTime.Add(-min(max(delay, 0), maxDelayCorrection))
+	return later
+}
+
 // Run does the leader's work whenever the replica leads, until ctx ends or the
 // replica stops.
 func (replica Replica) Run(ctx context.Context) {
@@ -54,7 +69,7 @@ func (replica Replica) Run(ctx context.Context) {
 		var nowMs uint64
 		isRecovered := replica.readState(func(group *decision.Group) { nowMs = group.GetNowMs() })
 		if isRecovered && (reading.observedTime.IsZero() || nowMs != reading.nowMs) {
-			reading = clockReading{nowMs, time.Now()}
+			reading = reading.mergeReading(clockReading{nowMs, time.Now()})
 		}
 		if isRecovered && leadership.IsLeader {
 			replica.leadUntil(ctx, changed, reading)
@@ -99,6 +114,6 @@ func (replica Replica) advanceClock(ctx context.Context, start clockReading) {
 func (replica Replica) proposeLocally(ctx context.Context, command *statev1.DecisionCommand) error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	_, err := replica.Host.Propose(ctx, uint32(replica.ID), statestore.Marshal(command))
+	_, err := replica.Host.ProposeUrgently(ctx, uint32(replica.ID), statestore.Marshal(command))
 	return err
 }

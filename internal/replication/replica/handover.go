@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,11 +12,16 @@ import (
 
 const (
 	// A leader hands over after slowTicks during which its latency is at least
-	// slowLatency and slowFactor times a follower's. The comparison is relative,
-	// so a group whose replicas are all slow keeps its leader.
+	// slowLatency and slowFactor times the recent peak of each voter of a quorum. The comparison
+	// is relative, so a group whose replicas are all slow keeps its leader.
 	slowLatency = 200 * time.Millisecond
 	slowFactor  = 3
 	slowTicks   = ticksPerSecond / 2
+	// A peak falls to 1/e in peakDecayTicks. Saturated disks stall in turn, so at any instant some
+	// follower is much faster than the leader, although none is over a few seconds.
+	peakDecayTicks = 10 * ticksPerSecond
+	// Successors whose latencies differ by less than latencyTolerance count as equal.
+	latencyTolerance = slowLatency / 8
 	// A preferred leader takes over after preferredTicks during which its
 	// latency is at most half of what would make it hand over again.
 	preferredTicks = 3 * ticksPerSecond
@@ -33,6 +39,8 @@ type handoverState struct {
 	preferredLeader uint64
 	// latency estimates how long this replica would take to commit as leader.
 	latency time.Duration
+	// peakLatencies maps a node ID to the decaying maximum of the latencies that it reported to this leader.
+	peakLatencies map[uint64]time.Duration
 	// slowTickCount and preferredTickCount count the consecutive ticks at which
 	// a transfer was warranted.
 	slowTickCount, preferredTickCount int64
@@ -92,7 +100,7 @@ func (replica *Replica) isHandingOver() bool { return replica.node.BasicStatus()
 // resetHandover starts a term as leader.
 func (replica *Replica) resetHandover() {
 	state := &replica.handover
-	state.slowTickCount, state.preferredTickCount = 0, 0
+	state.slowTickCount, state.preferredTickCount, state.peakLatencies = 0, 0, map[uint64]time.Duration{}
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
 }
 
@@ -126,18 +134,47 @@ func (replica *Replica) listCaughtUpMembers(memberType raft.ProgressType) []*pee
 	return members
 }
 
-// findSuccessor returns the caught-up voter with the lowest latency, or nil. A
-// voter that has just gone silent is left out: a transfer that cannot finish
-// would only delay this leader's check of its quorum.
+// listSuccessors returns the caught-up voters. A voter that has just gone silent is left
+// out: a transfer that cannot finish would only delay this leader's check of its quorum.
+func (replica *Replica) listSuccessors() []*peer {
+	return slices.DeleteFunc(replica.listCaughtUpMembers(raft.ProgressTypePeer), func(voter *peer) bool {
+		return voter.activeUntilTick-replica.tickCount <= electionTicks-slowTicks
+	})
+}
+
+// findSuccessor returns one of the successors with the lowest latency, or nil. The group's ID selects among
+// equals, so that a node's groups do not all move to the same follower.
 func (replica *Replica) findSuccessor() *peer {
-	var successor *peer
-	for _, voter := range replica.listCaughtUpMembers(raft.ProgressTypePeer) {
-		isResponding := voter.activeUntilTick-replica.tickCount > electionTicks-slowTicks
-		if isResponding && (successor == nil || voter.latency < successor.latency) {
-			successor = voter
+	successors := replica.listSuccessors()
+	if len(successors) == 0 {
+		return nil
+	}
+	fastest := slices.MinFunc(successors, func(left, right *peer) int { return cmp.Compare(left.latency, right.latency) })
+	successors = slices.DeleteFunc(successors, func(voter *peer) bool {
+		return voter.latency >= fastest.latency+latencyTolerance
+	})
+	return successors[uint32(replica.group)%uint32(len(successors))]
+}
+
+// updatePeakLatencies may be called only by a leader.
+func (replica *Replica) updatePeakLatencies() {
+	peaks := replica.handover.peakLatencies
+	for _, nodeID := range replica.getAppliedMembership().Voters {
+		if nodeID != replica.nodeID && replica.isActive(nodeID) {
+			peaks[nodeID] = max(replica.getPeer(nodeID).latency, peaks[nodeID]-peaks[nodeID]/time.Duration(peakDecayTicks))
 		}
 	}
-	return successor
+}
+
+// hasFasterQuorum reports whether successors could commit much faster without this leader.
+func (state *handoverState) hasFasterQuorum(successors []*peer, voterCount int) bool {
+	fasterCount := 0
+	for _, voter := range successors {
+		if isMuchSlower(state.latency, state.peakLatencies[voter.nodeID]) {
+			fasterCount++
+		}
+	}
+	return fasterCount > voterCount/2
 }
 
 func (replica *Replica) isCaughtUp(nodeID uint64, memberType raft.ProgressType) bool {
@@ -157,12 +194,10 @@ func (replica *Replica) tickHandover() {
 	if replica.tickCount%commitSampleTicks == 0 {
 		state.olderCommitIndex, state.newerCommitIndex = state.newerCommitIndex, replica.hardState.CommitIndex
 	}
-	var successor *peer
-	if state.latency >= slowLatency {
-		successor = replica.findSuccessor()
-	}
+	replica.updatePeakLatencies()
 	state.slowTickCount++
-	if successor == nil || !isMuchSlower(state.latency, successor.latency) {
+	if state.latency < slowLatency ||
+		!state.hasFasterQuorum(replica.listSuccessors(), len(replica.getAppliedMembership().Voters)) {
 		state.slowTickCount = 0
 	}
 	state.preferredTickCount++
@@ -172,6 +207,7 @@ func (replica *Replica) tickHandover() {
 	}
 	switch {
 	case state.slowTickCount >= state.applyBackoff(slowTicks) && !replica.isHandingOver():
+		successor := replica.findSuccessor()
 		replica.logger.Warn("leader is slow and hands over", "latency", state.latency, "successor", successor.nodeID)
 		replica.counters.SlowHandovers++
 		replica.startHandover(successor.nodeID)

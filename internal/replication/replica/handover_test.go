@@ -1,6 +1,12 @@
 package replica
 
-import "testing"
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 func TestHandoverBackoffDoublesFromTheThirdLeaderChange(t *testing.T) {
 	group := newScriptedGroup(t)
@@ -16,5 +22,71 @@ func TestHandoverBackoffDoublesFromTheThirdLeaderChange(t *testing.T) {
 	}
 	if factor := group.handover.applyBackoff(1); factor != 1 {
 		t.Errorf("factor is %d after %d ticks without a change, expected 1", factor, maxBackoffShift*leaderChangeTicks)
+	}
+}
+
+// newScriptedLeader returns a leader, and a function that ticks it while it and its followers have latencies.
+func newScriptedLeader(t *testing.T) (*scriptedGroup, func(tickCount int64, latencies ...time.Duration)) {
+	group := newScriptedGroup(t)
+	group.respond(nil, 2, 3)
+	group.respond(nil, 2, 3)
+	deliverFrom := func(nodeID uint64, messageType raftpb.MessageType) {
+		group.deliver(nodeID, &raftpb.Message{Type: messageType.Enum(), Term: new(group.hardState.Term), Index: new(uint64(2))})
+	}
+	deliverFrom(2, raftpb.MsgTimeoutNow)
+	deliverFrom(2, raftpb.MsgVoteResp)
+	return group, func(tickCount int64, latencies ...time.Duration) {
+		for range tickCount {
+			for _, nodeID := range []uint64{2, 3} {
+				deliverFrom(nodeID, raftpb.MsgAppResp)
+				deliverFrom(nodeID, raftpb.MsgHeartbeatResp)
+				group.getPeer(nodeID).appliedIndex, group.getPeer(nodeID).latency = 2, latencies[nodeID-1]
+			}
+			group.handover.latency = latencies[0]
+			group.tickHandover()
+		}
+	}
+}
+
+func TestLeaderStaysWhileAllDisksStallInTurn(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	for range 5 {
+		runTicks(2*ticksPerSecond, 0, time.Second, 0)
+		runTicks(2*ticksPerSecond, 0, 0, time.Second)
+		runTicks(2*ticksPerSecond, time.Second, 0, 0)
+	}
+	if group.counters.SlowHandovers != 0 {
+		t.Fatalf("SlowHandovers is %d while all disks are equally slow, expected 0", group.counters.SlowHandovers)
+	}
+	if runTicks(2*peakDecayTicks, time.Second, 0, 0); group.counters.SlowHandovers != 1 {
+		t.Errorf("SlowHandovers is %d once only the leader is slow, expected 1", group.counters.SlowHandovers)
+	}
+}
+
+func TestGroupsSpreadOverEquallyFastSuccessors(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	for latency, expectedCount := range map[time.Duration]int{2 * time.Millisecond: 2, slowLatency: 1} {
+		runTicks(1, 0, time.Millisecond, latency)
+		successorIDs := map[uint64]bool{}
+		for group.group = 0; group.group < 4; group.group++ {
+			successorIDs[group.findSuccessor().nodeID] = true
+		}
+		if group.group = 0; len(successorIDs) != expectedCount || !successorIDs[2] {
+			t.Errorf("successors are %v with node 3 at %v, expected %d with node 2", successorIDs, latency, expectedCount)
+		}
+	}
+}
+
+func TestBacklogRefusesNoUrgentCommand(t *testing.T) {
+	group, _ := newScriptedLeader(t)
+	group.limits.PendingBytes = 1
+	var errs []error
+	recordError := func(outcome Outcome) { errs = append(errs, outcome.Err) }
+	group.Propose(nil, recordError)
+	if group.ProposeUrgently(nil, recordError); len(errs) != 0 {
+		t.Errorf("errors are %v, expected both commands to be pending", errs)
+	}
+	if group.Propose(nil, recordError); !errors.Is(errors.Join(errs...), ErrOverloaded) {
+		t.Errorf("errors are %v, expected ErrOverloaded", errs)
 	}
 }

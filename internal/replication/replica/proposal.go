@@ -37,9 +37,10 @@ const (
 )
 
 type proposal struct {
-	kind    proposalKind
-	command []byte
-	done    func(Outcome)
+	kind     proposalKind
+	command  []byte
+	done     func(Outcome)
+	isUrgent bool
 }
 
 func (proposal proposal) getSize() uint64 {
@@ -66,6 +67,11 @@ func (replica *Replica) Propose(command []byte, done func(Outcome)) {
 	replica.enqueueProposal(proposal{kind: proposalCommand, command: command, done: done})
 }
 
+// ProposeUrgently is like Propose, but no backlog refuses command. The caller must bound the rate of such commands.
+func (replica *Replica) ProposeUrgently(command []byte, done func(Outcome)) {
+	replica.enqueueProposal(proposal{kind: proposalCommand, command: command, done: done, isUrgent: true})
+}
+
 // ProposeStateHash is like Propose, for an entry at which every replica hashes
 // its key space.
 func (replica *Replica) ProposeStateHash(done func(Outcome)) {
@@ -77,6 +83,8 @@ func (replica *Replica) enqueueProposal(proposal proposal) {
 	switch {
 	case !replica.isLeader():
 		proposal.done(Outcome{Err: replica.newNotLeaderError()})
+	case proposal.isUrgent:
+		queue.add(proposal)
 	case queue.pendingBytes > 0 && queue.pendingBytes+proposal.getSize() > replica.limits.PendingBytes:
 		proposal.done(Outcome{Err: fmt.Errorf("group %d has %d bytes of pending commands, and PendingBytes is %d: %w",
 			replica.group, queue.pendingBytes, replica.limits.PendingBytes, ErrOverloaded)})

@@ -11,6 +11,9 @@ import (
 // ErrStudyEnded means that the study is complete or stopped, and starts no further attempt.
 var ErrStudyEnded = agent.ErrStudyEnded
 
+// ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline. Nobody was charged.
+var ErrTrainerTooSlow = agent.ErrTrainerTooSlow
+
 // Agent is one training client. It is safe for concurrent use, and can take part in any number of
 // studies at once. Run at most one Agent for each client certificate.
 type Agent struct{ agent *agent.Agent }
@@ -50,8 +53,17 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 // If trainer fails or is late, the error is logged and the agent drops out of that attempt. If the
 // study's sampling rate is below 1 it uploads noise instead, because a dropout could reveal who was
 // sampled. Calls of trainer never overlap.
-func (agent *Agent) Run(ctx context.Context, approval Approval, patients []PatientIndex, trainer Trainer) error {
-	return agent.agent.Run(ctx, approval.Study, approval.SpecHash, patients, trainer.adaptToAgent)
+//
+// So that a late trainer spends no allowance, such a study begins with [Study.RehearseTraining]. Without
+// [WithRehearsal] that times one call of trainer with no patients, as round 0.
+//
+// Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last
+// round evaluates: it then returns nil after the training rounds.
+func (agent *Agent) Run(
+	ctx context.Context, approval Approval, patients []PatientIndex, trainer Trainer, options ...RunOption,
+) error {
+	collected := collectRunOptions(options)
+	return agent.agent.Run(ctx, approval.Study, approval.SpecHash, patients, trainer.adaptToAgent, collected)
 }
 
 func (trainer Trainer) adaptToAgent(ctx context.Context, model *Model, update *agent.Update) error {
@@ -79,6 +91,27 @@ type Study struct{ study *agent.Study }
 // GetSpec returns the approved specification, which the caller must not modify.
 func (study *Study) GetSpec() *pomonav1.StudySpec { return study.study.GetSpec() }
 
+// GetTrainingWindow returns the time that a trainer has if joining lasts until join_timeout, and if it
+// closes at once.
+func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
+	return study.study.GetTrainingWindow()
+}
+
+// SetTrainingTime declares how long the trainer needs, by a measurement that uses no patient's records
+// and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves that long. With a sampling
+// rate below 1, so does the Join of each later attempt that leaves less, and nobody is charged.
+func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
+	return study.study.SetTrainingTime(trainingTime)
+}
+
+// RehearseTraining calls rehearsal, which must do the trainer's work on synthetic records, and passes
+// its duration to SetTrainingTime. The model has synthetic weights, and the update is of round 0, with
+// the largest likely sample of patientCount patients. Their indexes count from 0, and identify nobody.
+// It fails unless rehearsal adds a finite gradient for each of them in time.
+func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
+	return study.study.RehearseTraining(ctx, patientCount, rehearsal.adaptToAgent)
+}
+
 // Connect creates the agent's daily key and opens its connections to the study's relay or aggregator,
 // so that neither uses up the first attempt's join window. It is optional, and makes one try.
 func (study *Study) Connect(ctx context.Context) error { return study.study.Connect(ctx) }
@@ -99,6 +132,10 @@ type Attempt struct{ attempt *agent.Attempt }
 
 // GetID returns the study, round and attempt number.
 func (attempt *Attempt) GetID() *pomonav1.AttemptID { return attempt.attempt.GetID() }
+
+// IsEvaluation reports whether the round releases metrics. Such a round refuses every call that takes
+// gradients or a trainer, and any other round refuses those that take an evaluation or an evaluator.
+func (attempt *Attempt) IsEvaluation() bool { return attempt.attempt.IsEvaluation() }
 
 // GetScheduledStart returns the start of the attempt's slot, which its retries share, by the
 // aggregator's clock. For a study without a period it is when the attempt opened.
@@ -130,4 +167,9 @@ func (attempt *Attempt) Join(ctx context.Context, patients []PatientIndex) (*Upd
 // rate below 1, a late trainer may still be running when it returns.
 func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []PatientIndex, trainer Trainer) error {
 	return attempt.attempt.ContributeUpdate(ctx, patients, trainer.adaptToAgent)
+}
+
+// ContributeEvaluation is ContributeUpdate for an evaluation round.
+func (attempt *Attempt) ContributeEvaluation(ctx context.Context, patients []PatientIndex, evaluator Trainer) error {
+	return attempt.attempt.ContributeEvaluation(ctx, patients, evaluator.adaptToAgent)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
 )
 
@@ -31,6 +32,27 @@ func (update *Update) AddGradient(patient PatientIndex, gradient []float32) erro
 	return update.update.AddGradient(patient, gradient)
 }
 
+// AddGradients calls computeGradient for each sampled patient, from GOMAXPROCS goroutines, and adds the
+// results. Each call has an equal share of the training window. A patient whose call fails, panics, is
+// late or returns the wrong length is left out, and counted in the log. So no patient's records can make
+// the trainer fail or miss its deadline. A late call is abandoned, and should return when its ctx ends.
+func (update *Update) AddGradients(
+	ctx context.Context, computeGradient func(ctx context.Context, patient PatientIndex) ([]float32, error),
+) error {
+	return update.update.AddGradients(ctx, computeGradient)
+}
+
+// EvaluationRow is the model's result on one record: a struct with the float32 fields Loss, Label and
+// Prediction. For the binary task, Label is 0 or 1 and Prediction is the probability of 1. For the
+// multiclass task both are class indexes. The regression task ignores them.
+type EvaluationRow = evaluation.Row
+
+// AddEvaluation adds the results on all of one sampled patient's records, in an evaluation round. No
+// value in rows is an error. A patient who is not sampled, or was already added, is one.
+func (update *Update) AddEvaluation(patient PatientIndex, rows []EvaluationRow) error {
+	return update.update.AddEvaluation(patient, rows)
+}
+
 // AddClippedSum adds the sum of the gradients of patientCount sampled patients. The caller must have
 // clipped each to the study's clip norm: the library can check only the norm of the sum.
 func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
@@ -49,6 +71,11 @@ func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patient
 // a trainer that has failed or not finished, without an error.
 func (update *Update) Train(ctx context.Context, model *Model, trainer Trainer) error {
 	return update.update.Train(ctx, model, trainer.adaptToAgent)
+}
+
+// Evaluate is Train for an evaluation round.
+func (update *Update) Evaluate(ctx context.Context, model *Model, evaluator Trainer) error {
+	return update.update.Evaluate(ctx, model, evaluator.adaptToAgent)
 }
 
 // Seal encodes the sum, adds this client's noise and masks the result. It succeeds at most once.

@@ -1,7 +1,6 @@
 package quantization
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"unsafe"
@@ -28,9 +27,10 @@ const (
 // rounded. The worst-case error of a float64 sum grows with the square of the
 // patient count, and the sensitivity would have to include it.
 type Accumulator struct {
-	clipNorm     float64
-	gradientSum  []int64 // has capacity for the count coordinate
-	patientCount int
+	clipNorm       float64
+	gradientSum    []int64 // has capacity for the count coordinate
+	patientCount   int
+	nonFiniteCount int
 }
 
 // NewAccumulator returns an empty accumulator, which can serve every round of a study.
@@ -44,24 +44,41 @@ func NewAccumulator(parameterCount int, clipNorm float64) (*Accumulator, error) 
 // Reset empties the accumulator and keeps its buffer.
 func (accumulator *Accumulator) Reset() {
 	clear(accumulator.gradientSum)
-	accumulator.patientCount = 0
+	accumulator.patientCount, accumulator.nonFiniteCount = 0, 0
 }
 
 // GetPatientCount returns the number of patients added. It reveals the sampling
 // coins, so it must not leave the client.
 func (accumulator *Accumulator) GetPatientCount() int { return accumulator.patientCount }
 
+// GetNonFiniteCount returns the number of patients whose gradient counted as zero.
+// It must not leave the hospital.
+func (accumulator *Accumulator) GetNonFiniteCount() int { return accumulator.nonFiniteCount }
+
 // AddGradient clips the gradient over all of one patient's records and adds it.
 // A gradient with a NaN or an infinity counts as zero, and the patient is still
 // counted. No error depends on the values in gradient.
 func (accumulator *Accumulator) AddGradient(gradient []float32) error {
-	if err := cmp.Or(accumulator.checkGradientLength(len(gradient)), accumulator.checkPatientCount(1)); err != nil {
+	if err := accumulator.checkGradientLength(len(gradient)); err != nil {
+		return err
+	}
+	return accumulator.AddGradientPrefix(gradient)
+}
+
+// AddGradientPrefix is AddGradient for a vector whose remaining coordinates are zero.
+func (accumulator *Accumulator) AddGradientPrefix(gradient []float32) error {
+	if len(gradient) > len(accumulator.gradientSum) {
+		return accumulator.checkGradientLength(len(gradient))
+	}
+	if err := accumulator.checkPatientCount(1); err != nil {
 		return err
 	}
 	accumulator.patientCount++
 	// The square of a finite float32 neither overflows nor underflows in float64.
 	if norm := kernel.ComputeNorm(gradient); norm <= math.MaxFloat64 {
-		kernel.AddTruncated(accumulator.gradientSum, gradient, fixedPointOne/max(norm, accumulator.clipNorm))
+		kernel.AddTruncated(accumulator.gradientSum[:len(gradient)], gradient, fixedPointOne/max(norm, accumulator.clipNorm))
+	} else {
+		accumulator.nonFiniteCount++
 	}
 	return nil
 }

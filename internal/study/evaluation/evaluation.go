@@ -85,13 +85,14 @@ func ValidateSpec(spec *pomonav1.StudySpec, parameterCount int) error {
 		return fmt.Errorf("evaluation.score_bin_count is %d, but applies only to the binary task", binCount)
 	case task == binaryTask && (binCount < MinScoreBinCount || binCount > MaxScoreBinCount):
 		return fmt.Errorf("evaluation.score_bin_count is %d, expected %d to %d", binCount, MinScoreBinCount, MaxScoreBinCount)
-	case countCoordinates(settings) > parameterCount:
-		return fmt.Errorf("evaluation with score_bin_count %d needs a model of at least %d parameters, but this one has %d", binCount, countCoordinates(settings), parameterCount)
+	case CountCoordinates(settings) > parameterCount:
+		return fmt.Errorf("evaluation with score_bin_count %d needs a model of at least %d parameters, but this one has %d", binCount, CountCoordinates(settings), parameterCount)
 	}
 	return nil
 }
 
-func countCoordinates(settings *pomonav1.EvaluationSpec) int {
+// CountCoordinates returns the length of a patient's vector without its trailing zeros.
+func CountCoordinates(settings *pomonav1.EvaluationSpec) int {
 	return firstBinCoordinate + 2*int(settings.GetScoreBinCount())
 }
 
@@ -109,13 +110,13 @@ type Row struct {
 	Label, Prediction float32
 }
 
-// EncodePatient writes the vector of one patient's rows to the start of vector, which has one value
-// for each parameter and is otherwise zero. No value in rows is an error: a loss of NaN counts as
+// EncodePatient writes the vector of one patient's rows to the start of vector, which has at least
+// CountCoordinates values. No value in rows is an error: a loss of NaN counts as
 // max_loss, and a label or prediction of NaN as incorrect and in no bin.
 func EncodePatient(vector []float32, spec *pomonav1.StudySpec, rows []Row) {
 	settings := spec.GetEvaluation()
 	binCount := int(settings.GetScoreBinCount())
-	sums := make([]float64, countCoordinates(settings))
+	sums := make([]float64, CountCoordinates(settings))
 	for _, row := range rows {
 		sums[countCoordinate]++
 		sums[lossCoordinate] += 2*clampToUnit(float64(row.Loss)/settings.GetMaxLoss()) - 1
@@ -153,7 +154,7 @@ func clampToUnit(value float64) float64 {
 // around each product forbids a fused multiply-add, so every aggregator computes the same bits.
 func DecodeMetrics(spec *pomonav1.StudySpec, sum quantization.Sum) *pomonav1.Evaluation {
 	settings := spec.GetEvaluation()
-	values := make([]float64, countCoordinates(settings))
+	values := make([]float64, CountCoordinates(settings))
 	for coordinate := range values {
 		values[coordinate] = 2 * sum.Gradient[coordinate] / spec.GetClipNorm()
 	}

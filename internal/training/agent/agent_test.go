@@ -288,7 +288,7 @@ func TestRunDropsOutAndEndsWithStudy(t *testing.T) {
 		fixture.setRecord(pomonav1.StudyState_STUDY_STATE_COMPLETE, "")
 		fixture.isLeaseLost.Store(true)
 		return errors.New("failed")
-	}))
+	}, RunOptions{}))
 	if callCount != 1 || len(fixture.uploads) != 0 {
 		t.Errorf("%d trainer calls and %d uploads, expected 1 and 0", callCount, len(fixture.uploads))
 	}

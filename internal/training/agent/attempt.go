@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type Study struct {
 	feed  *feed
 	// returned is the announcement that AwaitAttempt returned last.
 	returned atomic.Pointer[announcement]
+	// trainingTime is the time.Duration that SetTrainingTime declared.
+	trainingTime atomic.Int64
 }
 
 // GetSpec returns the approved specification, which the caller must not modify.
@@ -77,6 +80,7 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 			}
 		} else if study.returned.CompareAndSwap(previous, latest) {
 			attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: latest}
+			attempt.trainingTime = time.Duration(study.trainingTime.Load())
 			if latest.relay.isUsable() {
 				attempt.relay = latest.relay
 			}
@@ -90,6 +94,7 @@ type Attempt struct {
 	agent        *Agent
 	feed         *feed
 	announcement *announcement
+	trainingTime time.Duration
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }
@@ -114,6 +119,10 @@ func (attempt *Attempt) GetJoinDeadline() time.Time { return attempt.announcemen
 
 // GetUploadDeadline returns the local time at which uploads close, at the latest.
 func (attempt *Attempt) GetUploadDeadline() time.Time { return attempt.announcement.uploadDeadline }
+
+func (attempt *Attempt) getLogger() *slog.Logger {
+	return attempt.agent.logger.With("study", attempt.GetID().GetStudy(), "round", attempt.GetID().GetRound())
+}
 
 func (attempt *Attempt) wrapError(action string, err error) error {
 	if err == nil {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,33 +19,70 @@ import (
 // awaitErrorDelay follows an unexpected failure to await an attempt, such as an invalid announcement.
 const awaitErrorDelay = time.Second
 
+// RunOptions are the optional arguments of Run.
+type RunOptions struct {
+	// Evaluator and EvaluationPatients serve evaluation rounds.
+	Evaluator          Trainer
+	EvaluationPatients []patient.Index
+	// Rehearsal is the trainer on synthetic records.
+	Rehearsal Trainer
+}
+
 // Run takes part in every attempt of a study until it ends. It returns once no call of trainer is
 // in progress.
-func (agent *Agent) Run(ctx context.Context, name string, approvedHash secagg.Hash, patients []patient.Index, trainer Trainer) error {
+func (agent *Agent) Run(
+	ctx context.Context, name string, approvedHash secagg.Hash, patients []patient.Index, trainer Trainer,
+	options RunOptions,
+) error {
 	study, err := agent.OpenStudy(ctx, name, approvedHash)
 	if err != nil {
 		return err
 	}
-	patients = sortPatients(patients)
-	// After a failure, each connection is opened by its first request.
-	_ = study.Connect(ctx)
+	// Without an evaluator, training can finish only if it all precedes the first evaluation round.
+	spec := study.GetSpec()
+	interval := spec.GetEvaluation().GetInterval()
+	if options.Evaluator == nil && interval != 0 && interval < max(spec.GetRoundCount(), 2) {
+		return fmt.Errorf("study %q has evaluation.interval %d, which requires client.WithEvaluator", name, interval)
+	}
+	patients, evaluationPatients := sortPatients(patients), sortPatients(options.EvaluationPatients)
 
 	// With a secret sample a late trainer outlives its attempt. The next join must not wait for
 	// it, so the next call of trainer does.
 	trainerSlot := semaphore.NewWeighted(1)
 	defer func() { _ = trainerSlot.Acquire(context.WithoutCancel(ctx), 1) }()
-	exclusiveTrainer := func(ctx context.Context, model *model.Model, update *Update) error {
-		if err := trainerSlot.Acquire(ctx, 1); err != nil {
-			return err
+	makeExclusive := func(trainer Trainer) Trainer {
+		return func(ctx context.Context, model *model.Model, update *Update) error {
+			if err := trainerSlot.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer trainerSlot.Release(1)
+			return trainer(ctx, model, update)
 		}
-		defer trainerSlot.Release(1)
-		return trainer(ctx, model, update)
 	}
+
+	if options.Rehearsal != nil {
+		err = study.RehearseTraining(ctx, len(patients), makeExclusive(options.Rehearsal))
+	} else if spec.GetSamplingRate() < 1 && interval != 1 {
+		// The empty sample is the only synthetic input that every trainer has records for.
+		err = study.RehearseTraining(ctx, 0, ignoreFailure(makeExclusive(trainer)))
+	}
+	if err != nil {
+		return fmt.Errorf("study %q: %w", name, err)
+	}
+	// After a failure, each connection is opened by its first request.
+	_ = study.Connect(ctx)
 
 	for {
 		attempt, err := study.AwaitAttempt(ctx)
-		if err == nil {
-			err = attempt.ContributeUpdate(ctx, patients, exclusiveTrainer)
+		switch {
+		case err != nil:
+		case !attempt.IsEvaluation():
+			err = attempt.ContributeUpdate(ctx, patients, makeExclusive(trainer))
+		case options.Evaluator != nil:
+			err = attempt.ContributeEvaluation(ctx, evaluationPatients, makeExclusive(options.Evaluator))
+		default:
+			attempt.getLogger().Warn("leaving before the last round, which evaluates and requires client.WithEvaluator")
+			return nil
 		}
 		switch {
 		case err == nil:
@@ -64,14 +102,29 @@ func (agent *Agent) Run(ctx context.Context, name string, approvedHash secagg.Ha
 	}
 }
 
+// ignoreFailure keeps only the duration of trainer, which may rightly refuse an empty sample.
+func ignoreFailure(trainer Trainer) Trainer {
+	return func(ctx context.Context, model *model.Model, update *Update) error {
+		<-startCall(func() error { return trainer(ctx, model, update) })
+		return nil
+	}
+}
+
 // IsPermanent reports whether the service refuses this client or its patients in every attempt.
 func IsPermanent(err error) bool {
 	reason := apierror.GetReason(err)
 	return reason == apierror.PermissionDenied || reason == apierror.UnknownPatient
 }
 
-// ContributeUpdate runs every stage of the attempt.
+// ContributeUpdate runs every stage of a training round's attempt.
 func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient.Index, trainer Trainer) error {
+	if err := attempt.checkRoundKind(false); err != nil {
+		return err
+	}
+	return attempt.runStages(ctx, patients, trainer)
+}
+
+func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index, trainer Trainer) error {
 	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
 	var weights *model.Model
 	var update *Update
@@ -87,7 +140,11 @@ func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := update.Train(ctx, weights, trainer); err != nil {
+	// The download may have used up the window.
+	if err := update.checkTrainingWindow(); err != nil {
+		return attempt.wrapError("train", err)
+	}
+	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
 	}
 	upload, err := update.Seal(ctx, nil)

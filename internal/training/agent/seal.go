@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -44,6 +45,9 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if update.session == nil {
+		return nil, errors.New("the update of a rehearsal cannot be sealed")
+	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	if update.stage == stageSealed {
@@ -56,6 +60,10 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 		return nil, err
 	}
 	update.stage = stageSealed
+	if count := update.accumulator.GetNonFiniteCount(); count > 0 {
+		// A blocked log must not delay the upload.
+		go update.attempt.getLogger().Warn("gradients were not finite, and counted as zero", "patient_count", count)
+	}
 	buffers := update.attempt.feed.buffers
 	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength())
 	sealedShares, err := update.maskSum(*vector, observe)

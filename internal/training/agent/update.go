@@ -41,6 +41,8 @@ type Update struct {
 	assignment        *secagg.Assignment
 	admitted, sampled []patient.Index
 	isSampleSecret    bool
+	// maxSampleSize is a likely bound on len(sampled) that does not depend on the sample.
+	maxSampleSize int
 	// sendTime is zero unless the sample is secret.
 	trainingDeadline, sendTime time.Time
 
@@ -65,6 +67,7 @@ func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Ass
 		return nil, err
 	}
 	update := &Update{attempt: attempt, session: session, assignment: assignment, admitted: admitted, sampled: admitted, trainingDeadline: uploadDeadline}
+	update.maxSampleSize = computeMaxSampleSize(len(admitted), attempt.feed.spec.GetSamplingRate())
 	if samplingRate := attempt.feed.spec.GetSamplingRate(); samplingRate < 1 {
 		now := time.Now()
 		// Otherwise the aggregator could shorten the window until the sample's size decides the result.
@@ -77,7 +80,10 @@ func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Ass
 		update.isSampleSecret = true
 		update.trainingDeadline = now.Add(time.Duration(window * trainingEndFraction))
 		update.sendTime = now.Add(time.Duration(window * (sendStartFraction + sendSpreadFraction*rand.Float64())))
-		var err error
+		err := update.checkTrainingWindow()
+		if err != nil {
+			return nil, err
+		}
 		if update.sampled, err = noise.SelectPoissonSample(admitted, samplingRate); err != nil {
 			return nil, err
 		}
@@ -98,9 +104,17 @@ func (update *Update) GetAdmittedPatients() []patient.Index { return update.admi
 // GetSampledPatients returns the sampled patients in ascending order.
 func (update *Update) GetSampledPatients() []patient.Index { return update.sampled }
 
-// AddGradient clips and adds the gradient of a sampled patient, at most once for each. Its errors
-// omit the index, which would put a sampling coin in a log.
+// AddGradient clips and adds the gradient of a sampled patient, at most once for each.
 func (update *Update) AddGradient(index patient.Index, gradient []float32) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
+		return err
+	}
+	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddGradient(gradient) })
+}
+
+// addPatient calls add for a sampled patient who is not yet in the sum. Its errors omit the index,
+// which would put a sampling coin in a log.
+func (update *Update) addPatient(index patient.Index, add func(*quantization.Accumulator) error) error {
 	position, isSampled := slices.BinarySearch(update.sampled, index)
 	if !isSampled {
 		return errors.New("patient is not among the sampled patients")
@@ -109,7 +123,7 @@ func (update *Update) AddGradient(index patient.Index, gradient []float32) error
 		if update.added.HasPosition(position) {
 			return errors.New("patient was already added: sum the gradients of all of a patient's records, and add them once")
 		}
-		if err := accumulator.AddGradient(gradient); err != nil {
+		if err := add(accumulator); err != nil {
 			return err
 		}
 		update.added.AddPosition(position)
@@ -119,6 +133,9 @@ func (update *Update) AddGradient(index patient.Index, gradient []float32) error
 
 // AddClippedSum adds the sum of patientCount gradients that the caller has clipped.
 func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
+		return err
+	}
 	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
 		return accumulator.AddClippedSum(gradientSum, patientCount)
 	})
@@ -126,6 +143,9 @@ func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) err
 
 // AddClippedSumAt is AddClippedSum for a sum that is zero outside a range of coordinates.
 func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
+		return err
+	}
 	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
 		return accumulator.AddClippedSumAt(offset, gradientSum, patientCount)
 	})
@@ -157,21 +177,20 @@ func (update *Update) acquireAccumulator() (err error) {
 // Train calls trainer. With a secret sample it returns at the training deadline, whatever trainer
 // does, and keeps the gradients only if trainer has succeeded by then.
 func (update *Update) Train(ctx context.Context, model *model.Model, trainer Trainer) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
+		return err
+	}
+	return update.runTrainer(ctx, model, trainer)
+}
+
+func (update *Update) runTrainer(ctx context.Context, model *model.Model, trainer Trainer) error {
 	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
 	defer cancel()
 	if !update.isSampleSecret {
 		return update.attempt.wrapError("train", trainer(trainerCtx, model, update))
 	}
 
-	result := make(chan error, 1)
-	go func() {
-		defer func() {
-			if value := recover(); value != nil {
-				result <- fmt.Errorf("trainer panicked: %v", value)
-			}
-		}()
-		result <- trainer(trainerCtx, model, update)
-	}()
+	result := startCall(func() error { return trainer(trainerCtx, model, update) })
 	if err := transport.Sleep(ctx, time.Until(update.trainingDeadline)); err != nil {
 		return err
 	}
@@ -192,7 +211,8 @@ func (update *Update) Train(ctx context.Context, model *model.Model, trainer Tra
 			update.accumulator.Reset()
 		}
 		// A blocked log must not delay the upload.
-		go update.attempt.agent.logger.Warn("uploading noise only", "error", update.attempt.wrapError("train", trainerErr))
+		go update.attempt.agent.logger.Error("uploading noise only, for which the patients are charged",
+			"error", update.attempt.wrapError("train", trainerErr))
 	}
 	return nil
 }

@@ -27,11 +27,12 @@ const (
 )
 
 type request struct {
-	Operation       string `json:"operation"`
-	ProtocolVersion int    `json:"protocol_version"`
-	Study           string `json:"study"`
-	PatientCount    int    `json:"patient_count"`
-	Patient         uint32 `json:"patient"`
+	Operation       string  `json:"operation"`
+	ProtocolVersion int     `json:"protocol_version"`
+	Study           string  `json:"study"`
+	PatientCount    int     `json:"patient_count"`
+	Patient         uint32  `json:"patient"`
+	TrainingSeconds float64 `json:"training_seconds"`
 	payload         []byte
 }
 

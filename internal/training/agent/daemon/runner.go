@@ -8,7 +8,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
@@ -101,11 +100,11 @@ func (runner *runner) checkApproval() error {
 }
 
 func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) error {
-	isEvaluation, patients := evaluation.IsEvaluationRound(runner.study.GetSpec(), attempt.GetID().GetRound()), runner.trainingPatients
+	isEvaluation, contribute, patients := attempt.IsEvaluation(), attempt.ContributeUpdate, runner.trainingPatients
 	if isEvaluation {
-		patients = runner.evaluationPatients
+		contribute, patients = attempt.ContributeEvaluation, runner.evaluationPatients
 	}
-	return attempt.ContributeUpdate(ctx, patients, func(ctx context.Context, model *client.Model, update *client.Update) error {
+	return contribute(ctx, patients, func(ctx context.Context, model *client.Model, update *client.Update) error {
 		offered := &offer{ctx, model, update, isEvaluation, make(chan error, 1)}
 		for offers := runner.offers; ; offers = nil {
 			select {

@@ -137,6 +137,9 @@ func (session *session) openStudy(request *request) (response, error) {
 		shapes = append(shapes, [2]any{tensor.GetName(), append([]uint64{}, tensor.GetShape()...)})
 	}
 	header := map[string]any{"hash": approved.Hash, "round_count": spec.GetRoundCount(), "clip_norm": spec.GetClipNorm(), "tensors": shapes}
+	shortest, longest := study.GetTrainingWindow()
+	header["min_training_seconds"], header["max_training_seconds"] = shortest.Seconds(), longest.Seconds()
+	header["sampling_rate"] = spec.GetSamplingRate()
 	if settings := spec.GetEvaluation(); settings != nil {
 		header["evaluation_task"] = evaluation.FormatTask(settings.GetTask())
 	}
@@ -167,6 +170,14 @@ func (session *session) startTraining(request *request) error {
 	}
 	if request.PatientCount < 0 || request.PatientCount > len(patients) {
 		return fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
+	}
+	if request.TrainingSeconds < 0 {
+		return fmt.Errorf("training_seconds is %v, expected at least 0", request.TrainingSeconds)
+	}
+	// The bound keeps the conversion from overflowing, and exceeds every upload_timeout.
+	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
+	if err := session.study.SetTrainingTime(trainingTime); err != nil {
+		return err
 	}
 	started := &runner{
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study,
@@ -257,15 +268,13 @@ func (session *session) addEvaluation(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	vector := make([]float32, session.offer.model.GetParameterCount())
 	var rows []evaluation.Row
 	for position, current := range evaluated {
 		rows = append(rows, current.Row)
 		if position+1 < len(evaluated) && evaluated[position+1].Patient == current.Patient {
 			continue
 		}
-		evaluation.EncodePatient(vector, session.study.GetSpec(), rows)
-		if err := session.offer.update.AddGradient(current.Patient, vector); err != nil {
+		if err := session.offer.update.AddEvaluation(current.Patient, rows); err != nil {
 			return err
 		}
 		rows = rows[:0]

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// With a secret sample, a client that has drawn its coins uploads whatever its trainer does, and its
+// patients are charged. This file keeps a trainer that would be late from getting that far. It decides
+// from synthetic inputs and public values, because the service sees who takes part.
+
+// ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline.
+var ErrTrainerTooSlow = errors.New("the trainer cannot meet the deadline: " +
+	"make it faster, name fewer patients, or ask for a study with a longer upload_timeout")
+
+// GetTrainingWindow returns the time that a trainer has if joining lasts until join_timeout, and if it
+// closes at once.
+func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
+	spec, fraction := study.GetSpec(), 1.0
+	if spec.GetSamplingRate() < 1 {
+		fraction = trainingEndFraction
+	}
+	uploadTimeout, joinTimeout := spec.GetUploadTimeout().AsDuration(), spec.GetJoinTimeout().AsDuration()
+	return time.Duration(fraction * float64(uploadTimeout-joinTimeout)), time.Duration(fraction * float64(uploadTimeout))
+}
+
+// SetTrainingTime declares how long the trainer needs. It fails if no attempt leaves that long.
+func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
+	if _, longest := study.GetTrainingWindow(); trainingTime > longest {
+		return fmt.Errorf("the training time is %v, expected at most %v: %w", trainingTime, longest, ErrTrainerTooSlow)
+	}
+	study.trainingTime.Store(int64(trainingTime))
+	return nil
+}
+
+// checkTrainingWindow fails if the update would be charged although its trainer cannot finish. It must
+// be called before the caller has seen the sample.
+func (update *Update) checkTrainingWindow() error {
+	timeLeft, trainingTime := time.Until(update.trainingDeadline), update.attempt.trainingTime
+	if update.isSampleSecret && timeLeft <= trainingTime {
+		return fmt.Errorf("%v is left for training, expected more than %v: %w", timeLeft, trainingTime, ErrTrainerTooSlow)
+	}
+	return nil
+}
+
+// computeMaxSampleSize returns a size that a Poisson sample exceeds with probability below 1e-4.
+func computeMaxSampleSize(patientCount int, samplingRate float64) int {
+	mean := float64(patientCount) * samplingRate
+	return min(patientCount, int(mean+4*math.Sqrt(mean*(1-samplingRate)))+3)
+}
+
+// RehearseTraining runs rehearsal on synthetic weights and on the largest likely sample of patientCount
+// patients, whose indexes count from 0. It fails unless rehearsal adds a finite gradient for each in
+// time, and otherwise sets the training time.
+func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
+	weights, err := buildSyntheticModel(study.GetSpec())
+	if err != nil {
+		return err
+	}
+	_, window := study.GetTrainingWindow()
+	startTime := time.Now()
+	update := study.newSyntheticUpdate(patientCount, startTime.Add(window))
+	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
+	defer cancel()
+	select {
+	case err = <-startCall(func() error { return rehearsal(trainerCtx, weights, update) }):
+	case <-trainerCtx.Done():
+	}
+	switch sampleSize := len(update.sampled); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case trainerCtx.Err() != nil:
+		return fmt.Errorf("a rehearsal with %d patients took more than %v: %w", sampleSize, window, ErrTrainerTooSlow)
+	case err != nil:
+		return fmt.Errorf("rehearsal: %w", err)
+	case update.countFiniteGradients() < sampleSize:
+		return fmt.Errorf("the rehearsal added %d finite gradients, expected %d", update.countFiniteGradients(), sampleSize)
+	}
+	return study.SetTrainingTime(time.Since(startTime))
+}
+
+// newSyntheticUpdate returns an update of round 0. It has no session, so it cannot be sealed.
+func (study *Study) newSyntheticUpdate(patientCount int, deadline time.Time) *Update {
+	patients := make([]patient.Index, computeMaxSampleSize(max(patientCount, 0), study.GetSpec().GetSamplingRate()))
+	for index := range patients {
+		patients[index] = patient.Index(index)
+	}
+	message := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Study: study.GetSpec().GetName()}}
+	announced := &announcement{AttemptAnnouncement: message}
+	return &Update{
+		attempt:          &Attempt{agent: study.agent, feed: study.feed, announcement: announced},
+		assignment:       &secagg.Assignment{},
+		admitted:         patients,
+		sampled:          patients,
+		maxSampleSize:    len(patients),
+		trainingDeadline: deadline,
+		added:            roundwire.NewPositionMask(len(patients)),
+	}
+}
+
+func (update *Update) countFiniteGradients() int {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.accumulator == nil {
+		return 0
+	}
+	return update.accumulator.GetPatientCount() - update.accumulator.GetNonFiniteCount()
+}
+
+// buildSyntheticModel returns small positive weights, at which a logarithm or a normalization is finite.
+func buildSyntheticModel(spec *pomonav1.StudySpec) (*model.Model, error) {
+	tensors := make([]model.Tensor, len(spec.GetTensors()))
+	for index, described := range spec.GetTensors() {
+		tensor, elementCount := model.Tensor{Name: described.GetName()}, 1
+		for _, dimension := range described.GetShape() {
+			tensor.Shape = append(tensor.Shape, int(dimension))
+			elementCount *= int(dimension)
+		}
+		tensor.Values = make([]float32, elementCount)
+		for element := range tensor.Values {
+			tensor.Values[element] = 0.01 * (1 + rand.Float32())
+		}
+		tensors[index] = tensor
+	}
+	return model.New(tensors)
+}

@@ -10,7 +10,7 @@ export GOEXPERIMENT ?= simd
 # Property tests use this seed; RAPID_SEED=0 draws a new one.
 export RAPID_SEED ?= 1
 
-.PHONY: build demo test test-go test-python python-environment lint lint-python simulate acceptance fuzz mutation-test model-check generate clean
+.PHONY: build demo test test-go test-python python-environment lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
@@ -57,6 +57,11 @@ SEED ?= 0
 REPLICAS ?= 3
 acceptance: build
 	PYTHONPATH=python/src $(GO) run ./acceptance -python $(PYTHON) -duration $(DURATION) -seed $(SEED) -replicas $(REPLICAS) -scenario '$(SCENARIO)'
+
+# Upgrades a loaded cluster from the release at OLD_POMONA in each order of roles, and tries each rollback.
+# That release's pomona-bench must be beside it.
+upgrade-test: build
+	JOBS=$(TEST_JOBS) internal/verify/bench/upgrade/run-all '$(OLD_POMONA)' --replicas $(REPLICAS)
 
 # Runs each fuzz test whose "PACKAGE NAME" matches FUZZ for FUZZTIME. FUZZ_JOBS of them run at once, and share the CPUs.
 # Without a bound, minimizing each new input of a large seed takes nearly all of the time.

@@ -9,12 +9,14 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/verify/bench"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/upgrade"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
@@ -54,6 +56,10 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.Topology.ProcessesPerTrustee, "trustee-processes", 1, "`N` processes for each trustee")
 	flags.IntVar(&options.Topology.StandbyNodeCount, "add-ledger-nodes", 0, "add `N` ledger nodes at a fifth of the duration, and require the rebalancing to finish")
 	flags.BoolVar(&options.HasRollingRestart, "rolling-restart", false, "restart every process in turn, from a fifth of the duration on")
+	flags.StringVar(&options.Upgrade.OldBinaryPath, "upgrade-from", "", "start with the earlier release at `PATH`")
+	flags.StringSliceVar(&options.Upgrade.Steps, "upgrade-steps", nil,
+		"run `STEPS` in order, from a fifth of the duration on: "+strings.Join(upgrade.ListSteps(), ", "))
+	command.MarkFlagsRequiredTogether("upgrade-from", "upgrade-steps")
 	options.overrides.addFlags(command)
 	flags.BoolVar(&options.IsSoak, "soak", false, "also require 1,000 rounds, and flat memory and disk use")
 	flags.BoolVar(&options.isVerbose, "verbose", false, "log each failed request and late action")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -131,9 +132,24 @@ func printRoundServers(writer io.Writer, report *health.Report) {
 	}
 }
 
+func printVersions(writer io.Writer, report *health.Report) {
+	principalsByVersion := map[uint32][]string{}
+	for _, server := range report.ServerVersions {
+		principalsByVersion[server.Version] = append(principalsByVersion[server.Version], server.Principal)
+	}
+	fmt.Fprintf(writer, "\nVERSION\tSERVERS (CLUSTER VERSION %d)\n", report.ClusterVersion)
+	const principalsPerRow = 4
+	for _, version := range slices.Sorted(maps.Keys(principalsByVersion)) {
+		for principals := range slices.Chunk(principalsByVersion[version], principalsPerRow) {
+			fmt.Fprintf(writer, "%d\t%s\n", version, strings.Join(principals, " "))
+		}
+	}
+}
+
 func printReport(writer io.Writer, report *health.Report) {
 	printNodes(writer, report.Nodes)
 	printRoundServers(writer, report)
+	printVersions(writer, report)
 	fmt.Fprintln(writer, "\nGROUP\tLEADER\tREPLICAS (NODE:LAG)\tRESERVATIONS\tDETAIL")
 	for _, group := range report.Groups {
 		leader, detail := fmt.Sprint(group.LeaderNodeID), "-"

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 func (app *application) newVersionCommand() *cobra.Command {
@@ -18,11 +19,15 @@ func (app *application) newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			result := struct {
-				Version   string `json:"version"`
-				GoVersion string `json:"go_version"`
-				Platform  string `json:"platform"`
-				Kernels   string `json:"kernels"`
-			}{getVersion(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH, kernel.GetImplementationName()}
+				Version        string `json:"version"`
+				GoVersion      string `json:"go_version"`
+				Platform       string `json:"platform"`
+				Kernels        string `json:"kernels"`
+				ClusterVersion uint32 `json:"cluster_version"`
+			}{
+				getVersion(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH,
+				kernel.GetImplementationName(), clusterversion.Current,
+			}
 			return app.printResult(result, func(writer io.Writer) {
 				fmt.Fprintln(writer, "pomona", result.Version, result.GoVersion, result.Platform, "kernels="+result.Kernels)
 			})

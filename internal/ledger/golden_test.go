@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -83,13 +84,15 @@ func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
 
 // queryDirectory answers the golden queries from a sole node's data directory. No
 // clock runs, so no hold expires. A checkpointEntryCount of 1 also checkpoints every group.
-func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64) []goldenQuery {
+func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64) (_ []goldenQuery, keySpaces []byte) {
+	var storesByGroup sync.Map
 	host := testutil.Must(replication.Open(replication.Config{
 		StorageConfig: replication.StorageConfig{DataDirectory: directory, NodeID: 1, DeploymentID: string(testutil.Must(os.ReadFile(filepath.Join(directory, deploymentFileName))))},
 		Limits:        replication.Limits{CheckpointEntryCount: checkpointEntryCount},
 		Logger:        slog.New(slog.DiscardHandler),
 		GetOpenFunc: func(groupID uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
+				storesByGroup.Store(groupID, store)
 				return ledger.OpenStateMachine(sharding.GroupID(groupID), store)
 			}
 		},
@@ -114,7 +117,14 @@ func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64)
 			t.Errorf("query %s returned %v", golden.name, detail)
 		}
 	}
-	return queries
+	for _, groupID := range testutil.Must(host.ListStoredGroups()) {
+		store, _ := storesByGroup.Load(groupID)
+		// The group is idle, so nothing runs concurrently with the flush.
+		testutil.RequireNoError(t, host.ReadLocal(groupID, func(machine statestore.StateMachine) {
+			keySpaces = appendKeySpace(keySpaces, groupID, machine, store.(statestore.Store))
+		}))
+	}
+	return queries, keySpaces
 }
 
 func TestWriteGoldenDirectory(t *testing.T) {
@@ -137,8 +147,7 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	// What precedes is in the checkpoints, and what follows is only in the logs.
 	f.StopNodes(1)
 	queryDirectory(t, directory, 1)
-	f.StartNodes(1)
-	f.WaitForLeaders()
+	killUnderLoad := f.startNodeProcess(filepath.Join(directory, "../../ledger-1.toml"))
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("second", 2*capacityUnits)))
 	testutil.Must(f.hospital.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "second", Tokens: patient.JoinTokens(makeTokens(patientCount, 1)), PriorSpendUnits: []uint64{7}}))
 	testutil.Must(f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "committed"}))
@@ -146,11 +155,16 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	attempt := f.openAttempt(goldenStudy, goldenRoundCount+1)
 	f.reserveAttempt(attempt, f.indexes...)
 	testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 10)))
+	killUnderLoad()
 	stopRenewing()
-	f.StopNodes(1)
 
 	testutil.RequireNoError(t, os.Mkdir(filepath.Join(directory, answerDirectory), 0o700))
-	for _, golden := range queryDirectory(t, directory, 0) {
+	// Replaying a copy leaves the directory as the kill left it.
+	replayedDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(replayedDirectory, os.DirFS(directory)))
+	queries, keySpaces := queryDirectory(t, replayedDirectory, 0)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, keySpaceFileName), keySpaces, 0o600))
+	for _, golden := range queries {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, answerDirectory, golden.name), statestore.Marshal(golden.result), 0o600))
 	}
 	var archive bytes.Buffer
@@ -170,9 +184,19 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		archive, directory := testutil.Must(zip.OpenReader(path)), t.TempDir()
 		testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 		results := map[string]proto.Message{}
-		for _, golden := range queryDirectory(t, directory, 0) {
+		queries, keySpaces := queryDirectory(t, directory, 0)
+		// The first archive has only answers.
+		if filepath.Base(path) != "release-1.zip" {
+			expected := testutil.Must(os.ReadFile(filepath.Join(directory, keySpaceFileName)))
+			checkEqual(t, path+": key spaces", string(keySpaces), string(expected))
+		}
+		for _, golden := range queries {
 			expected := golden.result.ProtoReflect().New().Interface()
 			testutil.RequireNoError(t, proto.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, answerDirectory, golden.name))), expected))
+			if decisions, found := expected.(*statev1.DecisionResult); found && decisions.Statistics != nil {
+				// The first release stored the lease's address, but did not return it.
+				decisions.Statistics.AggregatorAddresses = []string{"127.0.0.1:1"}
+			}
 			checkEqual(t, path+": "+golden.name, golden.result, expected)
 			results[golden.name] = golden.result
 		}

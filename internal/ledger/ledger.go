@@ -3,6 +3,7 @@
 //
 // Its subpackages, from the caller inwards:
 //
+//	callerversion refuses ledger nodes and aggregators of too low a version
 //	service      authorizes, validates and redacts each public call
 //	coordinator  runs the operations that span groups
 //	policycache  keeps the policies, so that no round waits for the catalog
@@ -17,6 +18,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -27,9 +29,13 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
@@ -40,12 +46,14 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
 )
 
 // handoverTimeout bounds each wait for other nodes to take over the leaderships.
@@ -116,12 +124,14 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	// The background work outlasts ctx, so that the calls in progress can finish.
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
+	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Dialer:     dialer,
 		NodeID:     configuration.Ledger.NodeID,
 		Layout:     getLayout(configuration.Ledger),
 		Placements: placements,
+		Callers:    callers,
 		Logger:     logger,
 	})
 	policies := policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
@@ -133,12 +143,16 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	mux := http.NewServeMux()
 	mux.Handle(service.NewHandler(backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests}, transport.NewHandlerOptions())
-	mux.Handle(peerPath, peerHandler)
+	mux.Handle(router.PeerPathPrefix+peerPath, http.StripPrefix(router.PeerPathPrefix, peerHandler))
 	mux.Handle(replication.PeerPath, host)
 	permissions := service.GetPermissions()
-	permissions[peerPath] = []identity.Role{identity.RoleLedger}
-	permissions[replication.PeerPath] = []identity.Role{identity.RoleLedger}
-	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{Identity: configuration.Identity, Handler: mux, Permissions: permissions, Logger: logger})
+	// A node of version 1 calls peerPath, where callers refuses it with both versions.
+	for _, path := range []string{router.PeerPathPrefix + peerPath, peerPath, replication.PeerPath} {
+		permissions[path] = []identity.Role{identity.RoleLedger}
+	}
+	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
+		Identity: configuration.Identity, Handler: callers.WrapHandler(mux), Permissions: permissions, Logger: logger,
+	})
 	if err != nil {
 		return err
 	}
@@ -162,6 +176,10 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	case err := <-host.GetFatalErrors():
 		server.Close()
 		<-serveResult
+		if errors.Is(err, versioned.ErrUnsupported) {
+			return fmt.Errorf("ledger node %d stopped; keep its data directory and start a newer release: %w",
+				configuration.Ledger.NodeID, err)
+		}
 		return fmt.Errorf("ledger node %d stopped, because its storage in %s failed; free or replace the disk and start it again, and it will recover from its peers: %w", configuration.Ledger.NodeID, configuration.Server.DataDirectory, err)
 	}
 }
@@ -210,14 +228,24 @@ func openHost(configuration *config.Config, dialer *transport.Dialer, placements
 }
 
 func openStateMachine(id sharding.GroupID, store statestore.Store) (statestore.StateMachine, error) {
+	var command proto.Message
+	var open statestore.OpenFunc
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
-		return catalog.Open(store)
+		command = &statev1.CatalogCommand{}
+		open = func(store statestore.Store) (statestore.StateMachine, error) { return catalog.Open(store) }
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
-		return budget.Open(id.GetIndex(), store)
+		command = &statev1.ShardCommand{}
+		open = func(store statestore.Store) (statestore.StateMachine, error) {
+			return budget.Open(id.GetIndex(), store)
+		}
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
-		return decision.Open(id.GetIndex(), store)
+		command = &statev1.DecisionCommand{}
+		open = func(store statestore.Store) (statestore.StateMachine, error) {
+			return decision.Open(id.GetIndex(), store)
+		}
 	default:
 		return nil, fmt.Errorf("%s has no known kind", id)
 	}
+	return versioned.Open(store, open, command, func(err error) { storage.Fail("%s: %w", id, err) })
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
@@ -127,7 +128,9 @@ func emitReplica(emit emitFunc, status replication.Status) {
 func (collector *nodeCollector) emitDecisionGroup(emit emitFunc, id sharding.GroupID, sinceByQueueHead map[queueHead]time.Time) {
 	result, err := collector.groups.QueryLocalDecisions(id, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}})
 	var cursorsByShard map[uint32]uint64
-	if err != nil || collector.host.ReadLocal(uint32(id), func(machine statestore.StateMachine) { cursorsByShard = machine.(*decision.Group).GetPendingCursors() }) != nil {
+	if err != nil || collector.host.ReadLocal(uint32(id), func(machine statestore.StateMachine) {
+		cursorsByShard = versioned.Unwrap(machine).(*decision.Group).GetPendingCursors()
+	}) != nil {
 		return
 	}
 	var longestStall time.Duration

@@ -16,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -41,7 +42,11 @@ func convertNodes(nodes []config.LedgerNode) []*pomonav1.LedgerNode {
 // newInitialPlacement returns version 1, which every first node derives alike.
 func newInitialPlacement(settings *config.Ledger) *statev1.Placement {
 	initial := settings.GetInitialPlacement()
-	result := &statev1.Placement{Version: 1, Nodes: convertNodes(settings.ListInitialNodes())}
+	result := &statev1.Placement{
+		Version:        1,
+		ClusterVersion: clusterversion.Current,
+		Nodes:          convertNodes(settings.ListInitialNodes()),
+	}
 	voters := slices.Concat([][]uint64{initial.Catalog}, initial.Shards, initial.DecisionGroups)
 	for index, id := range getLayout(settings).ListGroups() {
 		result.Groups = append(result.Groups, &statev1.GroupPlacement{GroupId: uint32(id), Voters: voters[index]})

@@ -113,8 +113,10 @@ type GetLayoutResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount         uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32                 `protobuf:"varint,2,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in GetStatusResponse.
+	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetLayoutResponse) Reset() {
@@ -157,6 +159,13 @@ func (x *GetLayoutResponse) GetShardCount() uint32 {
 func (x *GetLayoutResponse) GetDecisionGroupCount() uint32 {
 	if x != nil {
 		return x.DecisionGroupCount
+	}
+	return 0
+}
+
+func (x *GetLayoutResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -218,6 +227,11 @@ type GetStatusResponse struct {
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Replicas are moving after a change of the nodes.
 	Rebalancing bool `protobuf:"varint,5,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	// The version that every ledger node supports. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The aggregators, trustees and relays that have called the ledger in the last
+	// 15 s, in order of principal.
+	ServerVersions []*ServerVersion `protobuf:"bytes,31,rep,name=server_versions,json=serverVersions,proto3" json:"server_versions,omitempty"`
 	// In order of name. Empty without probe_aggregators.
 	Aggregators   []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -289,6 +303,20 @@ func (x *GetStatusResponse) GetRebalancing() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetServerVersions() []*ServerVersion {
+	if x != nil {
+		return x.ServerVersions
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetAggregators() []*AggregatorStatus {
 	if x != nil {
 		return x.Aggregators
@@ -296,20 +324,84 @@ func (x *GetStatusResponse) GetAggregators() []*AggregatorStatus {
 	return nil
 }
 
+// ServerVersion describes a server's latest call to the ledger.
+type ServerVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ROLE/NAME or ROLE/HOSPITAL/NAME.
+	Principal     string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerVersion) Reset() {
+	*x = ServerVersion{}
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerVersion) ProtoMessage() {}
+
+func (x *ServerVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerVersion.ProtoReflect.Descriptor instead.
+func (*ServerVersion) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ServerVersion) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ServerVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ServerVersion) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Reachable     bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	State         NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone      string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Reachable bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	State     NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
+	// The version of the node's binary. Zero means 1 if the node is reachable.
+	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +413,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +426,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -372,6 +464,13 @@ func (x *NodeStatus) GetState() NodeState {
 	return NodeState_NODE_STATE_UNSPECIFIED
 }
 
+func (x *NodeStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  GroupKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=pomona.v1.GroupKind" json:"kind,omitempty"`
@@ -397,7 +496,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +508,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +521,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupStatus) GetKind() GroupKind {
@@ -508,7 +607,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +619,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +632,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint64 {
@@ -597,28 +696,36 @@ var File_pomona_v1_status_proto protoreflect.FileDescriptor
 const file_pomona_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
-	"\x10GetLayoutRequest\"f\n" +
+	"\x10GetLayoutRequest\"\x8f\x01\n" +
 	"\x11GetLayoutResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\"?\n" +
+	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"?\n" +
 	"\x10GetStatusRequest\x12+\n" +
-	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\x94\x02\n" +
+	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\x80\x03\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.NodeStatusR\x05nodes\x12.\n" +
 	"\x06groups\x18\x03 \x03(\v2\x16.pomona.v1.GroupStatusR\x06groups\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12 \n" +
-	"\vrebalancing\x18\x05 \x01(\bR\vrebalancing\x12=\n" +
+	"\vrebalancing\x18\x05 \x01(\bR\vrebalancing\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12A\n" +
+	"\x0fserver_versions\x18\x1f \x03(\v2\x18.pomona.v1.ServerVersionR\x0eserverVersions\x12=\n" +
 	"\vaggregators\x18\n" +
-	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\"\x94\x01\n" +
+	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\"^\n" +
+	"\rServerVersion\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xae\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\"\x92\x03\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"\x92\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +
@@ -659,31 +766,33 @@ func file_pomona_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pomona_v1_status_proto_goTypes = []any{
 	(GroupKind)(0),            // 0: pomona.v1.GroupKind
 	(*GetLayoutRequest)(nil),  // 1: pomona.v1.GetLayoutRequest
 	(*GetLayoutResponse)(nil), // 2: pomona.v1.GetLayoutResponse
 	(*GetStatusRequest)(nil),  // 3: pomona.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 4: pomona.v1.GetStatusResponse
-	(*NodeStatus)(nil),        // 5: pomona.v1.NodeStatus
-	(*GroupStatus)(nil),       // 6: pomona.v1.GroupStatus
-	(*ReplicaStatus)(nil),     // 7: pomona.v1.ReplicaStatus
-	(*AggregatorStatus)(nil),  // 8: pomona.v1.AggregatorStatus
-	(NodeState)(0),            // 9: pomona.v1.NodeState
+	(*ServerVersion)(nil),     // 5: pomona.v1.ServerVersion
+	(*NodeStatus)(nil),        // 6: pomona.v1.NodeStatus
+	(*GroupStatus)(nil),       // 7: pomona.v1.GroupStatus
+	(*ReplicaStatus)(nil),     // 8: pomona.v1.ReplicaStatus
+	(*AggregatorStatus)(nil),  // 9: pomona.v1.AggregatorStatus
+	(NodeState)(0),            // 10: pomona.v1.NodeState
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
-	5, // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
-	6, // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
-	8, // 2: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
-	9, // 3: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	0, // 4: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	7, // 5: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
+	7,  // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
+	5,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
+	9,  // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
+	10, // 4: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
+	0,  // 5: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	8,  // 6: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -699,7 +808,7 @@ func file_pomona_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_status_proto_rawDesc), len(file_pomona_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,15 @@ type Cluster struct {
 // group has a leader. It runs no aggregator or trustee.
 func Start(t testing.TB, topology localcluster.Topology) *Cluster {
 	t.Helper()
+	cluster := Initialize(t, topology)
+	cluster.StartNodes(cluster.ListNodeIDs()...)
+	cluster.WaitForLeaders()
+	return cluster
+}
+
+// Initialize is like [Start], but starts no node.
+func Initialize(t testing.TB, topology localcluster.Topology) *Cluster {
+	t.Helper()
 	topology.AggregatorCount = localcluster.NoAggregators
 	files, err := localcluster.Open(localcluster.Options{Directory: t.TempDir(), Topology: topology})
 	if err != nil {
@@ -60,8 +69,6 @@ func Start(t testing.TB, topology localcluster.Topology) *Cluster {
 		}
 		cluster.Configs = append(cluster.Configs, loaded)
 	}
-	cluster.StartNodes(cluster.ListNodeIDs()...)
-	cluster.WaitForLeaders()
 	return cluster
 }
 

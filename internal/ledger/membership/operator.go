@@ -12,6 +12,8 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -55,15 +57,27 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 	return &pomonav1.UpdateNodesResponse{PlacementVersion: updated.Version}, nil
 }
 
-// checkNode returns nil if node answers with its own certificate and this cluster's layout.
-func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode) error {
+// describeNode succeeds if node answers with its own certificate, whatever its version.
+func (manager *Manager) describeNode(
+	ctx context.Context, node *pomonav1.LedgerNode,
+) (*peerv1.ListReplicasResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	peer := manager.Router.NewPeer(node)
 	defer peer.Close()
-	response, err := peer.ListReplicas(ctx, &peerv1.ListReplicasRequest{})
+	return peer.DescribeNode(ctx)
+}
+
+// checkNode returns nil if node answers with this cluster's layout and a version that it accepts.
+func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode) error {
+	response, err := manager.describeNode(ctx, node)
 	if err != nil {
 		return apierror.New(apierror.Unavailable, "node %d does not answer at %s; start it with 'pomona ledger run' first: %v", node.Id, node.Address, err)
+	}
+	minVersion := callerversion.GetMinVersion(identity.RoleLedger, manager.Placements.GetClusterVersion())
+	if response.Version < minVersion {
+		return apierror.New(apierror.InvalidArgument, "node %d has version %d, expected at least version %d",
+			node.Id, response.Version, minVersion)
 	}
 	if layout := (sharding.Layout{ShardCount: int(response.ShardCount), DecisionGroupCount: int(response.DecisionGroupCount)}); layout != manager.Router.GetLayout() {
 		return apierror.New(apierror.InvalidArgument, "node %d has layout %+v, expected %+v", node.Id, layout, manager.Router.GetLayout())
@@ -77,7 +91,7 @@ func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 	if !found {
 		return nil, apierror.New(apierror.NotFound, "node %d is not in the cluster", request.NodeId)
 	}
-	if lost.Id == manager.NodeID || manager.checkNode(ctx, lost) == nil {
+	if _, err := manager.describeNode(ctx, lost); err == nil || lost.Id == manager.NodeID {
 		return nil, apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again", lost.Id, lost.Address)
 	}
 	if err := cmp.Or(ctx.Err(), manager.Host.ExcusePeer(lost.Id)); err != nil {

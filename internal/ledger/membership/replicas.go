@@ -66,10 +66,12 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 	defer cancel()
 	running.Go(func() { manager.Router.FollowLocalReplica(id) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.runMoves) })
+	running.Go(func() { manager.runWhileLeading(ctx, id, manager.followClusterVersion) })
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
 		running.Go(func() { manager.watchLocalCatalog(ctx) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.runPlanner) })
+		running.Go(func() { manager.runWhileLeading(ctx, id, manager.raiseClusterVersion) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
 			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger}.Run(ctx)

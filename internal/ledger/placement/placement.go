@@ -81,6 +81,9 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 		next.Rebalancing, next.NodesVersion = true, current.Version+1
 	case *statev1.CatalogCommand_ApplyPlan:
 		err = applyPlan(next, operation.ApplyPlan)
+	case *statev1.CatalogCommand_RaiseClusterVersion:
+		err = checkBaseVersion(current, operation.RaiseClusterVersion.GetBaseVersion())
+		next.ClusterVersion = max(next.ClusterVersion, operation.RaiseClusterVersion.GetClusterVersion())
 	case *statev1.CatalogCommand_FinishMove:
 		if group := FindGroup(next, operation.FinishMove.GetGroupId()); group != nil && group.MoveVersion == operation.FinishMove.GetMoveVersion() {
 			group.Leaving = nil
@@ -156,9 +159,16 @@ func listActiveNodes(placement *statev1.Placement) []*pomonav1.LedgerNode {
 	return slices.DeleteFunc(slices.Clone(placement.Nodes), func(node *pomonav1.LedgerNode) bool { return node.State != Active })
 }
 
+func checkBaseVersion(current *statev1.Placement, baseVersion uint64) *pomonav1.Error {
+	if baseVersion != current.Version {
+		return apierror.NewDetail(apierror.Stale, "base_version is %d, expected %d", baseVersion, current.Version)
+	}
+	return nil
+}
+
 func applyPlan(next *statev1.Placement, plan *statev1.ApplyPlan) *pomonav1.Error {
-	if plan.GetBaseVersion() != next.Version {
-		return apierror.NewDetail(apierror.Stale, "base_version is %d, expected %d", plan.GetBaseVersion(), next.Version)
+	if err := checkBaseVersion(next, plan.GetBaseVersion()); err != nil {
+		return err
 	}
 	for _, planned := range plan.GetGroups() {
 		group := FindGroup(next, planned.GroupId)

@@ -20,6 +20,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 const formatVersion = 1
@@ -83,6 +84,11 @@ func (cache *Cache) newSnapshot(next *statev1.Placement) *snapshot {
 
 // GetPlacement returns the newest version.
 func (cache *Cache) GetPlacement() *statev1.Placement { return cache.current.Load().placement }
+
+// GetClusterVersion returns the newest placement's cluster version. The catalog's is no lower.
+func (cache *Cache) GetClusterVersion() uint32 {
+	return clusterversion.Normalize(cache.GetPlacement().ClusterVersion)
+}
 
 // WatchPlacement also returns a channel that is closed at the next version.
 func (cache *Cache) WatchPlacement() (*statev1.Placement, <-chan struct{}) {

@@ -50,6 +50,8 @@ func (router *Router) startCall(ctx context.Context, id sharding.GroupID, kind p
 		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "%s does not exist", id)}
 	case ctx.Err() != nil:
 		pending.results <- pending.newTimeoutResult()
+	case kind == peerv1.CallKind_CALL_KIND_PROPOSE:
+		pending.startProposal(group, request)
 	default:
 		pending.startAttempt(group, 0)
 	}

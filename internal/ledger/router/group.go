@@ -41,6 +41,8 @@ type group struct {
 	mutex     sync.Mutex
 	view      atomic.Pointer[view]
 	isProbing atomic.Bool
+	// enteredVersion is a version that the group has committed to, or zero.
+	enteredVersion atomic.Uint32
 
 	largeProposals proposalSet
 }

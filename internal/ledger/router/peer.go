@@ -31,8 +31,9 @@ type Peer struct {
 // close. node need not be in the placement.
 func (router *Router) NewPeer(node *pomonav1.LedgerNode) *Peer {
 	httpClient := router.options.Dialer.NewControlClient(transport.ExpectLedgerNode(node.Id))
+	baseURL := transport.FormatURL(node.Address) + PeerPathPrefix
 	return &Peer{
-		PeerServiceClient: peerv1connect.NewPeerServiceClient(httpClient, transport.FormatURL(node.Address), transport.NewClientOptions()),
+		PeerServiceClient: peerv1connect.NewPeerServiceClient(httpClient, baseURL, transport.NewClientOptions()),
 		NodeID:            node.Id,
 		address:           node.Address,
 		httpClient:        httpClient,

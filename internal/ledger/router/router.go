@@ -21,6 +21,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -37,6 +38,7 @@ type Options struct {
 	NodeID     uint64
 	Layout     sharding.Layout
 	Placements *placementcache.Cache
+	Callers    *callerversion.Gate
 	Logger     *slog.Logger
 }
 
@@ -51,6 +53,8 @@ type Router struct {
 
 	peersMutex sync.RWMutex
 	peers      map[uint64]*Peer
+
+	awaitedNodes awaitedNodeCache
 }
 
 // New returns a router that works until ctx ends.

@@ -11,6 +11,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/batching"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -109,6 +110,7 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 // ListReplicas implements PeerService.ListReplicas.
 func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest) (*peerv1.ListReplicasResponse, error) {
 	response := &peerv1.ListReplicasResponse{ShardCount: uint32(router.options.Layout.ShardCount), DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount)}
+	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
 	for _, status := range router.options.Host.ListStatuses() {
 		if status.Role == replication.RoleRemoved {
 			continue
@@ -126,17 +128,17 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 	return response, nil
 }
 
-// CollectReplicas returns the replicas of each node that answers before ctx ends.
-func (router *Router) CollectReplicas(ctx context.Context) map[uint64][]*peerv1.Replica {
+// SurveyNodes returns the description of each node that answers before ctx ends.
+func (router *Router) SurveyNodes(ctx context.Context) map[uint64]*peerv1.ListReplicasResponse {
 	local, _ := router.ListReplicas(ctx, nil)
-	replicasByNode := map[uint64][]*peerv1.Replica{router.options.NodeID: local.Replicas}
+	descriptions := map[uint64]*peerv1.ListReplicasResponse{router.options.NodeID: local}
 	var mutex sync.Mutex
 	router.CallEachPeer(func(peer *Peer) {
-		if response, err := peer.ListReplicas(ctx, &peerv1.ListReplicasRequest{}); err == nil {
+		if response, err := peer.DescribeNode(ctx); err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			replicasByNode[peer.NodeID] = response.Replicas
+			descriptions[peer.NodeID] = response
 		}
 	})
-	return replicasByNode
+	return descriptions
 }

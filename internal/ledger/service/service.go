@@ -63,6 +63,9 @@ func NewHandler(ctx context.Context, nodeIdentity *identity.Identity, dialer *tr
 // interceptCall bounds a call's time, and names the leader that would have saved a hop.
 func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := checkKnownFields(ctx, request.Any()); err != nil {
+			return nil, err
+		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		response, err := next(ctx, request)

@@ -11,6 +11,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // surveyTimeout bounds a call that asks every node or group, and reports those
@@ -19,7 +20,11 @@ const surveyTimeout = 1500 * time.Millisecond
 
 // GetLayout implements LedgerService.
 func (service *Service) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
-	return &pomonav1.GetLayoutResponse{ShardCount: uint32(service.layout.ShardCount), DecisionGroupCount: uint32(service.layout.DecisionGroupCount)}, nil
+	return &pomonav1.GetLayoutResponse{
+		ShardCount:         uint32(service.layout.ShardCount),
+		DecisionGroupCount: uint32(service.layout.DecisionGroupCount),
+		ClusterVersion:     service.members.Placements.GetClusterVersion(),
+	}, nil
 }
 
 // GetStatus implements LedgerService.
@@ -42,15 +47,20 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	for index, id := range ids {
 		running.Go(func() { response.Groups[index], holdersByGroup[index] = service.describeGroup(ctx, id) })
 	}
-	replicasByNode := service.router.CollectReplicas(ctx)
+	descriptions := service.router.SurveyNodes(ctx)
 	running.Wait()
 
 	current := service.members.Placements.GetPlacement()
 	response.PlacementVersion, response.Rebalancing = current.Version, current.Rebalancing
+	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
+	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible
 	for _, node := range service.members.Placements.ListNodes() {
-		replicas, isReachable := replicasByNode[node.Id]
-		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone, Reachable: isReachable})
-		for _, replica := range replicas {
+		description, isReachable := descriptions[node.Id]
+		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
+			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone,
+			Reachable: isReachable, Version: description.GetVersion(),
+		})
+		for _, replica := range description.GetReplicas() {
 			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {
 				response.Groups[index].Replicas = append(response.Groups[index].Replicas, replica.Status)
 			}

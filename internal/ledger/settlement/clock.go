@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -84,7 +85,9 @@ func (replica Replica) Run(ctx context.Context) {
 }
 
 func (replica Replica) readState(read func(*decision.Group)) (isRecovered bool) {
-	return replica.Host.ReadLocal(uint32(replica.ID), func(machine statestore.StateMachine) { read(machine.(*decision.Group)) }) == nil
+	return replica.Host.ReadLocal(uint32(replica.ID), func(machine statestore.StateMachine) {
+		read(versioned.Unwrap(machine).(*decision.Group))
+	}) == nil
 }
 
 func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan struct{}, reading clockReading) {

@@ -48,12 +48,14 @@ func (peer Peer) checkPrincipal(principal identity.Principal) error {
 type Dialer struct {
 	local    *identity.Identity
 	proxyURL *url.URL
+	// version is the announced version, or zero for this binary's.
+	version uint32
 }
 
 // NewDialer returns a dialer that tunnels every connection, loopback included, through the HTTP
 // proxy at proxyURL. If proxyURL is nil, HTTPS_PROXY and NO_PROXY apply, and loopback is direct.
 func NewDialer(local *identity.Identity, proxyURL *url.URL) *Dialer {
-	return &Dialer{local, proxyURL}
+	return &Dialer{local: local, proxyURL: proxyURL}
 }
 
 // DialTLS returns a connection to the expected peer at host:port, on which a Server expects
@@ -70,7 +72,7 @@ func (dialer *Dialer) dialProtocol(ctx context.Context, address string, expected
 		return nil, err
 	}
 	conn := &peerConn{Conn: newRawSocket(tcpConn)}
-	tlsConfig := newTLSConfig(dialer.local, []string{protocol}, func(state tls.ConnectionState) error {
+	tlsConfig := newTLSConfig(dialer.local, dialer.listProtocols(protocol), func(state tls.ConnectionState) error {
 		if err := conn.verifyPeer(dialer.local.ManifestStore, state); err != nil {
 			return err
 		}

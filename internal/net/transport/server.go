@@ -160,7 +160,9 @@ func (listener tlsListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := &peerConn{Conn: newRawSocket(tcpConn)}
-	return tls.Server(conn, newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
+	tlsConfig := newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
 		return conn.verifyPeer(listener.local.ManifestStore, state)
-	})), nil
+	})
+	tlsConfig.GetConfigForClient = conn.recordVersion
+	return tls.Server(conn, tlsConfig), nil
 }

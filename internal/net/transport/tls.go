@@ -31,8 +31,9 @@ const (
 type peerConn struct {
 	net.Conn
 
-	// peer is written during the handshake, and read only after it has succeeded.
+	// peer and version are written during the handshake, and read only after it has succeeded.
 	peer    *identity.Certificate
+	version uint32
 	pending recordBuffer
 	cursor  recordCursor
 

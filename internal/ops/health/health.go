@@ -12,11 +12,13 @@ import (
 
 // Report is the health of a cluster. Its JSON is the output of "pomona status --json".
 type Report struct {
-	IsReady          bool    `json:"ready"`
-	IsRebalancing    bool    `json:"rebalancing"`
-	PlacementVersion uint64  `json:"placement_version"`
-	Nodes            []Node  `json:"nodes"`
-	Groups           []Group `json:"groups"`
+	IsReady          bool            `json:"ready"`
+	IsRebalancing    bool            `json:"rebalancing"`
+	PlacementVersion uint64          `json:"placement_version"`
+	Nodes            []Node          `json:"nodes"`
+	Groups           []Group         `json:"groups"`
+	ClusterVersion   uint32          `json:"cluster_version"`
+	ServerVersions   []ServerVersion `json:"server_versions"`
 	// Aggregators and Trustees are empty unless the status was requested with probe_aggregators.
 	Aggregators []Aggregator     `json:"aggregators"`
 	Trustees    []TrusteeProcess `json:"trustees"`
@@ -89,6 +91,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		Nodes: []Node{}, Groups: []Group{}, Aggregators: []Aggregator{}, Trustees: []TrusteeProcess{},
 		Problems: []string{}, Warnings: []string{},
 	}
+	report.addVersions(status)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, groupStatus := range status.GetGroups() {
 		group := newGroup(groupStatus)

@@ -22,7 +22,9 @@ import (
 //	'h' group                 HardState: Term, Vote, CommitIndex
 //	'l' group index           the log entries after the checkpoint
 //	's' group generation key  the state machine's key space at the checkpoint
-const formatVersion = 1
+//
+// Version 2 reads version 1 unchanged. It keeps the first release away from commands that it would misread.
+const formatVersion = 2
 
 const (
 	tagOwner      = 'o'
@@ -62,18 +64,27 @@ type Checkpoint struct {
 // HardState is Raft's persistent state. CommitIndex may lag.
 type HardState struct{ Term, Vote, CommitIndex uint64 }
 
-// ClaimDisk records the owner of an unused disk, and otherwise checks it.
+// ClaimDisk records the owner of an unused disk, and otherwise checks it. It raises an earlier
+// format version, after which an earlier release refuses the disk.
 func ClaimDisk(disk Disk, deploymentID string, nodeID uint64) error {
 	key := []byte{tagOwner}
 	value, found := disk.Get(key)
-	if !found {
-		value = wire.AppendBytes(wire.AppendIntegers(nil, formatVersion, nodeID), []byte(deploymentID))
-		disk.Write(Batch{{Kind: OperationSet, Key: key, Value: value}}, true)
-		return nil
+	if found {
+		if err := checkOwner(value, deploymentID, nodeID); err != nil {
+			return err
+		}
 	}
+	current := wire.AppendBytes(wire.AppendIntegers(nil, formatVersion, nodeID), []byte(deploymentID))
+	if !slices.Equal(value, current) {
+		disk.Write(Batch{{Kind: OperationSet, Key: key, Value: current}}, true)
+	}
+	return nil
+}
+
+func checkOwner(value []byte, deploymentID string, nodeID uint64) error {
 	decoder := wire.NewDecoder(value)
-	if version := decoder.ReadInteger(); version != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := decoder.ReadInteger(); version < 1 || version > formatVersion {
+		return fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	ownerNodeID, ownerDeploymentID := decoder.ReadInteger(), string(decoder.ReadBytes())
 	if err := decoder.Finish(); err != nil {

@@ -15,7 +15,8 @@ import (
 // Version numbers the protocol between nodes, log entry contents included.
 //
 //   - 1: the initial protocol.
-const Version = 1
+//   - 2: no connection with version 1, whose replicas ignore the fields of a command that they do not know.
+const Version = 2
 
 // ErrMalformed reports bytes that no encoder of this [Version] produces.
 var ErrMalformed = errors.New("malformed replication data")

@@ -27,6 +27,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient/enrollment"
@@ -102,8 +103,14 @@ func (aggregator *aggregator) runAggregator(ctx context.Context) error {
 	defer aggregator.server.Close()
 	layout, err := transport.RetryValue(ctx, transport.RetryPolicy{}, func(ctx context.Context) (*pomonav1.GetLayoutResponse, error) {
 		layout, err := aggregator.ledger.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+		// An older ledger would ignore this version's fields, so the aggregator takes no lease from it.
+		if version := clusterversion.Normalize(layout.GetClusterVersion()); err == nil && version < clusterversion.Current {
+			err = apierror.New(apierror.Unavailable,
+				"the cluster has version %d, and this aggregator needs version %d: upgrade every ledger node",
+				version, clusterversion.Current)
+		}
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("ledger layout is unavailable", "error", err)
+			slog.Warn("waiting for the ledger", "error", err)
 		}
 		return layout, err
 	})

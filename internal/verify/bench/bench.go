@@ -19,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/soak"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/tap"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/upgrade"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
@@ -38,7 +39,9 @@ type Options struct {
 	// HasRollingRestart restarts every process in turn, from a fifth of the duration on. The
 	// topology's standby nodes are added at that time too.
 	HasRollingRestart bool
-	Logger            *slog.Logger
+	// Upgrade starts the cluster with an earlier release, and runs its steps from that time on too.
+	Upgrade upgrade.Plan
+	Logger  *slog.Logger
 }
 
 // RunSubprocessIfRequested does not return if Run started this process. The main function must call it first.
@@ -72,6 +75,9 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 		}
 	}()
 
+	if err := options.Upgrade.Prepare(cluster); err != nil {
+		return nil, err
+	}
 	load, err := generator.New(generator.Options{
 		Workload:           definition,
 		Deployment:         cluster.Deployment,

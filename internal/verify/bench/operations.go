@@ -26,6 +26,9 @@ func runOperations(ctx context.Context, options Options, cluster *localcluster.C
 	}{
 		{"add ledger nodes", cluster.Topology.StandbyNodeCount > 0, cluster.AddStandbyNodes},
 		{"rolling restart", options.HasRollingRestart, func(ctx context.Context) error { return cluster.RestartOneAtATime(ctx, maxPeriod) }},
+		{"upgrade", len(options.Upgrade.Steps) > 0, func(ctx context.Context) error {
+			return options.Upgrade.Run(ctx, cluster, options.BinaryPath, options.Logger)
+		}},
 	} {
 		if !operation.isPlanned {
 			continue

@@ -350,8 +350,12 @@ type ListReplicasResponse struct {
 	// From the node's configuration.
 	ShardCount         uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32 `protobuf:"varint,3,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The version of the node's binary.
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The other servers that have called the node recently.
+	Callers       []*v1.ServerVersion `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -403,6 +407,20 @@ func (x *ListReplicasResponse) GetDecisionGroupCount() uint32 {
 		return x.DecisionGroupCount
 	}
 	return 0
+}
+
+func (x *ListReplicasResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ListReplicasResponse) GetCallers() []*v1.ServerVersion {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
 }
 
 type Replica struct {
@@ -867,12 +885,14 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\"\x15\n" +
-	"\x13ListReplicasRequest\"\x9e\x01\n" +
+	"\x13ListReplicasRequest\"\xec\x01\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14decision_group_count\x18\x03 \x01(\rR\x12decisionGroupCount\"V\n" +
+	"\x14decision_group_count\x18\x03 \x01(\rR\x12decisionGroupCount\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
+	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\"V\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\"H\n" +
@@ -943,9 +963,10 @@ var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(*ExchangeManifestRequest)(nil),  // 14: pomona.peer.v1.ExchangeManifestRequest
 	(*ExchangeManifestResponse)(nil), // 15: pomona.peer.v1.ExchangeManifestResponse
 	(*v1.Error)(nil),                 // 16: pomona.v1.Error
-	(*v1.ReplicaStatus)(nil),         // 17: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 18: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 19: pomona.state.v1.Placement
+	(*v1.ServerVersion)(nil),         // 17: pomona.v1.ServerVersion
+	(*v1.ReplicaStatus)(nil),         // 18: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 19: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 20: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: pomona.peer.v1.ExecuteCallsRequest.calls:type_name -> pomona.peer.v1.Call
@@ -953,28 +974,29 @@ var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	4,  // 2: pomona.peer.v1.ExecuteCallsResponse.results:type_name -> pomona.peer.v1.CallResult
 	16, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
 	7,  // 4: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
-	17, // 5: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	18, // 6: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	18, // 7: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	19, // 8: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	18, // 9: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 10: pomona.peer.v1.PeerService.ExecuteCalls:input_type -> pomona.peer.v1.ExecuteCallsRequest
-	5,  // 11: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	8,  // 12: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	14, // 13: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	10, // 14: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	12, // 15: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 16: pomona.peer.v1.PeerService.ExecuteCalls:output_type -> pomona.peer.v1.ExecuteCallsResponse
-	6,  // 17: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	9,  // 18: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	15, // 19: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	11, // 20: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	13, // 21: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 5: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
+	18, // 6: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	19, // 7: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	19, // 8: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	20, // 9: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	19, // 10: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 11: pomona.peer.v1.PeerService.ExecuteCalls:input_type -> pomona.peer.v1.ExecuteCallsRequest
+	5,  // 12: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	8,  // 13: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	14, // 14: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	10, // 15: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	12, // 16: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 17: pomona.peer.v1.PeerService.ExecuteCalls:output_type -> pomona.peer.v1.ExecuteCallsResponse
+	6,  // 18: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	9,  // 19: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	15, // 20: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	11, // 21: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	13, // 22: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }

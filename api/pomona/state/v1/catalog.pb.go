@@ -32,6 +32,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ApplyPlan
 	//	*CatalogCommand_FinishMove
 	//	*CatalogCommand_RecordManifest
+	//	*CatalogCommand_RaiseClusterVersion
 	//	*CatalogCommand_UpdatePolicy
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -129,6 +130,15 @@ func (x *CatalogCommand) GetRecordManifest() *RecordManifest {
 	return nil
 }
 
+func (x *CatalogCommand) GetRaiseClusterVersion() *RaiseClusterVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetUpdatePolicy() *UpdatePolicy {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_UpdatePolicy); ok {
@@ -168,6 +178,10 @@ type CatalogCommand_RecordManifest struct {
 	RecordManifest *RecordManifest `protobuf:"bytes,20,opt,name=record_manifest,json=recordManifest,proto3,oneof"`
 }
 
+type CatalogCommand_RaiseClusterVersion struct {
+	RaiseClusterVersion *RaiseClusterVersion `protobuf:"bytes,21,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 type CatalogCommand_UpdatePolicy struct {
 	UpdatePolicy *UpdatePolicy `protobuf:"bytes,30,opt,name=update_policy,json=updatePolicy,proto3,oneof"`
 }
@@ -183,6 +197,8 @@ func (*CatalogCommand_ApplyPlan) isCatalogCommand_Operation() {}
 func (*CatalogCommand_FinishMove) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RecordManifest) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RaiseClusterVersion) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_UpdatePolicy) isCatalogCommand_Operation() {}
 
@@ -916,9 +932,11 @@ type Placement struct {
 	// Set by a change of the nodes, until no move is left to make.
 	Rebalancing bool `protobuf:"varint,4,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	// The version of the operator's last change of the nodes, or zero.
-	NodesVersion  uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodesVersion uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
+	// The highest version that a group may enter. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -986,6 +1004,68 @@ func (x *Placement) GetNodesVersion() uint64 {
 	return 0
 }
 
+func (x *Placement) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// RaiseClusterVersion is stale unless the placement is at base_version, whose
+// nodes the proposer has asked for their versions. It counts as a command of
+// version 1, whose binary shares no group with a later one.
+type RaiseClusterVersion struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	BaseVersion    uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RaiseClusterVersion) Reset() {
+	*x = RaiseClusterVersion{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseClusterVersion) ProtoMessage() {}
+
+func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
+func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RaiseClusterVersion) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *RaiseClusterVersion) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
 // GroupPlacement is the membership that a group's leader works towards. Every
 // Raft member of the group is in one of the two lists.
 type GroupPlacement struct {
@@ -1005,7 +1085,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1097,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1110,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -1081,7 +1161,7 @@ type ApplyPlan struct {
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1173,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1186,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -1135,7 +1215,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1227,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1240,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -1181,7 +1261,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x86\x04\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xe2\x04\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1190,7 +1270,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"apply_plan\x18\x04 \x01(\v2\x1a.pomona.state.v1.ApplyPlanH\x00R\tapplyPlan\x12>\n" +
 	"\vfinish_move\x18\x05 \x01(\v2\x1b.pomona.state.v1.FinishMoveH\x00R\n" +
 	"finishMove\x12J\n" +
-	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12D\n" +
+	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12Z\n" +
+	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicyB\v\n" +
 	"\toperation\"\xa8\x01\n" +
 	"\fCatalogQuery\x12E\n" +
@@ -1237,13 +1318,17 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\xd2\x01\n" +
+	"\fGetPlacement\"\xfb\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1f.pomona.state.v1.GroupPlacementR\x06groups\x12 \n" +
 	"\vrebalancing\x18\x04 \x01(\bR\vrebalancing\x12#\n" +
-	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\"\x9c\x01\n" +
+	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"a\n" +
+	"\x13RaiseClusterVersion\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +
 	"\x0eGroupPlacement\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x18\n" +
@@ -1270,7 +1355,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -1285,42 +1370,44 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*PlacementCacheRecord)(nil),   // 10: pomona.state.v1.PlacementCacheRecord
 	(*GetPlacement)(nil),           // 11: pomona.state.v1.GetPlacement
 	(*Placement)(nil),              // 12: pomona.state.v1.Placement
-	(*GroupPlacement)(nil),         // 13: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 14: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 15: pomona.state.v1.FinishMove
-	(*v1.ListPoliciesRequest)(nil), // 16: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 17: pomona.v1.Error
-	(*v1.Policy)(nil),              // 18: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 19: pomona.v1.LedgerNode
+	(*RaiseClusterVersion)(nil),    // 13: pomona.state.v1.RaiseClusterVersion
+	(*GroupPlacement)(nil),         // 14: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 15: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 16: pomona.state.v1.FinishMove
+	(*v1.ListPoliciesRequest)(nil), // 17: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 18: pomona.v1.Error
+	(*v1.Policy)(nil),              // 19: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 20: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
 	12, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
 	6,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
-	14, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	15, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	15, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	16, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
 	8,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	4,  // 6: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
-	16, // 7: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	11, // 8: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	17, // 9: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	18, // 10: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	12, // 11: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	5,  // 12: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	18, // 13: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	19, // 14: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 15: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	12, // 16: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	18, // 17: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	12, // 18: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	19, // 19: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	13, // 20: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	13, // 21: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
+	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
+	17, // 8: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	11, // 9: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	18, // 10: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	19, // 11: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	12, // 12: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	5,  // 13: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	19, // 14: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	20, // 15: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 16: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	12, // 17: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	19, // 18: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	12, // 19: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	20, // 20: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	14, // 21: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	14, // 22: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1335,6 +1422,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_ApplyPlan)(nil),
 		(*CatalogCommand_FinishMove)(nil),
 		(*CatalogCommand_RecordManifest)(nil),
+		(*CatalogCommand_RaiseClusterVersion)(nil),
 		(*CatalogCommand_UpdatePolicy)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
@@ -1351,7 +1439,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

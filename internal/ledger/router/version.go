@@ -1,0 +1,122 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+)
+
+// PeerPathPrefix precedes the path of the peer service. Version 1 checks no caller's version, but serves no
+// such path, and so never executes a call of this binary.
+const PeerPathPrefix = "/peer"
+
+// surveyInterval is the timeout of a survey of the nodes' versions, and the time for which refusals share one.
+const surveyInterval = time.Second
+
+// awaitedNodeCache is the latest result of [Router.ListAwaitedNodes]. Its mutex guards the other fields, and
+// is held during a survey, so that concurrent refusals cause one.
+type awaitedNodeCache struct {
+	mutex      sync.Mutex
+	nodes      []string
+	expiryTime time.Time
+}
+
+// startProposal starts a call whose payload is command, once the group is known to be at the command's version.
+func (pending *pendingCall) startProposal(group *group, command proto.Message) {
+	switch version, err := versioned.GetRequiredVersion(command, pending.call.Payload); {
+	case err != nil:
+		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument,
+			"the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)}
+	case version <= clusterversion.Normalize(group.enteredVersion.Load()):
+		pending.startAttempt(group, 0)
+	default:
+		go func() {
+			if detail := group.enterVersion(pending.ctx, version); detail != nil {
+				pending.results <- &peerv1.CallResult{Error: detail}
+				return
+			}
+			pending.startAttempt(group, 0)
+		}()
+	}
+}
+
+// EnterClusterVersion brings a group to the cluster version, unless it is known to be there.
+func (router *Router) EnterClusterVersion(ctx context.Context, id sharding.GroupID) error {
+	return apierror.FromDetail(router.groups[id].enterVersion(ctx, router.options.Placements.GetClusterVersion()))
+}
+
+// enterVersion returns nil once the group has committed its entry into version, or a later one.
+func (group *group) enterVersion(ctx context.Context, version uint32) *pomonav1.Error {
+	router := group.router
+	if version <= clusterversion.Normalize(group.enteredVersion.Load()) {
+		return nil
+	}
+	clusterVersion := router.options.Placements.GetClusterVersion()
+	if version > clusterVersion {
+		return apierror.NewDetail(apierror.Unavailable, "the call needs cluster version %d, but node %d knows version %d%s",
+			version, router.options.NodeID, clusterVersion, router.describeAwaitedNodes())
+	}
+	call := router.startCall(ctx, group.id, peerv1.CallKind_CALL_KIND_PROPOSE,
+		&statev1.VersionCommand{EnterVersion: clusterVersion})
+	if err := call.waitForResult(&statev1.VersionResult{}); err != nil {
+		if detail := apierror.GetDetail(err); detail != nil {
+			return detail
+		}
+		return newUnavailableResult(err).Error
+	}
+	group.enteredVersion.Store(clusterVersion)
+	return nil
+}
+
+func (router *Router) describeAwaitedNodes() string {
+	cache := &router.awaitedNodes
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().After(cache.expiryTime) {
+		cache.nodes = router.ListAwaitedNodes(router.ctx)
+		cache.expiryTime = time.Now().Add(surveyInterval)
+	}
+	if len(cache.nodes) == 0 {
+		return ""
+	}
+	return "; upgrade, start or remove ledger nodes " + strings.Join(cache.nodes, ", ")
+}
+
+// ListAwaitedNodes asks every node of the placement for its version, and describes each one that is not
+// known to support this binary's.
+func (router *Router) ListAwaitedNodes(ctx context.Context) (descriptions []string) {
+	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
+	defer cancel()
+	responses := router.SurveyNodes(ctx)
+	for _, node := range router.options.Placements.ListNodes() {
+		if response := responses[node.Id]; response == nil {
+			descriptions = append(descriptions, fmt.Sprintf("%d (unreachable)", node.Id))
+		} else if response.Version < clusterversion.Current {
+			descriptions = append(descriptions, fmt.Sprintf("%d (version %d)", node.Id, response.Version))
+		}
+	}
+	return descriptions
+}
+
+// DescribeNode calls ListReplicas. For a running node of version 1, which denies the call's path, the response
+// has only the version.
+func (peer *Peer) DescribeNode(ctx context.Context) (*peerv1.ListReplicasResponse, error) {
+	response, err := peer.ListReplicas(ctx, &peerv1.ListReplicasRequest{})
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return &peerv1.ListReplicasResponse{Version: clusterversion.First}, nil
+	}
+	return response, err
+}

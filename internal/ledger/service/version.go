@@ -1,0 +1,45 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+// checkKnownFields refuses a request of a later release if this node would ignore one of its fields.
+func checkKnownFields(ctx context.Context, request any) error {
+	version := transport.GetCallerVersion(ctx)
+	message, isMessage := request.(proto.Message)
+	if version <= clusterversion.Current || !isMessage {
+		return nil
+	}
+	encoded, err := proto.Marshal(message)
+	if err == nil {
+		_, err = versioned.GetSchema(message).ScanVersion(encoded)
+	}
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "the caller has version %d, and this ledger node has version %d: %v",
+			version, clusterversion.Current, err)
+	}
+	return nil
+}
+
+// mergeServerVersions returns each server's latest call to any node, in order of principal.
+func mergeServerVersions(responses map[uint64]*peerv1.ListReplicasResponse) (servers []*pomonav1.ServerVersion) {
+	for _, response := range responses {
+		servers = append(servers, response.Callers...)
+	}
+	slices.SortFunc(servers, func(a, b *pomonav1.ServerVersion) int {
+		return cmp.Or(cmp.Compare(a.Principal, b.Principal), cmp.Compare(a.AgeMs, b.AgeMs))
+	})
+	return slices.CompactFunc(servers, func(a, b *pomonav1.ServerVersion) bool { return a.Principal == b.Principal })
+}

@@ -1,0 +1,137 @@
+package ledger_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// dialAsVersion returns the HTTP client of a process of another version, and the URL of node 1.
+func dialAsVersion(t *testing.T, cluster *ledgertest.Cluster, principal string, version uint32) (*http.Client, string) {
+	dialer := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal), nil)
+	httpClient := dialer.WithVersion(version).NewControlClient(transport.ExpectLedgerNode(1))
+	t.Cleanup(httpClient.CloseIdleConnections)
+	return httpClient, transport.FormatURL(cluster.Addresses[0])
+}
+
+func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	newClient := func(principal string, version uint32) pomonav1connect.LedgerServiceClient {
+		return pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, principal, version))
+	}
+	const refusal = "has version 1, but this ledger node has version 2"
+	_, err := newClient("aggregator/old", 1).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})
+	checkError(t, err, apierror.Unavailable, refusal)
+	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
+	checkError(t, getError(oldNode.ListReplicas(f.ctx, &peerv1.ListReplicasRequest{})), apierror.Unavailable, refusal)
+	testutil.Must(newClient("relay/hospital-0/old", 1).GetManifest(f.ctx, &pomonav1.GetManifestRequest{}))
+
+	status := testutil.Must(f.NewClient("operator/admin", 2).GetStatus(f.ctx, &pomonav1.GetStatusRequest{}))
+	versions := map[string]uint32{"cluster": status.ClusterVersion, "node": status.Nodes[0].Version}
+	for _, server := range status.ServerVersions {
+		versions[server.Principal] = server.Version
+	}
+	expected := map[string]uint32{"cluster": 2, "node": 2, "aggregator/old": 1, "relay/hospital-0/old": 1}
+	checkEqual(t, "versions", versions, expected)
+
+	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 3)
+	testutil.Must(laterOperator.CreatePolicy(f.ctx, request))
+	request.ProtoReflect().SetUnknown(unknownField)
+	_, err = laterOperator.CreatePolicy(f.ctx, request)
+	checkError(t, err, apierror.InvalidArgument, "version 3, and this ledger node has version 2: unknown field 99")
+}
+
+var unknownField = append(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
+
+func TestUnknownFieldOfCallerNeverReachesLog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	defer f.startStudy(newStudyRequest("study", 10))()
+	attempt := f.openAttempt("study", 1)
+	f.reserveAttempt(attempt, f.indexes...)
+	request := newCommitRequest(attempt, 10)
+	request.Certificate.ProtoReflect().SetUnknown(unknownField)
+	checkError(t, getError(f.aggregator.CommitAttempt(f.ctx, request)), apierror.InvalidArgument, "unknown field 99")
+	testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 10)))
+}
+
+// serveAsFirstVersion listens as a node that, like the first release, serves no path under router.PeerPathPrefix.
+func serveAsFirstVersion(t *testing.T, cluster *ledgertest.Cluster, nodeID uint64) *transport.Server {
+	configuration := cluster.Configs[nodeID-1]
+	server := testutil.Must(transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
+		Identity:    configuration.Identity,
+		Handler:     http.NotFoundHandler(),
+		Permissions: transport.Permissions{"/pomona.peer.v1.PeerService/": {identity.RoleLedger}},
+	}))
+	t.Cleanup(server.Close)
+	go func() { _ = server.Serve(t.Context()) }()
+	return server
+}
+
+func TestClusterVersionAwaitsEveryNode(t *testing.T) {
+	t.Parallel()
+	for name, isRemoved := range map[string]bool{"node upgraded": false, "node removed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			topology := localcluster.Topology{LedgerNodeCount: 4, ReplicaCount: 3, ShardCount: 1, DecisionGroupCount: 1}
+			cluster, ctx := ledgertest.Initialize(t, topology), t.Context()
+			var record statev1.PlacementCacheRecord
+			for _, configuration := range cluster.Configs {
+				path := filepath.Join(configuration.Server.DataDirectory, "placement.cache")
+				testutil.RequireNoError(t, cachefile.Read(path, 1, &record))
+				record.Placement.ClusterVersion = 0
+				testutil.RequireNoError(t, cachefile.Write(path, &record))
+			}
+			oldNode := serveAsFirstVersion(t, cluster, 4)
+			cluster.StartNodes(1, 2, 3)
+			operator := cluster.NewClient("operator/admin", 1)
+			unretried := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, cluster, "operator/admin", 2))
+			waitForRefusal := func(awaited string) {
+				expected := "the call needs cluster version 2, but node 1 knows version 1; " +
+					"upgrade, start or remove ledger nodes " + awaited
+				testutil.WaitUntil(t, expected, func() bool {
+					_, err := unretried.CreatePolicy(ctx, newPolicyRequest("early", capacityUnits))
+					return apierror.IsRetryable(err) && apierror.GetDetail(err).GetMessage() == expected
+				})
+			}
+			waitForRefusal("4 (version 1)")
+			excuse := &pomonav1.ExcuseNodeRequest{NodeId: 4}
+			checkError(t, getError(operator.ExcuseNode(ctx, excuse)), apierror.InvalidArgument, "node 4 answers")
+			oldNode.Close()
+			waitForRefusal("4 (unreachable)")
+
+			if isRemoved {
+				testutil.Must(operator.ExcuseNode(ctx, excuse))
+				testutil.Must(operator.ListStudies(ctx, &pomonav1.ListStudiesRequest{}))
+				testutil.Must(operator.UpdateNodes(ctx, &pomonav1.UpdateNodesRequest{RemovedNodeIds: []uint64{4}, BaseVersion: 1}))
+			} else {
+				cluster.StartNodes(4)
+			}
+			policy := testutil.Must(operator.CreatePolicy(ctx, newPolicyRequest("standard", capacityUnits))).Policy
+			checkEqual(t, "ID of the first policy that was not refused", policy.Id, 0)
+			testutil.Must(cluster.NewClient("researcher/alice").CreateStudy(ctx, newStudyRequest("study", 10)))
+			status := testutil.Must(operator.GetStatus(ctx, &pomonav1.GetStatusRequest{}))
+			checkEqual(t, "cluster_version", status.ClusterVersion, 2)
+			hasNode := slices.ContainsFunc(status.Nodes, func(node *pomonav1.NodeStatus) bool { return node.Id == 4 })
+			checkEqual(t, "whether node 4 is listed", hasNode, !isRemoved)
+		})
+	}
+}

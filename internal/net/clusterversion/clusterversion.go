@@ -1,0 +1,20 @@
+// Package clusterversion numbers the releases that differ in what the ledger's replicas or callers must understand.
+//
+//   - 1: the first release, which announces no version and ignores unknown fields.
+//   - 2: log commands are the ledger's own messages, and a replica stops at an unknown field.
+//
+// docs/formats.md says how to add a version.
+package clusterversion
+
+const (
+	// First is the version of a process, cluster or group that states none.
+	First uint32 = 1
+	// Current is the version of this binary, and the highest that it supports.
+	Current uint32 = 2
+	// MinCompatible is the lowest version of a ledger node or aggregator that this binary works with, and of a
+	// group to which it proposes anything but maintenance.
+	MinCompatible uint32 = 2
+)
+
+// Normalize returns the version that a message's field denotes. The first release leaves the field zero.
+func Normalize(version uint32) uint32 { return max(version, First) }

@@ -1,0 +1,33 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+func TestUnfinishedUpgradeIsReported(t *testing.T) {
+	report := NewReport(&pomonav1.GetStatusResponse{
+		Ready: true, ClusterVersion: 1,
+		Nodes: []*pomonav1.NodeStatus{{Id: 1, Reachable: true, Version: 2}, {Id: 2, Reachable: true, Version: 1}, {Id: 3}},
+		ServerVersions: []*pomonav1.ServerVersion{
+			{Principal: "aggregator/a", Version: 1}, {Principal: "relay/hospital-0/r", Version: 1},
+		},
+	})
+	if report.IsReady || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "cluster version is 1") {
+		t.Errorf("IsReady is %t with problems %q, expected the cluster version as a problem", report.IsReady, report.Problems)
+	}
+	expectedWarnings := []string{
+		"Server ledger/2 has version 1 and is refused: upgrade it to version 2.",
+		"Server aggregator/a has version 1 and is refused: upgrade it to version 2.",
+	}
+	if !slices.Equal(report.Warnings, expectedWarnings) {
+		t.Errorf("warnings are %q, expected %q", report.Warnings, expectedWarnings)
+	}
+	expectedVersions := []ServerVersion{{"ledger/1", 2}, {"ledger/2", 1}, {"aggregator/a", 1}, {"relay/hospital-0/r", 1}}
+	if !slices.Equal(report.ServerVersions, expectedVersions) {
+		t.Errorf("versions are %v, expected %v", report.ServerVersions, expectedVersions)
+	}
+}

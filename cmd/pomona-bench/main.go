@@ -14,10 +14,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/internal/verify/bench"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/overload"
 )
 
 func main() {
 	bench.RunSubprocessIfRequested()
+	overload.ServeLoadIfRequested()
 	ctx, stopListening := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stopListening)
@@ -28,7 +30,8 @@ func main() {
 		// Usage is shown for a wrong flag or argument, and not for a failed run.
 		PersistentPreRun: func(command *cobra.Command, _ []string) { command.SilenceUsage = true },
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newLedgerCommand(), newFleetCommand(), newMonitorCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newLedgerCommand(), newOverloadCommand(),
+		newFleetCommand(), newMonitorCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "pomona-bench:", err)
 		os.Exit(1)

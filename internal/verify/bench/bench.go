@@ -41,7 +41,21 @@ type Options struct {
 	HasRollingRestart bool
 	// Upgrade starts the cluster with an earlier release, and runs its steps from that time on too.
 	Upgrade upgrade.Plan
-	Logger  *slog.Logger
+	// LedgerCPUs, if set, are the only CPUs of all ledger nodes.
+	LedgerCPUs []int
+	// Clients configures the simulated clients.
+	Clients generator.ClientOptions
+	// CompetingLoad is nil if the workload is the cluster's only load.
+	CompetingLoad CompetingLoad
+	Logger        *slog.Logger
+}
+
+// CompetingLoad shares the cluster with a workload, and has its own patients and studies.
+type CompetingLoad interface {
+	// PrepareLoad is called after the workload's patients have been enrolled, and before time zero is fixed.
+	PrepareLoad(ctx context.Context, cluster *localcluster.Cluster) error
+	// RunLoad is called at time zero, which is startTime. It returns once its reservations have ended.
+	RunLoad(ctx context.Context, startTime time.Time) error
 }
 
 // RunSubprocessIfRequested does not return if Run started this process. The main function must call it first.
@@ -60,7 +74,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}
 	injector := fault.NewInjector(definition, options.Logger)
 	defer injector.Close()
-	cluster, err := localcluster.Open(localcluster.Options{Directory: options.Directory, BinaryPath: options.BinaryPath, Topology: topology, ConfigureProcess: limitRelayThreads(topology, injector.ConfigureProcess)})
+	cluster, err := localcluster.Open(localcluster.Options{Directory: options.Directory, BinaryPath: options.BinaryPath, Topology: topology, ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess)})
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +100,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 		Faults:             history.NewFaultLog(len(definition.Faults)),
 		Hooks:              generator.Hooks{GetProxyURL: injector.GetProxyURL, ReachRoundPoint: injector.ReachPoint},
 		Logger:             options.Logger,
+		ClientOptions:      options.Clients,
 	})
 	if err != nil {
 		return nil, err
@@ -104,6 +119,9 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}
 	options.Logger.Info("cluster started", "directory", cluster.Directory, "ledger_nodes", len(cluster.LedgerNodes), "shards", cluster.Topology.ShardCount,
 		"decision_groups", cluster.Topology.DecisionGroupCount, "aggregators", len(cluster.Aggregators), "trustees", len(cluster.Trustees))
+	if competing := options.CompetingLoad; competing != nil {
+		load.Hooks.EnrollOtherPatients = func(ctx context.Context) error { return competing.PrepareLoad(ctx, cluster) }
+	}
 	if err := load.SetUp(ctx); err != nil {
 		return nil, err
 	}
@@ -133,8 +151,12 @@ func measureWorkload(ctx context.Context, options Options, cluster *localcluster
 	if options.IsSoak {
 		samples = soak.SampleResources(ctx, cluster, load.GetStartTime(), options.Workload.Duration.ToDuration())
 	}
+	var competingErr error
+	if options.CompetingLoad != nil {
+		competingErr = options.CompetingLoad.RunLoad(ctx, load.GetStartTime())
+	}
 	err := <-finished
-	faultErr := errors.Join(injector.Finish(), <-operated)
+	faultErr := errors.Join(injector.Finish(), <-operated, competingErr)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 			return topology, fmt.Errorf("%s is %d, expected at least %d", field.name, *field.count, field.minCount)
 		}
 	}
-	topology.HospitalCount = definition.HospitalCount
+	topology.HospitalCount = max(topology.HospitalCount, definition.HospitalCount)
 	for index, fault := range definition.Faults {
 		if fault.Target.Kind == workload.TargetTrustee && fault.Target.Index >= topology.TrusteeCount {
 			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has %d trustees", index, fault.Target, topology.TrusteeCount)
@@ -86,10 +86,16 @@ func placeIndependentGroups(groupCount, replicaCount int) [][]uint64 {
 	return groups
 }
 
-// limitRelayThreads adds localcluster.FormatRelayThreadLimit to what configure returns for a relay.
-func limitRelayThreads(topology localcluster.Topology, configure func(*localcluster.Process) localcluster.ProcessOptions) func(*localcluster.Process) localcluster.ProcessOptions {
+type configureFunc = func(*localcluster.Process) localcluster.ProcessOptions
+
+// limitCPUs adds to what configure returns: ledgerCPUs for a ledger node, and
+// localcluster.FormatRelayThreadLimit for a relay.
+func limitCPUs(topology localcluster.Topology, ledgerCPUs []int, configure configureFunc) configureFunc {
 	return func(process *localcluster.Process) localcluster.ProcessOptions {
 		options := configure(process)
+		if process.Principal.Role == identity.RoleLedger {
+			options.CPUs = ledgerCPUs
+		}
 		if process.Principal.Role == identity.RoleRelay {
 			options.Environment = append(options.Environment, localcluster.FormatRelayThreadLimit(topology.HospitalCount*topology.RelaysPerHospital))
 		}

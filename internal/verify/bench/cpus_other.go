@@ -7,6 +7,11 @@ import (
 	"runtime"
 )
 
+// ListCPUs fails, because only Linux has CPU affinity.
+func ListCPUs() ([]int, error) {
+	return nil, fmt.Errorf("the operating system is %s, expected linux for CPU affinity", runtime.GOOS)
+}
+
 // PinToCPUs succeeds only if the run is to use every CPU, because only Linux has CPU affinity.
 func PinToCPUs(firstCore, coreCount int) error {
 	if firstCore != 0 || coreCount != runtime.NumCPU() {

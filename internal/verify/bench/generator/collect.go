@@ -149,11 +149,13 @@ func (generator *Generator) ReadFinalBalances(ctx context.Context, beginShard, e
 		}
 		expectedCount := offsets[shard+1] - offsets[shard]
 		for slot := uint32(0); slot < expectedCount; {
-			page, err := callWithRetry(ctx, listBudgets, &pomonav1.ListBudgetsRequest{Shard: shard, FirstSlot: slot})
+			request := &pomonav1.ListBudgetsRequest{Shard: shard, FirstSlot: slot, SlotCount: expectedCount - slot}
+			page, err := callWithRetry(ctx, listBudgets, request)
 			if err != nil {
 				return final, err
 			}
-			if page.GetPatientCount() != expectedCount || len(page.GetRemainingUnits()) == 0 {
+			hasOtherPatients := generator.Hooks.EnrollOtherPatients != nil && page.GetPatientCount() > expectedCount
+			if page.GetPatientCount() != expectedCount && !hasOtherPatients || len(page.GetRemainingUnits()) == 0 {
 				return final, fmt.Errorf("shard %d has %d patients and %d balances from slot %d, expected %d patients", shard, page.GetPatientCount(), len(page.GetRemainingUnits()), slot, expectedCount)
 			}
 			if slot == 0 {

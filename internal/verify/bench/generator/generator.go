@@ -42,7 +42,7 @@ const (
 	progressInterval = 10 * time.Second
 )
 
-// Hooks connect a fault injector. Each may be nil.
+// Hooks connect a fault injector and a competing load. Each may be nil.
 type Hooks struct {
 	// GetProxyURL returns the HTTP proxy of a simulated client, the operator or the auditor.
 	GetProxyURL func(identity.Principal) *url.URL
@@ -50,6 +50,19 @@ type Hooks struct {
 	// at each admission reply, and before each prepare, reveal and reveal's reply is forwarded.
 	// That client or call waits until it returns.
 	ReachRoundPoint func(modelIndex int, scheduledStart time.Duration, point workload.Trigger)
+	// EnrollOtherPatients is called by SetUp once the workload's patients have the first slots of each
+	// shard. The final balances leave out the patients that are enrolled from then on.
+	EnrollOtherPatients func(context.Context) error
+}
+
+// ClientOptions configure the simulated clients. The zero value is the standard load.
+type ClientOptions struct {
+	// TransactionClientCount, if set, is the number of library clients that send the transactions, and
+	// of those that read budgets. Each has its own certificate and connections. The owners of
+	// transactions then belong to the hospitals in turn, and otherwise to the operator.
+	TransactionClientCount int
+	// ReadInterval separates the budget reads. The default is defaultReadInterval.
+	ReadInterval time.Duration
 }
 
 // Options configure a Generator.
@@ -65,6 +78,7 @@ type Options struct {
 	// Faults is written by the injector.
 	Faults *history.FaultLog
 	Hooks  Hooks
+	ClientOptions
 	// Logger receives progress, and at the debug level each failed request and late action.
 	Logger *slog.Logger
 }
@@ -74,7 +88,9 @@ type Generator struct {
 	Options
 	clientDeployment  *client.Deployment
 	operator, auditor *client.Ledger
-	// endpoints has an auditor's client for each ledger node alone.
+	// transactionOwners send the transactions in turn. It is empty where transactionProcess sends them.
+	transactionOwners []transactionOwner
+	// endpoints has at least one auditor's client for each ledger node alone.
 	endpoints     []*client.Ledger
 	agents        map[population.ClientID]*client.Agent
 	studies       []*study
@@ -137,21 +153,34 @@ func New(options Options) (_ *Generator, err error) {
 	if generator.clientDeployment, err = client.ParseDeployment(options.Deployment.GetManifest().EncodeJSON()); err != nil {
 		return nil, err
 	}
-	if generator.operator, err = generator.newLedger(identity.RoleOperator, options.LedgerAddresses...); err != nil {
+	if generator.operator, err = generator.newLedger(getLedgerPrincipal(identity.RoleOperator), options.LedgerAddresses...); err != nil {
 		return nil, err
 	}
-	if generator.auditor, err = generator.newLedger(identity.RoleAuditor, options.LedgerAddresses...); err != nil {
+	if generator.auditor, err = generator.newLedger(getLedgerPrincipal(identity.RoleAuditor), options.LedgerAddresses...); err != nil {
 		return nil, err
 	}
-	for _, address := range options.LedgerAddresses {
+	for index := range max(len(options.LedgerAddresses), options.TransactionClientCount) {
 		if !options.Share.hasReaders() {
 			break
 		}
-		endpoint, err := generator.newLedger(identity.RoleAuditor, address)
+		principal := getLedgerPrincipal(identity.RoleAuditor)
+		if options.TransactionClientCount > 0 {
+			principal.Name = formatClientName(index)
+		}
+		endpoint, err := generator.newLedger(principal, options.LedgerAddresses[index%len(options.LedgerAddresses)])
 		if err != nil {
 			return nil, err
 		}
 		generator.endpoints = append(generator.endpoints, endpoint)
+	}
+	if options.Share != nil && options.Share.hasReaders() {
+		credentials, err := generator.issueOwnerCredentials()
+		if err != nil {
+			return nil, err
+		}
+		if err := generator.addTransactionOwners(credentials); err != nil {
+			return nil, err
+		}
 	}
 	models := population.ListModels(options.Workload)
 	generator.maxLaggedCount = computeMaxLaggedCount(options.Workload, models)
@@ -204,8 +233,8 @@ func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddr
 	return config, nil
 }
 
-func (generator *Generator) newLedger(role identity.Role, addresses ...string) (*client.Ledger, error) {
-	config, err := generator.issueConfig(getLedgerPrincipal(role), addresses)
+func (generator *Generator) newLedger(principal identity.Principal, addresses ...string) (*client.Ledger, error) {
+	config, err := generator.issueConfig(principal, addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -231,6 +260,9 @@ func (generator *Generator) Close() {
 	}
 	for _, ledger := range append(generator.endpoints, generator.operator, generator.auditor) {
 		ledger.Close()
+	}
+	for _, owner := range generator.transactionOwners {
+		owner.Close()
 	}
 }
 

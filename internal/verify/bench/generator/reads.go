@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,15 +13,15 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
-// readInterval gives 500 budget reads a second.
-const readInterval = 2 * time.Millisecond
+// defaultReadInterval gives 500 budget reads a second.
+const defaultReadInterval = 2 * time.Millisecond
 
 // readBudgets reads from each ledger node in turn until stop is closed. It alternates between hot
 // patients and those of the latest released round, or any patient while there are none of those.
 func (generator *Generator) readBudgets(ctx context.Context, stop <-chan struct{}) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	definition := generator.Workload
+	definition, readInterval := generator.Workload, cmp.Or(generator.ReadInterval, defaultReadInterval)
 	rootSeed := draw.NewValue(definition.Seed, "budget reads")
 	for index := 0; generator.sleepUntil(ctx, time.Duration(index)*readInterval) == nil; index++ {
 		select {

@@ -55,6 +55,11 @@ func (generator *Generator) SetUp(ctx context.Context) (err error) {
 	if err := generator.PrepareCohorts(ctx, ledgerIndexes); err != nil {
 		return err
 	}
+	if enroll := generator.Hooks.EnrollOtherPatients; enroll != nil {
+		if err := enroll(ctx); err != nil {
+			return err
+		}
+	}
 	schedule, err := generator.SubmitStudies(ctx, baseStartDelay+time.Duration(len(generator.studies))*startDelayPerStudy+generator.EstimateConnectTime())
 	if err != nil {
 		return err
@@ -167,6 +172,9 @@ func (generator *Generator) EnrollPatients(ctx context.Context, begin, end int) 
 	for patientIndex := begin; patientIndex < end; patientIndex++ {
 		class := generator.patients.GetClass(patientIndex)
 		hospitals = generator.patients.AppendHospitals(hospitals[:0], patientIndex)
+		if patientIndex < generator.Workload.HotPatientCount {
+			hospitals = generator.appendOwnerHospitals(hospitals)
+		}
 		for _, hospital := range hospitals {
 			key := int(hospital)*classCount + class
 			if batches[key] = append(batches[key], patientIndex); len(batches[key]) == enrollmentBatchLength {

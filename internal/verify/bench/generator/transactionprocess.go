@@ -4,14 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"net/url"
 	"os"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -39,14 +39,13 @@ func ServeTransactionsIfRequested() {
 
 // TransactionJob is what the child needs to run a workload's transactions.
 type TransactionJob struct {
-	WorkloadJSON, ManifestJSON    []byte
-	CertificatePEM, PrivateKeyPEM []byte
-	LedgerAddresses               []string
-	Proxy                         *url.URL
-	HotPatients                   []HotPatient
-	StartTime                     time.Time
-	Deadline                      time.Duration
-	LogLevel                      slog.Level
+	WorkloadJSON, ManifestJSON []byte
+	Owners                     []OwnerCredential
+	LedgerAddresses            []string
+	HotPatients                []HotPatient
+	StartTime                  time.Time
+	Deadline                   time.Duration
+	LogLevel                   slog.Level
 }
 
 // TransactionProgress is what the child has recorded since its last response.
@@ -58,16 +57,14 @@ type TransactionProgress struct {
 
 // submitTransactionJob makes the child run the transactions from time zero on.
 func (generator *Generator) submitTransactionJob(ctx context.Context) error {
-	config, err := generator.issueConfig(getLedgerPrincipal(identity.RoleOperator), generator.LedgerAddresses)
+	owners, err := generator.issueOwnerCredentials()
 	if err != nil {
 		return err
 	}
 	job := TransactionJob{
 		ManifestJSON:    generator.Deployment.GetManifest().EncodeJSON(),
-		CertificatePEM:  config.CertificatePEM,
-		PrivateKeyPEM:   config.PrivateKeyPEM,
-		LedgerAddresses: config.LedgerAddresses,
-		Proxy:           config.Proxy,
+		Owners:          owners,
+		LedgerAddresses: generator.LedgerAddresses,
 		HotPatients:     generator.hotPatients,
 		StartTime:       generator.startTime,
 		Deadline:        generator.getDrainDeadline(),
@@ -128,28 +125,34 @@ func (service *transactionService) StartJob(job TransactionJob, _ *bool) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: job.LogLevel}))
-	operator, err := client.NewLedger(client.Config{
-		Deployment: deployment, CertificatePEM: job.CertificatePEM, PrivateKeyPEM: job.PrivateKeyPEM,
-		LedgerAddresses: job.LedgerAddresses, Proxy: job.Proxy, Logger: logger,
-	})
-	if err != nil {
+	generator := &Generator{
+		Options: Options{
+			Workload: definition, LedgerAddresses: job.LedgerAddresses,
+			Faults: history.NewFaultLog(len(definition.Faults)), Logger: logger,
+		},
+		clientDeployment: deployment,
+		hotPatients:      job.HotPatients,
+		startTime:        addMonotonicReading(job.StartTime),
+		schedulingLag:    history.NewHistogram(),
+		errorCounts:      map[string]int{},
+	}
+	if err := generator.addTransactionOwners(job.Owners); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
-	layout, err := callWithRetry(ctx, operator.GetLayout, &pomonav1.GetLayoutRequest{})
-	if err != nil {
+	layouts := make([]*pomonav1.GetLayoutResponse, len(job.Owners))
+	var connecting errgroup.Group
+	for index, owner := range generator.transactionOwners {
+		connecting.Go(func() (err error) {
+			layouts[index], err = callWithRetry(ctx, owner.GetLayout, &pomonav1.GetLayoutRequest{})
+			return err
+		})
+	}
+	if err := connecting.Wait(); err != nil {
 		return err
 	}
-	service.generator = &Generator{
-		Options:            Options{Workload: definition, Faults: history.NewFaultLog(len(definition.Faults)), Logger: logger},
-		operator:           operator,
-		hotPatients:        job.HotPatients,
-		decisionGroupCount: int(layout.GetDecisionGroupCount()),
-		startTime:          addMonotonicReading(job.StartTime),
-		schedulingLag:      history.NewHistogram(),
-		errorCounts:        map[string]int{},
-	}
+	service.generator, generator.decisionGroupCount = generator, int(layouts[0].GetDecisionGroupCount())
 	go func() {
 		defer service.isFinished.Store(true)
 		ctx, cancel := service.generator.setDeadline(context.Background(), job.Deadline)

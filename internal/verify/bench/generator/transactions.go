@@ -48,6 +48,7 @@ func (generator *Generator) listHotPatients(ledgerIndexes []uint32) []HotPatient
 type transaction struct {
 	history.Transaction
 	generator *Generator
+	owner     transactionOwner
 	key       string
 	// pollSlots is the semaphore of the key's decision group.
 	pollSlots chan struct{}
@@ -68,6 +69,7 @@ func (generator *Generator) runTransactions(ctx context.Context) {
 			return
 		}
 		started := &transaction{generator: generator, key: fmt.Sprintf("transaction-%d", index)}
+		started.owner = generator.transactionOwners[index%len(generator.transactionOwners)]
 		started.pollSlots = pollSlotsByGroup[studyspec.GetDecisionGroup(started.key, len(pollSlotsByGroup))]
 		index++
 		running.Go(func() {
@@ -111,7 +113,7 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 
 // sendRequests reserves, and then commits, releases a reservation of nobody, or abandons.
 func (transaction *transaction) sendRequests(ctx context.Context, plan population.TransactionPlan) {
-	generator, ledger := transaction.generator, transaction.generator.operator
+	generator, ledger := transaction.generator, transaction.owner
 	ctx, cancel := generator.setDeadline(ctx, plan.ScheduledTime+transactionRetryTime)
 	defer cancel()
 	tokens := make([]client.Token, len(plan.PatientIndexes))
@@ -175,7 +177,7 @@ func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
 func (transaction *transaction) awaitDecision(ctx context.Context) {
 	for transaction.DecisionTime == 0 {
 		transaction.pollSlots <- struct{}{}
-		response, err := callOnce(ctx, transaction.generator.operator.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
+		response, err := callOnce(ctx, transaction.owner.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
 		<-transaction.pollSlots
 		transaction.recordOutcome(response.GetTransaction())
 		if client.GetErrorReason(err) == apierror.NotFound {

@@ -15,14 +15,17 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/draw"
 )
 
+// PolicyName is the policy of every patient that EnrollPatients enrolls.
+const PolicyName = "ledger-job"
+
 const (
-	policyName    = "ledger-job"
 	policyOrder   = 8
 	capacityUnits = 1e15
-	// noiseMultiplier leaves room for about 2.5 billion charges.
-	noiseMultiplier = 1e5
+	// NoiseMultiplier leaves room for about 2.5 billion charges.
+	NoiseMultiplier = 1e5
 	// In JobRounds, one patient in exhaustedInterval has no room.
 	exhaustedInterval = 101
 
@@ -33,49 +36,68 @@ const (
 	maxViolationCount = 20
 )
 
-// accounts is the job's own record of its patients, which are numbered from 0.
-type accounts struct {
+// Accounts is a job's own record of its patients, which are numbered from 0.
+type Accounts struct {
 	ledger     *client.Ledger
 	options    Options
 	shardCount uint32
-	// indexes and chargeCounts have one element for each patient.
-	indexes      []client.PatientIndex
-	chargeCounts []uint32
+	// Indexes and ChargeCounts have one element for each patient.
+	Indexes      []client.PatientIndex
+	ChargeCounts []uint32
 
-	mutex      sync.Mutex // guards violations
-	violations []string
+	mutex      sync.Mutex // guards Violations while a job runs
+	Violations []string
 }
 
-func (patients *accounts) hasRoom(number int) bool {
+func (patients *Accounts) hasRoom(number int) bool {
 	return patients.options.Job != JobRounds || number%exhaustedInterval != 0
 }
 
-func (patients *accounts) addViolation(format string, arguments ...any) {
+// AddViolation keeps the first maxViolationCount messages. It is safe for concurrent use.
+func (patients *Accounts) AddViolation(format string, arguments ...any) {
 	patients.mutex.Lock()
 	defer patients.mutex.Unlock()
-	if len(patients.violations) < maxViolationCount {
-		patients.violations = append(patients.violations, fmt.Sprintf(format, arguments...))
+	if len(patients.Violations) < maxViolationCount {
+		patients.Violations = append(patients.Violations, fmt.Sprintf(format, arguments...))
 	}
 }
 
-func enrollPatients(ctx context.Context, ledger *client.Ledger, options Options) (*accounts, error) {
+// MakeToken returns the token of the patient with this number in the job with this seed.
+func MakeToken(seed uint64, number int) (token client.Token) {
+	binary.BigEndian.PutUint64(token[:], seed)
+	binary.BigEndian.PutUint64(token[8:], uint64(number+1))
+	return token
+}
+
+// VisitCohort draws one patient from each of cohortSize equal blocks of patientCount patients, and
+// calls visit with their numbers in ascending order.
+func VisitCohort(seed draw.Value, patientCount, cohortSize int, visit func(number int)) {
+	blockLength := patientCount / cohortSize
+	for block := range cohortSize {
+		visit(block*blockLength + seed.Derive(block).ToIndex(blockLength))
+	}
+}
+
+// EnrollPatients creates the policy PolicyName and enrolls options.PatientCount patients under it.
+// ledger must have the operator's certificate.
+func EnrollPatients(ctx context.Context, ledger *client.Ledger, options Options) (*Accounts, error) {
 	layout, err := ledger.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
 	if err != nil {
 		return nil, err
 	}
 	if _, err := ledger.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
-		MaxAllowanceShare: 1,
-		Name:              policyName, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits}, Delta: 1e-6, Order: policyOrder,
+		Name: PolicyName, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits},
+		Delta: 1e-6, Order: policyOrder, MaxAllowanceShare: 1,
 	}); err != nil {
 		return nil, err
 	}
-	patients := &accounts{ledger: ledger, options: options, shardCount: layout.ShardCount, chargeCounts: make([]uint32, options.PatientCount), violations: []string{}}
+	patients := &Accounts{ledger: ledger, options: options, shardCount: layout.ShardCount, ChargeCounts: make([]uint32, options.PatientCount), Violations: []string{}}
 	for first := 0; first < options.PatientCount; first += enrollmentBatchLength {
 		count := min(enrollmentBatchLength, options.PatientCount-first)
-		enrollment := client.Enrollment{Policy: policyName, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
+		enrollment := client.Enrollment{Policy: PolicyName, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
+		enrollment.Hospital = options.Hospital
 		for offset := range count {
-			binary.BigEndian.PutUint64(enrollment.Tokens[offset][:], options.Seed)
-			binary.BigEndian.PutUint64(enrollment.Tokens[offset][8:], uint64(first+offset+1))
+			enrollment.Tokens[offset] = MakeToken(options.Seed, first+offset)
 			if !patients.hasRoom(first + offset) {
 				enrollment.PriorSpendUnits[offset] = capacityUnits
 			}
@@ -87,18 +109,18 @@ func enrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 		if result.EnrolledCount != count {
 			return nil, fmt.Errorf("%d of %d patients are new, expected all: the cluster has already run seed %d", result.EnrolledCount, count, options.Seed)
 		}
-		patients.indexes = append(patients.indexes, result.Patients...)
+		patients.Indexes = append(patients.Indexes, result.Patients...)
 	}
 	// A job draws patients by number, and encodes ascending indexes fastest.
 	if options.Job == JobHotKeys {
-		slices.Sort(patients.indexes)
+		slices.Sort(patients.Indexes)
 	}
 	return patients, nil
 }
 
 // chargePatients reserves and commits one transaction, and returns the two answers.
 func chargePatients(ctx context.Context, ledger *client.Ledger, key string, named, uncharged *pomonav1.PatientSelection) (*pomonav1.ReserveBudgetResponse, *pomonav1.Outcome, error) {
-	reserved, err := ledger.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{Key: key, Patients: named, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier}})
+	reserved, err := ledger.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{Key: key, Patients: named, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: NoiseMultiplier}})
 	if err != nil {
 		return nil, nil, fmt.Errorf("reserve %s: %w", key, err)
 	}
@@ -109,8 +131,8 @@ func chargePatients(ctx context.Context, ledger *client.Ledger, key string, name
 	return reserved, committed.Transaction, nil
 }
 
-// waitUntilSettled waits until each shard has been seen without a hold.
-func (patients *accounts) waitUntilSettled(ctx context.Context) error {
+// WaitUntilSettled waits until each shard has been seen without a hold.
+func (patients *Accounts) WaitUntilSettled(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settlementTimeout)
 	defer cancel()
 	running, ctx := errgroup.WithContext(ctx)
@@ -130,8 +152,9 @@ func (patients *accounts) waitUntilSettled(ctx context.Context) error {
 	return running.Wait()
 }
 
-func (patients *accounts) checkBalances(ctx context.Context) error {
-	costUnits, err := accounting.ComputeCostUnits(noiseMultiplier, 1, policyOrder)
+// CheckBalances adds to Violations each balance that differs from what ChargeCounts implies.
+func (patients *Accounts) CheckBalances(ctx context.Context) error {
+	costUnits, err := accounting.ComputeCostUnits(NoiseMultiplier, 1, policyOrder)
 	if err != nil {
 		return err
 	}
@@ -146,13 +169,13 @@ func (patients *accounts) checkBalances(ctx context.Context) error {
 			isComplete = len(remainingByShard[shard]) >= int(budgets.PatientCount)
 		}
 	}
-	for number, index := range patients.indexes {
+	for number, index := range patients.Indexes {
 		var expectedUnits uint64
 		if patients.hasRoom(number) {
-			expectedUnits = capacityUnits - costUnits*uint64(patients.chargeCounts[number])
+			expectedUnits = capacityUnits - costUnits*uint64(patients.ChargeCounts[number])
 		}
 		if remainingUnits := remainingByShard[patient.GetShard(index)][patient.GetSlot(index)]; remainingUnits != expectedUnits {
-			patients.addViolation("patient %d has remaining_units %d, expected %d", number, remainingUnits, expectedUnits)
+			patients.AddViolation("patient %d has remaining_units %d, expected %d", number, remainingUnits, expectedUnits)
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 type hotKeyLoad struct {
 	options  Options
 	config   client.Config
-	patients *accounts
+	patients *Accounts
 	// transactionCount numbers the transactions. The number determines the patients.
 	transactionCount atomic.Int64
 }
@@ -26,10 +26,7 @@ type hotKeyLoad struct {
 // visitPatients calls visit with the number of each patient of a transaction, in ascending order.
 func (load *hotKeyLoad) visitPatients(transaction int, visit func(number int)) {
 	seed := draw.NewValue(load.options.Seed, "ledger hot keys").Derive(transaction)
-	blockLength := load.options.PatientCount / load.options.CohortSize
-	for block := range load.options.CohortSize {
-		visit(block*blockLength + seed.Derive(block).ToIndex(blockLength))
-	}
+	VisitCohort(seed, load.options.PatientCount, load.options.CohortSize, visit)
 }
 
 func (load *hotKeyLoad) sendTransactions(ctx context.Context, latencies history.Histogram) error {
@@ -57,7 +54,7 @@ func (load *hotKeyLoad) runCaller(ctx context.Context, ledger *client.Ledger, en
 	for beginTime := time.Now(); beginTime.Before(endTime); beginTime = time.Now() {
 		transaction := int(load.transactionCount.Add(1) - 1)
 		indexes = indexes[:0]
-		load.visitPatients(transaction, func(number int) { indexes = append(indexes, load.patients.indexes[number]) })
+		load.visitPatients(transaction, func(number int) { indexes = append(indexes, load.patients.Indexes[number]) })
 		// Real keys arrive in no order, which is the costlier case for the ledger's index of keys.
 		key := fmt.Sprintf("%016x", draw.NewValue(load.options.Seed, "ledger keys").Derive(transaction))
 		_, committed, err := chargePatients(ctx, ledger, key, client.SelectPatients(indexes), nil)
@@ -66,7 +63,7 @@ func (load *hotKeyLoad) runCaller(ctx context.Context, ledger *client.Ledger, en
 		}
 		latencies.AddSample(time.Since(beginTime))
 		if committed.ChargedCount != uint64(len(indexes)) {
-			load.patients.addViolation("transaction %s has charged_count %d, expected %d", key, committed.ChargedCount, len(indexes))
+			load.patients.AddViolation("transaction %s has charged_count %d, expected %d", key, committed.ChargedCount, len(indexes))
 		}
 	}
 	return nil
@@ -75,7 +72,7 @@ func (load *hotKeyLoad) runCaller(ctx context.Context, ledger *client.Ledger, en
 func (load *hotKeyLoad) checkAnswers() (transactionCount, chargeCount int) {
 	transactionCount = int(load.transactionCount.Load())
 	for transaction := range transactionCount {
-		load.visitPatients(transaction, func(number int) { load.patients.chargeCounts[number]++ })
+		load.visitPatients(transaction, func(number int) { load.patients.ChargeCounts[number]++ })
 	}
 	return transactionCount, transactionCount * load.options.CohortSize
 }

@@ -40,6 +40,8 @@ type Options struct {
 	// the clients, of which each has its own connections.
 	ClientCount int           `json:"client_count,omitempty"`
 	Duration    time.Duration `json:"-"`
+	// Hospital, if set, is the hospital for which the patients are enrolled.
+	Hospital string `json:"-"`
 }
 
 // Validate names the first field that is out of range.
@@ -113,7 +115,7 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 	defer ledger.Close()
 	report := &Report{Options: options}
 	beginTime := time.Now()
-	patients, err := enrollPatients(ctx, ledger, options)
+	patients, err := EnrollPatients(ctx, ledger, options)
 	if err != nil {
 		return nil, fmt.Errorf("enroll the patients: %w", err)
 	}
@@ -142,7 +144,7 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 	if err := transactions.sendTransactions(ctx, latencies); err != nil {
 		return nil, err
 	}
-	if err := patients.waitUntilSettled(ctx); err != nil {
+	if err := patients.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
 	report.ElapsedSeconds, report.ServiceCPUSeconds = time.Since(beginTime).Seconds(), (getCPUTime() - beginCPUTime).Seconds()
@@ -151,10 +153,10 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 	report.TransactionsPerSecond = float64(transactionCount) / report.ElapsedSeconds
 	report.ChargesPerSecond = float64(chargeCount) / report.ElapsedSeconds
 	report.P50Milliseconds, report.P99Milliseconds = 1000*latencies.GetQuantile(0.5).Seconds(), 1000*latencies.GetQuantile(0.99).Seconds()
-	if err := patients.checkBalances(ctx); err != nil {
+	if err := patients.CheckBalances(ctx); err != nil {
 		return nil, fmt.Errorf("read the balances: %w", err)
 	}
-	report.Violations, report.Passed = patients.violations, len(patients.violations) == 0
+	report.Violations, report.Passed = patients.Violations, len(patients.Violations) == 0
 	return report, nil
 }
 

@@ -60,14 +60,14 @@ func TestJobsCheckEveryBalance(t *testing.T) {
 	}
 	defer ledger.Close()
 	hotKeys.Seed = 3
-	patients, err := enrollPatients(t.Context(), ledger, hotKeys)
+	patients, err := EnrollPatients(t.Context(), ledger, hotKeys)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := chargePatients(t.Context(), ledger, "uncounted", client.SelectPatients(patients.indexes[:1]), nil); err != nil {
+	if _, _, err := chargePatients(t.Context(), ledger, "uncounted", client.SelectPatients(patients.Indexes[:1]), nil); err != nil {
 		t.Fatal(err)
 	}
-	if err := patients.checkBalances(t.Context()); err != nil || len(patients.violations) != 1 {
-		t.Errorf("violations are %q with error %v, expected one", patients.violations, err)
+	if err := patients.CheckBalances(t.Context()); err != nil || len(patients.Violations) != 1 {
+		t.Errorf("violations are %q with error %v, expected one", patients.Violations, err)
 	}
 }

@@ -22,7 +22,7 @@ const unchargedFraction = 0.05
 // roundLoad is JobRounds. Its cohorts are drawn and encoded before the timed part.
 type roundLoad struct {
 	ledger   *client.Ledger
-	patients *accounts
+	patients *Accounts
 	rounds   []round
 }
 
@@ -34,7 +34,7 @@ type round struct {
 	committed *pomonav1.Outcome
 }
 
-func drawRounds(options Options, ledger *client.Ledger, patients *accounts) *roundLoad {
+func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *roundLoad {
 	load := &roundLoad{ledger: ledger, patients: patients, rounds: make([]round, options.RoundCount)}
 	namedFraction := float64(options.CohortSize) / float64(options.PatientCount)
 	var running errgroup.Group
@@ -43,7 +43,7 @@ func drawRounds(options Options, ledger *client.Ledger, patients *accounts) *rou
 		running.Go(func() error {
 			seed := draw.NewValue(options.Seed, "ledger rounds").Derive(roundIndex)
 			var named, admitted, uncharged []client.PatientIndex
-			for number, index := range patients.indexes {
+			for number, index := range patients.Indexes {
 				fraction := seed.Derive(number).ToFraction()
 				if fraction >= namedFraction {
 					continue
@@ -54,7 +54,7 @@ func drawRounds(options Options, ledger *client.Ledger, patients *accounts) *rou
 				if admitted = append(admitted, index); fraction < unchargedFraction*namedFraction {
 					uncharged = append(uncharged, index)
 				} else {
-					atomic.AddUint32(&patients.chargeCounts[number], 1)
+					atomic.AddUint32(&patients.ChargeCounts[number], 1)
 				}
 			}
 			load.rounds[roundIndex] = round{named: client.SelectPatients(named), uncharged: client.SelectPatients(uncharged), expectedAdmitted: patient.NewSet(admitted...)}
@@ -86,7 +86,7 @@ func (load *roundLoad) checkAnswers() (transactionCount, chargeCount int) {
 	for roundIndex, current := range load.rounds {
 		admitted, err := patient.DecodeSet(current.reserved.AdmittedPatientSet)
 		if err != nil || !admitted.Equals(current.expectedAdmitted) {
-			load.patients.addViolation("round %d admitted %d patients, expected exactly the %d named ones with room", roundIndex, current.committed.AdmittedCount, current.expectedAdmitted.GetCardinality())
+			load.patients.AddViolation("round %d admitted %d patients, expected exactly the %d named ones with room", roundIndex, current.committed.AdmittedCount, current.expectedAdmitted.GetCardinality())
 		}
 		chargeCount += int(current.expectedAdmitted.GetCardinality())
 	}

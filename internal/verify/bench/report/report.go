@@ -130,7 +130,7 @@ type onTimeCount struct{ required, onTime int }
 func (count *onTimeCount) addRound(round Round) {
 	if round.IsRequired {
 		count.required++
-		if round.isOnTime() {
+		if round.IsOnTime() {
 			count.onTime++
 		}
 	}
@@ -155,18 +155,18 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 				startsInside = true
 				inside[index].addRound(round)
 			}
-			isInterrupted = isInterrupted || fault.HasOnsetDuring(round.Start, round.Deadline) && !round.isOnTime()
+			isInterrupted = isInterrupted || fault.HasOnsetDuring(round.Start, round.Deadline) && !round.IsOnTime()
 		}
 		if isInterrupted {
 			report.InterruptedRoundCount++
 		}
 		if round.IsRequired {
 			report.RequiredRoundCount++
-			if !round.isOnTime() && len(report.LateRounds) < maxLateRoundCount {
+			if !round.IsOnTime() && len(report.LateRounds) < maxLateRoundCount {
 				report.LateRounds = append(report.LateRounds, round.Description)
 			}
 		}
-		if round.isOnTime() {
+		if round.IsOnTime() {
 			onTimePatientCount += round.PatientCount
 		}
 		if round.ReadableTime == 0 {
@@ -184,8 +184,8 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 	for _, count := range inside {
 		report.FaultOnTimeFractions = append(report.FaultOnTimeFractions, computeRatio(count.onTime, count.required))
 	}
-	report.P50OverheadSeconds, report.P99OverheadSeconds = computeQuantile(overheads, 0.5), computeQuantile(overheads, 0.99)
-	report.FaultP99OverheadSeconds = computeQuantile(faultOverheads, 0.99)
+	report.P50OverheadSeconds, report.P99OverheadSeconds = ComputeQuantile(overheads, 0.5), ComputeQuantile(overheads, 0.99)
+	report.FaultP99OverheadSeconds = ComputeQuantile(faultOverheads, 0.99)
 	serviceSeconds, releasedCount := record.Usage.ServiceCPUTime.Seconds(), float64(report.ReleasedRoundCount)
 	report.PatientsPerServiceCPUSecond = computeRatio(float64(onTimePatientCount), serviceSeconds)
 	report.ServiceCPUSecondsPerRound = computeRatio(serviceSeconds, releasedCount)
@@ -194,18 +194,37 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 	report.WANModelBytesPerRound = computeRatio(float64(record.Usage.WANModelBytes), releasedCount)
 }
 
-// addTransactionFigures counts a transaction that failed with the time until its owner gave up.
 func (report *Report) addTransactionFigures(record *history.History) {
-	var latencies []float64
 	for _, transaction := range record.Transactions {
 		if transaction.Replay != nil {
 			report.ReplayCount++
 		}
-		if !transaction.IsAbandoned && isOutsideWindows(record.Faults, transaction.ScheduledTime, transaction.FinishTime) {
+	}
+	report.DirectP99Millis = ComputeDirectP99Millis(record, 0, math.MaxInt64)
+}
+
+// ComputeOnTimeFraction covers the required rounds that start from begin up to end, outside fault windows.
+func ComputeOnTimeFraction(faults []history.Fault, rounds []Round, begin, end time.Duration) *float64 {
+	var count onTimeCount
+	for _, round := range rounds {
+		if begin <= round.Start && round.Start < end && isOutsideWindows(faults, round.Start, round.Deadline) {
+			count.addRound(round)
+		}
+	}
+	return computeRatio(count.onTime, count.required)
+}
+
+// ComputeDirectP99Millis covers the transactions that arrive from begin up to end, outside fault windows.
+// One that failed counts with the time until its owner stopped retrying.
+func ComputeDirectP99Millis(record *history.History, begin, end time.Duration) *float64 {
+	var latencies []float64
+	for _, transaction := range record.Transactions {
+		isCounted := !transaction.IsAbandoned && begin <= transaction.ScheduledTime && transaction.ScheduledTime < end
+		if isCounted && isOutsideWindows(record.Faults, transaction.ScheduledTime, transaction.FinishTime) {
 			latencies = append(latencies, convertToMillis(transaction.FinishTime-transaction.ScheduledTime))
 		}
 	}
-	report.DirectP99Millis = computeQuantile(latencies, 0.99)
+	return ComputeQuantile(latencies, 0.99)
 }
 
 func (report *Report) applyCriteria(criteria workload.PassCriteria) {
@@ -236,8 +255,8 @@ func computeRatio[Number int | uint64 | float64](numerator, denominator Number) 
 	return new(float64(numerator) / float64(denominator))
 }
 
-// computeQuantile sorts values and returns the one of nearest rank, or nil if there are none.
-func computeQuantile(values []float64, quantile float64) *float64 {
+// ComputeQuantile sorts values and returns the one of nearest rank, or nil if there are none.
+func ComputeQuantile(values []float64, quantile float64) *float64 {
 	if len(values) == 0 {
 		return nil
 	}

@@ -31,7 +31,8 @@ type Round struct {
 	Description            string
 }
 
-func (round Round) isOnTime() bool {
+// IsOnTime reports whether the version was readable within one period of the scheduled start.
+func (round Round) IsOnTime() bool {
 	return round.ReadableTime != 0 && round.ReadableTime <= round.Deadline
 }
 

@@ -9,31 +9,33 @@ import (
 	"text/tabwriter"
 )
 
+// FormatFigure formats a figure, which is nil if it has no samples.
+func FormatFigure(format string, value *float64) string {
+	if value == nil {
+		return "n/a"
+	}
+	return fmt.Sprintf(format, *value)
+}
+
 // WriteSummary writes the report for a person, with the verdict last.
 func (report *Report) WriteSummary(writer io.Writer) error {
-	formatValue := func(format string, value *float64) string {
-		if value == nil {
-			return "n/a"
-		}
-		return fmt.Sprintf(format, *value)
-	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "rounds\t%d scheduled, %d required, %d released\n", report.ScheduledRoundCount, report.RequiredRoundCount, report.ReleasedRoundCount)
-	fmt.Fprintf(table, "on time\t%s\n", formatValue("%.4f", report.OnTimeFraction))
-	fmt.Fprintf(table, "admitted\t%s\n", formatValue("%.4f", report.AdmissionFraction))
-	fmt.Fprintf(table, "overhead\tp50 %s, p99 %s\n", formatValue("%.3f s", report.P50OverheadSeconds), formatValue("%.3f s", report.P99OverheadSeconds))
-	fmt.Fprintf(table, "direct transactions\t%d, p99 %s\n", report.TransactionCount, formatValue("%.1f ms", report.DirectP99Millis))
+	fmt.Fprintf(table, "on time\t%s\n", FormatFigure("%.4f", report.OnTimeFraction))
+	fmt.Fprintf(table, "admitted\t%s\n", FormatFigure("%.4f", report.AdmissionFraction))
+	fmt.Fprintf(table, "overhead\tp50 %s, p99 %s\n", FormatFigure("%.3f s", report.P50OverheadSeconds), FormatFigure("%.3f s", report.P99OverheadSeconds))
+	fmt.Fprintf(table, "direct transactions\t%d, p99 %s\n", report.TransactionCount, FormatFigure("%.1f ms", report.DirectP99Millis))
 	fmt.Fprintf(table, "budget reads, replays\t%d, %d\n", report.BudgetReadCount, report.ReplayCount)
 	if len(report.FaultOnTimeFractions) > 0 {
 		var fractions []string
 		for _, fraction := range report.FaultOnTimeFractions {
-			fractions = append(fractions, formatValue("%.3f", fraction))
+			fractions = append(fractions, FormatFigure("%.3f", fraction))
 		}
 		fmt.Fprintf(table, "on time in fault windows\t%s\n", strings.Join(fractions, ", "))
-		fmt.Fprintf(table, "overhead in fault windows\tp99 %s, %d rounds interrupted\n", formatValue("%.3f s", report.FaultP99OverheadSeconds), report.InterruptedRoundCount)
+		fmt.Fprintf(table, "overhead in fault windows\tp99 %s, %d rounds interrupted\n", FormatFigure("%.3f s", report.FaultP99OverheadSeconds), report.InterruptedRoundCount)
 	}
 	fmt.Fprintf(table, "longest orphan reservation\t%.1f s\n", report.MaxOrphanSeconds)
-	fmt.Fprintf(table, "service CPU\t%s a round, %s patients a second\n", formatValue("%.3f s", report.ServiceCPUSecondsPerRound), formatValue("%.0f", report.PatientsPerServiceCPUSecond))
+	fmt.Fprintf(table, "service CPU\t%s a round, %s patients a second\n", FormatFigure("%.3f s", report.ServiceCPUSecondsPerRound), FormatFigure("%.0f", report.PatientsPerServiceCPUSecond))
 	var processTimes []string
 	for _, name := range slices.Sorted(maps.Keys(report.ProcessCPUSeconds)) {
 		processTimes = append(processTimes, fmt.Sprintf("%s %.1f", name, report.ProcessCPUSeconds[name]))
@@ -44,8 +46,8 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 		memory, disk := report.Soak.MemoryBytes, report.Soak.DiskBytes
 		fmt.Fprintf(table, "mean use by third\tmemory %d, %d, %d MiB; disk %d, %d, %d MiB\n", memory[0]>>20, memory[1]>>20, memory[2]>>20, disk[0]>>20, disk[1]>>20, disk[2]>>20)
 	}
-	fmt.Fprintf(table, "WAN traffic\t%s a round; uploads %s, models %s\n", formatValue("%.0f bytes", report.WANBytesPerRound),
-		formatValue("%.0f", report.WANUploadBytesPerRound), formatValue("%.0f", report.WANModelBytesPerRound))
+	fmt.Fprintf(table, "WAN traffic\t%s a round; uploads %s, models %s\n", FormatFigure("%.0f bytes", report.WANBytesPerRound),
+		FormatFigure("%.0f", report.WANUploadBytesPerRound), FormatFigure("%.0f", report.WANModelBytesPerRound))
 	if report.RelayCPUSeconds > 0 {
 		fmt.Fprintf(table, "relays\t%.1f CPU s\n", report.RelayCPUSeconds)
 	}

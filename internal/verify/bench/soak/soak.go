@@ -33,6 +33,9 @@ func SampleResources(ctx context.Context, cluster *localcluster.Cluster, startTi
 			sample.MemoryBytes += readResidentBytes(process)
 			sample.DiskBytes += sumFileSizes(process.DataDirectory)
 		}
+		for _, node := range cluster.LedgerNodes {
+			sample.LedgerCPUTime += node.GetUsage().CPUTime
+		}
 		samples = append(samples, sample)
 	}
 	return samples

@@ -63,7 +63,7 @@ func startFixture(t *testing.T, standbyNodeCount int) *fixture {
 	for worker := range workerCount {
 		testutil.Must(f.ledger.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(makeTokens(worker))}))
 		workers.Go(func() {
-			for sequence := 0; transport.Sleep(ctx, 50*time.Millisecond) == nil; sequence++ {
+			for sequence := 0; transport.Sleep(ctx, 10*time.Millisecond) == nil; sequence++ {
 				if err := f.chargePatients(worker, fmt.Sprintf("key-%d-%d", worker, sequence)); err != nil {
 					if t.Context().Err() == nil {
 						t.Errorf("worker %d: %v", worker, err)

@@ -52,6 +52,7 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&options.reportPath, "report", "", "at the coordinator, write the JSON report to `FILE`")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "write this member's CPU profile to `FILE`")
 	flags.Uint32Var(&options.heapMebibytes, "heap-mib", 0, "commit a heap of `N` MiB before setup, up to a quarter of the memory")
+	addClientFlags(command, &options.Clients)
 	flags.BoolVar(&options.isVerbose, "verbose", false, "log each failed request and late action")
 	markFlagsRequired(command, "deployment", "members", "index")
 	return command

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/verify/bench"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/upgrade"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
@@ -60,12 +61,18 @@ func newRunCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Upgrade.Steps, "upgrade-steps", nil,
 		"run `STEPS` in order, from a fifth of the duration on: "+strings.Join(upgrade.ListSteps(), ", "))
 	command.MarkFlagsRequiredTogether("upgrade-from", "upgrade-steps")
-	flags.IntVar(&options.Clients.TransactionClientCount, "transaction-clients", 0,
-		"send the transactions from `N` hospital clients, and the budget reads from N auditors (default: one shared client)")
+	addClientFlags(command, &options.Clients)
 	options.overrides.addFlags(command)
 	flags.BoolVar(&options.IsSoak, "soak", false, "also require 1,000 rounds, and flat memory and disk use")
 	flags.BoolVar(&options.isVerbose, "verbose", false, "log each failed request and late action")
 	return command
+}
+
+func addClientFlags(command *cobra.Command, options *generator.ClientOptions) {
+	command.Flags().IntVar(&options.TransactionClientCount, "transaction-clients", 0,
+		"send the transactions from `N` hospital clients, and the budget reads from N auditors (default: one identity)")
+	command.Flags().BoolVar(&options.HasSeparateAgents, "separate-agents", false,
+		"give each client its own connections, long polls, downloads and caches")
 }
 
 func (options *runFlags) runWorkload(command *cobra.Command, workloadPath string) (err error) {
@@ -77,9 +84,6 @@ func (options *runFlags) runWorkload(command *cobra.Command, workloadPath string
 	}
 	if options.BinaryPath, err = findBinary(options.BinaryPath); err != nil {
 		return err
-	}
-	if count := options.Clients.TransactionClientCount; count < 0 {
-		return fmt.Errorf("--transaction-clients is %d, expected at least 0", count)
 	}
 	if options.hasRelays {
 		options.Topology.RelaysPerHospital = 1

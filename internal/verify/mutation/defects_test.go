@@ -50,6 +50,10 @@ var defects = []defect{
 		"run.list.mask.AddPositions(position, pass.slots.claimPatients(indexes))",
 		"for offset, index := range indexes {\nif !denied.Contains(index) {\nrun.list.mask.AddPositions(position+offset, 1)\n}\n}",
 	}, []check{benchmarkRun}},
+	{"upload_added_twice", "training/secagg/round.go", []string{
+		"if acceptedIndexes != nil {",
+		"if acceptedIndexes != nil {\nif !round.isClosed { kernel.AddVector(round.maskedSum, vector) }",
+	}, []check{benchmarkRun}},
 	{"earlier_attempt_not_aborted", "ledger/state/decision/open.go", []string{
 		`group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")`, "",
 	}, ledgerChecks},

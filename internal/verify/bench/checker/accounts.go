@@ -132,6 +132,9 @@ func (accounts *accounts) checkRead(read history.BudgetRead) {
 }
 
 func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
+	uncheckedCount := int(accounts.positions.AndCardinality(accounts.possiblyCharged))
+	accounts.addCoverage(RuleFinalBalance,
+		Coverage{int(accounts.positions.GetCardinality()) - uncheckedCount, uncheckedCount})
 	for position := accounts.scope.BeginPosition; position < accounts.scope.EndPosition; position++ {
 		spentUnits, capacityUnits := accounts.getSpentUnits(position), accounts.getCapacityUnits(position)
 		switch remainingUnits := accounts.finalUnits[position-accounts.finalOffset]; {
@@ -139,13 +142,14 @@ func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
 			accounts.addPatientViolation(CheckAllowance, position, "prior spend plus charges is %d units, above the allowance of %d", spentUnits, capacityUnits)
 		case remainingUnits > capacityUnits-spentUnits:
 			accounts.addPatientViolation(CheckAllowance, position, "%d units remain at the end, expected %d: a charge was lost", remainingUnits, capacityUnits-spentUnits)
-		case remainingUnits < capacityUnits-spentUnits:
+		case remainingUnits < capacityUnits-spentUnits && !accounts.possiblyCharged.Contains(position):
 			accounts.addPatientViolation(CheckReservation, position, "%d units remain at the end, expected %d: a charge or hold has no cause", remainingUnits, capacityUnits-spentUnits)
 		}
 	}
 	// A shard that once showed more than was ever charged has since undone a commit.
 	for _, read := range reads {
-		if spentUnits := accounts.getSpentUnits(read.Position); read.CommittedUnits > spentUnits {
+		spentUnits := accounts.getSpentUnits(read.Position)
+		if read.CommittedUnits > spentUnits && !accounts.possiblyCharged.Contains(read.Position) {
 			accounts.addPatientViolation(CheckCharge, read.Position, "the read at %v shows %d units committed, but prior spend plus all charges is %d", read.BeginTime, read.CommittedUnits, spentUnits)
 		}
 	}

@@ -33,19 +33,23 @@ func isSameCharge(a, b history.Outcome) bool {
 	return a.IsCharged() == b.IsCharged() && (!a.IsCharged() || a.ChargedCount == b.ChargedCount && slices.Equal(a.CostUnits, b.CostUnits))
 }
 
-// measureOrphanTime returns how long a reservation lasted after its owner stopped, or after a group
-// that was down meanwhile had recovered.
-func (checker *checker) measureOrphanTime(stopTime, decisionTime time.Duration) time.Duration {
+// measureOrphanTime returns how long after its owner stopped a reservation was seen to have ended, or
+// after a group that was down meanwhile had recovered. It also reports whether that is a violation,
+// which is unknown if every poll failed from before the limit on.
+func (checker *checker) measureOrphanTime(stopTime, decisionTime, pollFailureTime time.Duration) (time.Duration, bool) {
 	start := stopTime
 	for index, fault := range checker.history.Faults {
 		if checker.workload.Faults[index].Target.IsWholeGroup() && fault.IsActiveDuring(stopTime, decisionTime) {
 			start = max(start, fault.End)
 		}
 	}
+	isLate := decisionTime-start > maxOrphanTime
+	hasEvidence := checker.countCase(RuleReservationEnd,
+		!isLate || pollFailureTime == 0 || pollFailureTime-start > maxOrphanTime)
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
 	checker.result.MaxOrphanTime = max(checker.result.MaxOrphanTime, decisionTime-start)
-	return decisionTime - start
+	return decisionTime - start, isLate && hasEvidence
 }
 
 func (checker *checker) checkTransactions() {
@@ -54,13 +58,18 @@ func (checker *checker) checkTransactions() {
 		transaction := &checker.history.Transactions[index]
 		decision := transaction.Decision
 		switch {
+		case transaction.DecisionTime == 0 && transaction.PollFailureTime != 0:
+			checker.countCase(RuleReservationEnd, false)
+			continue
 		case transaction.DecisionTime == 0:
 			checker.addViolation(CheckReservation, "transaction %d never ended", index)
 			continue
 		case transaction.ReserveTime != 0 && !decision.IsDecided():
 			checker.addViolation(CheckAllowance, "transaction %d was reserved, and then unknown to the ledger", index)
 		}
-		if orphanTime := checker.measureOrphanTime(transaction.FinishTime, transaction.DecisionTime); orphanTime > maxOrphanTime {
+		orphanTime, isViolation := checker.measureOrphanTime(
+			transaction.FinishTime, transaction.DecisionTime, transaction.PollFailureTime)
+		if isViolation {
 			checker.addViolation(CheckReservation, "transaction %d ended %v after its owner stopped, expected at most %v", index, orphanTime, maxOrphanTime)
 		}
 		if replay := transaction.Replay; replay != nil && (replay.IsDecided() || decision.IsCharged()) && !isSameCharge(*replay, decision) {
@@ -88,7 +97,8 @@ func (checker modelChecker) checkAttempts() {
 		checker.checkReservationEnd(attempt)
 		checker.checkAssignment(attempt)
 		checker.checkVectors(attempt)
-		if attempt.Decision.IsDecided() && !isSameCharge(attempt.Decision, attempt.Final) {
+		hasFinalState := checker.countCase(RuleFinalOutcome, !checker.record.IsFinalStateUnread)
+		if hasFinalState && attempt.Decision.IsDecided() && !isSameCharge(attempt.Decision, attempt.Final) {
 			checker.addAttemptViolation(CheckAllowance, attempt.ID, "the outcome %+v became %+v", attempt.Decision, attempt.Final)
 		}
 		if !attempt.IsCharged() {
@@ -98,12 +108,21 @@ func (checker modelChecker) checkAttempts() {
 			checker.addAttemptViolation(CheckCharge, attempt.ID, "another attempt of the same round or scheduled start was charged too")
 		}
 		chargedByNumber[attempt.ID.Round], chargedByIndex[attempt.RoundIndex] = true, true
-		checker.checkCharge(attempt)
+		// Only a duplicate that arrived while uploads were still being accepted could have been added.
+		_, lastUploadTime := attempt.GetTimeRange((*history.Client).GetUploadTime)
+		checker.countCase(RuleDuplicateUpload, attempt.DuplicateTime != 0 && attempt.DuplicateTime < lastUploadTime)
+		if checker.countCase(RuleRoundCharge, !attempt.AreSurvivorsUnread) {
+			checker.checkCharge(attempt)
+		}
 	}
 }
 
 func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
-	if !attempt.Final.IsDecided() {
+	if checker.record.IsFinalStateUnread && !attempt.Decision.IsDecided() {
+		checker.countCase(RuleReservationEnd, false)
+		return
+	}
+	if !checker.record.IsFinalStateUnread && !attempt.Final.IsDecided() {
 		checker.addAttemptViolation(CheckReservation, attempt.ID, "the final state is %v", attempt.Final.State)
 		return
 	}
@@ -116,7 +135,8 @@ func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
 			stopTime = fault.Onset
 		}
 	}
-	if orphanTime := checker.measureOrphanTime(stopTime, attempt.DecisionTime); orphanTime > maxOrphanTime {
+	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.DecisionTime, attempt.PollFailureTime)
+	if isViolation {
 		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation ended %v after its owner stopped, expected at most %v", orphanTime, maxOrphanTime)
 	}
 }

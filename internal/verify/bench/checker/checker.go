@@ -60,6 +60,9 @@ type Result struct {
 	Violations     []Violation
 	ViolationCount int
 
+	// Coverage counts, for each rule, the cases with and without evidence.
+	Coverage [ruleCount]Coverage
+
 	HotAdmission, OtherAdmission AdmissionCount
 	// HasRoom tells, by model and round index, whether some named patient had room.
 	HasRoom [][]bool
@@ -160,6 +163,9 @@ func (result *Result) AddResult(other Result) {
 	})
 	result.ViolationCount += other.ViolationCount
 	result.MaxOrphanTime = max(result.MaxOrphanTime, other.MaxOrphanTime)
+	for rule, coverage := range other.Coverage {
+		result.Coverage[rule].addCoverage(coverage)
+	}
 	result.HotAdmission.addCount(other.HotAdmission)
 	result.OtherAdmission.addCount(other.OtherAdmission)
 	if result.HasRoom == nil {
@@ -209,6 +215,9 @@ func (checker *checker) validateShape() error {
 }
 
 func (checker *checker) checkRun() {
+	// Every run has readers, so a history without any read has lost at least one.
+	readCount := len(checker.history.Reads)
+	checker.addCoverage(RuleBudgetRead, Coverage{readCount, max(len(checker.history.FailedReadTimes), 1-readCount)})
 	for _, failure := range checker.history.Failures {
 		checker.addViolation(CheckRun, "%s", failure)
 	}

@@ -110,6 +110,7 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 
 		{checker.CheckRelease, "before its round was charged", func(f fixture) { f.model.Versions[1].IsUncommitted = true }},
 		{checker.CheckRelease, "already acknowledged or released", func(f fixture) { f.read.CommittedUnits-- }},
+		{checker.CheckRelease, "missing within its retention", func(f fixture) { f.model.Versions[1].IsLost = true }},
 		{checker.CheckRelease, "no released attempt", func(f fixture) { f.attempt.Final = history.Outcome{} }},
 		{checker.CheckRelease, "after version 2 had been read", func(f fixture) { f.model.Versions = slices.Insert(f.model.Versions, 2, f.model.Versions[0]) }},
 		{checker.CheckRelease, "the latest version at the end is 0", func(f fixture) { f.model.Versions = f.model.Versions[:3] }},
@@ -147,7 +148,10 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 
 		{checker.CheckReservation, "remain at the end", func(f fixture) { f.Final.HoldCount = 1 }},
 		{checker.CheckReservation, "has no cause", func(f fixture) { f.Final.RemainingUnits[f.attempt.Unused.Minimum()]-- }},
-		{checker.CheckReservation, "final balances were read", func(f fixture) { f.Final.RemainingUnits = nil }},
+		{checker.CheckReservation, "transaction 1 ended", func(f fixture) {
+			f.transaction.PollFailureTime = f.transaction.FinishTime + 61*time.Second
+			f.transaction.DecisionTime += 70 * time.Second
+		}},
 		{checker.CheckReservation, "never ended", func(f fixture) { f.transaction.DecisionTime = 0 }},
 		{checker.CheckReservation, "transaction 1 ended", func(f fixture) { f.transaction.DecisionTime += 61 * time.Second }},
 		{checker.CheckReservation, "the final state is", func(f fixture) { f.addExpiredAttempt(0).Final.State = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED }},
@@ -172,6 +176,7 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 
 		{checker.CheckSum, "2 survivor sets", revealLateUpload},
 		{checker.CheckSum, "sum_sha256", func(f fixture) { f.model.Versions[1].SumHash[0]++ }},
+		{checker.CheckSum, "released weights", func(f fixture) { f.model.Versions[1].WeightsHash = history.Hash{} }},
 		{checker.CheckSum, "released weights", func(f fixture) { f.model.Versions[1].WeightsHash[0]++ }},
 		{checker.CheckSum, "released weights", func(f fixture) { f.attempt.Sum[7] += 1 << 10 }},
 		{checker.CheckSum, "differ", func(f fixture) { f.model.Versions[3].SumHash[0]++ }},

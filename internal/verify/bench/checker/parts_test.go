@@ -13,8 +13,14 @@ import (
 
 // splitModel returns a model as a coordinator and two generators would have recorded it.
 func splitModel(model *history.Model) (observed history.Model, parts []history.Model) {
-	observed = history.Model{Rounds: make([]history.Round, len(model.Rounds)), Versions: model.Versions}
+	observed = history.Model{Rounds: make([]history.Round, len(model.Rounds)), Versions: slices.Clone(model.Versions)}
+	for index := range observed.Versions {
+		if version := &observed.Versions[index]; !version.IsFinalRead {
+			version.WeightsHash, version.IsFileUnread, version.IsLost = history.Hash{}, true, false
+		}
+	}
 	parts = []history.Model{{Rounds: slices.Clone(model.Rounds)}, {Rounds: slices.Clone(model.Rounds)}}
+	parts[1].Versions = model.Versions
 	for _, attempt := range model.Attempts {
 		observed.Attempts = append(observed.Attempts, history.Attempt{ID: attempt.ID, OpenTime: attempt.OpenTime, DecisionTime: attempt.DecisionTime, Decision: attempt.Decision, Final: attempt.Final})
 		first, second := attempt, attempt
@@ -55,6 +61,8 @@ func TestCheckingInPartsEqualsCheckingTheWhole(t *testing.T) {
 		"lost charge":             func(f fixture) { f.Final.RemainingUnits[len(f.Final.RemainingUnits)-1]++ },
 		"uncaused charge":         func(f fixture) { f.Final.RemainingUnits[f.read.Position]-- },
 		"stale read":              func(f fixture) { f.read.RemainingUnits += 1e15 },
+		"changed weights":         func(f fixture) { f.model.Versions[1].WeightsHash[0]++ },
+		"lost version":            func(f fixture) { f.model.Versions[1].IsLost = true },
 		"changed sum":             func(f fixture) { f.attempt.Sum[1]++ },
 		"patient in two clients":  func(f fixture) { f.client.AdmittedCount++ },
 		"charge without a commit": func(f fixture) { f.transaction.IsCommitSent = false },
@@ -65,6 +73,7 @@ func TestCheckingInPartsEqualsCheckingTheWhole(t *testing.T) {
 				modify(f)
 			}
 			expected := checker.Check(f.workload, f.History)
+			expected.Coverage[checker.RuleRevealAfterCommit] = checker.Coverage{} // The parts have no tap.
 			if difference := cmp.Diff(expected, checkInParts(f)); difference != "" || (expected.ViolationCount > 0) != (modify != nil) {
 				t.Errorf("the whole has violations %v, and the parts differ (-whole +parts):\n%s", expected.Violations, difference)
 			}

@@ -16,13 +16,13 @@ func (checker modelChecker) checkVersions() {
 	addViolation := func(check CheckID, number uint64, format string, arguments ...any) {
 		checker.addViolation(check, "model %d, version %d: "+format, append([]any{checker.model.Index, number}, arguments...)...)
 	}
-	released := map[uint64]*history.Attempt{}
+	released, hasFinalState := map[uint64]*history.Attempt{}, !checker.record.IsFinalStateUnread
 	for index := range checker.record.Attempts {
 		attempt := &checker.record.Attempts[index]
 		if attempt.Final.State == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
 			released[attempt.ID.Round] = attempt
 		}
-		if attempt.IsCharged() && checker.record.FindFirstRead(attempt.ID.Round) == nil {
+		if hasFinalState && attempt.IsCharged() && checker.record.FindFirstRead(attempt.ID.Round) == nil {
 			checker.addAttemptViolation(CheckRelease, attempt.ID, "the round was charged, and its version never became readable; the final state is %v %s", attempt.Final.State, attempt.Final.Reason)
 		}
 	}
@@ -35,37 +35,62 @@ func (checker modelChecker) checkVersions() {
 		}
 		latestNumber = max(latestNumber, version.Number)
 		first := checker.record.FindFirstRead(version.Number)
-		if version.FileHash != first.FileHash || version.SumHash != first.SumHash || version.WeightsHash != first.WeightsHash {
+		if areReadsDifferent(first, &version) {
 			addViolation(CheckSum, version.Number, "the reads at %v and %v differ", first.Time, version.Time)
 		}
-		switch attempt := released[version.Number]; {
+		attempt := released[version.Number]
+		if version.Number > 0 && !version.IsFinalRead {
+			wasChargeSeen := attempt != nil && attempt.Decision.IsCharged() && attempt.DecisionTime <= version.Time
+			checker.countCase(RuleReleaseAfterCommit, wasChargeSeen || !version.IsCommitUnread)
+		}
+		switch {
+		case version.IsLost:
+			addViolation(CheckRelease, version.Number, "it was released by %v, and missing within its retention", version.Time)
 		case version.Number == 0:
 		case version.IsUncommitted:
 			addViolation(CheckRelease, version.Number, "it was readable at %v, before its round was charged", version.Time)
+		case !hasFinalState:
 		case attempt == nil:
 			addViolation(CheckRelease, version.Number, "it was readable at %v, but the ledger ends with no released attempt of its round", version.Time)
-		case attempt.Final.ModelHash != version.FileHash:
+		case hasStatedHashes(&version) && attempt.Final.ModelHash != version.FileHash:
 			addViolation(CheckSum, version.Number, "the file read at %v is not the one in the round's outcome", version.Time)
 		}
 	}
-	if finalNumber != latestNumber {
+	if hasFinalState && finalNumber != latestNumber {
 		addViolation(CheckRelease, latestNumber, "it was readable, but the latest version at the end is %d", finalNumber)
 	}
+}
+
+// hasStatedHashes reports whether any reply of the service described the version.
+func hasStatedHashes(version *history.Version) bool {
+	return !version.IsFileUnread || version.FileHash != history.Hash{}
+}
+
+// areReadsDifferent compares the values that both reads of a version obtained.
+func areReadsDifferent(a, b *history.Version) bool {
+	return hasStatedHashes(a) && hasStatedHashes(b) && (a.FileHash != b.FileHash || a.SumHash != b.SumHash) ||
+		!a.IsFileUnread && !b.IsFileUnread && a.WeightsHash != b.WeightsHash
 }
 
 // checkSums rebuilds every version from the survivors' plaintext vectors. The studies start at zero
 // and use SGD with learning rate 1 and divisor 1, so a version is its predecessor less the decoded sum.
 func (checker modelChecker) checkSums() {
 	weights := make([]float32, checker.model.ParameterCount)
-	isChainIntact := true
+	isChainIntact, areWeightsKnown := true, true
 	for index := range checker.record.Attempts {
 		attempt := &checker.record.Attempts[index]
 		version := checker.record.FindFirstRead(attempt.ID.Round)
 		if !attempt.IsCharged() || version == nil {
 			continue
 		}
+		hasSumHash := checker.countCase(RuleSumHash, hasStatedHashes(version) && !attempt.AreSurvivorsUnread)
+		areWeightsKnown = areWeightsKnown && !attempt.AreSurvivorsUnread
+		hasWeights := checker.countCase(RuleWeights, areWeightsKnown && !version.IsFileUnread)
+		if attempt.AreSurvivorsUnread {
+			continue
+		}
 		checker.checkSurvivors(attempt)
-		if history.HashWords(attempt.Sum) != version.SumHash {
+		if hasSumHash && history.HashWords(attempt.Sum) != version.SumHash {
 			checker.addAttemptViolation(CheckSum, attempt.ID, "sum_sha256 is not the hash of the sum of the survivors' vectors")
 		}
 		if parameters := attempt.Parameters; parameters.ParameterCount != len(weights) || parameters.ClipNorm != 1 {
@@ -82,7 +107,7 @@ func (checker modelChecker) checkSums() {
 			weights[coordinate] = float32(float64(weights[coordinate]) - value)
 		}
 		// Every later version builds on this one, so only the first difference is reported.
-		if isChainIntact && history.HashWords(weights) != version.WeightsHash {
+		if hasWeights && isChainIntact && history.HashWords(weights) != version.WeightsHash {
 			isChainIntact = false
 			checker.addAttemptViolation(CheckSum, attempt.ID, "the released weights are not the previous version less the decoded sum")
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
 )
@@ -36,6 +38,9 @@ type replay struct {
 	// finalUnits is indexed from position finalOffset. It is nil if the history lacks a final balance.
 	finalUnits  []uint64
 	finalOffset uint32
+	// possiblyCharged holds the patients of the charged attempts whose survivors could not be read. The
+	// checker has only a lower bound on their spend.
+	possiblyCharged *roaring.Bitmap
 }
 
 // startAccountChecks passes the check of each block in the scope to startCheck.
@@ -45,7 +50,7 @@ func (checker *checker) startAccountChecks(startCheck func(func())) {
 		checker.addViolation(CheckReservation, "%d holds on %d patients remain at the end", final.HoldCount, final.HeldPatientCount)
 	}
 	if accountCount := int(scope.EndPosition - scope.BeginPosition); len(final.RemainingUnits) != accountCount {
-		checker.addViolation(CheckReservation, "%d final balances were read, expected %d", len(final.RemainingUnits), accountCount)
+		checker.addCoverage(RuleFinalBalance, Coverage{UncheckedCount: accountCount})
 	} else {
 		replay.finalUnits, replay.finalOffset = final.RemainingUnits, scope.BeginPosition
 	}
@@ -64,7 +69,15 @@ func (checker *checker) startAccountChecks(startCheck func(func())) {
 
 func newReplay(checker *checker) *replay {
 	directory := &checker.history.Directory
-	replay := &replay{patients: population.NewPatients(checker.workload)}
+	replay := &replay{patients: population.NewPatients(checker.workload), possiblyCharged: roaring.New()}
+	for _, model := range checker.history.Models {
+		for index := range model.Attempts {
+			attempt := &model.Attempts[index]
+			if attempt.AreSurvivorsUnread && (attempt.IsCharged() || model.IsFinalStateUnread) {
+				replay.possiblyCharged.Or(attempt.Unused)
+			}
+		}
+	}
 	for class := range checker.workload.AllowanceClasses {
 		replay.capacityUnits = append(replay.capacityUnits, replay.patients.GetCapacityUnits(class))
 	}

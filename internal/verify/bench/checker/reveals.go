@@ -20,6 +20,7 @@ func (checker modelChecker) checkReveals() {
 		if attempt == nil || reveal.IsUncommitted || !attempt.IsCharged() {
 			checker.addAttemptViolation(CheckSecrecy, reveal.Attempt, "trustee %d revealed shares at %v, without a commit", reveal.Trustee, reveal.Time)
 		}
+		checker.countCase(RuleRevealAfterCommit, !reveal.IsCommitUnread)
 		survived, found := survivorSets[reveal.Digest]
 		if attempt == nil || !found {
 			checker.addAttemptViolation(CheckSecrecy, reveal.Attempt, "trustee %d revealed shares of a survivor set that was never prepared", reveal.Trustee)
@@ -84,7 +85,7 @@ func (checker modelChecker) checkMaskCoverage(attempt *history.Attempt, revealed
 			checker.addAttemptViolation(CheckSecrecy, attempt.ID, "the revealed shares cover every mask of client %d/%d", client.Hospital, client.Index)
 		}
 		// A client outside the sum has had its edges to survivors revealed, so its self mask must stay secret.
-		if isReleased && len(revealedSets) > 0 && isSelfMaskRevealed != client.IsSurvivor {
+		if isReleased && !attempt.AreSurvivorsUnread && len(revealedSets) > 0 && isSelfMaskRevealed != client.IsSurvivor {
 			checker.addAttemptViolation(CheckSecrecy, attempt.ID, "client %d/%d: its listing as a survivor is %t, but the reveal of its self mask is %t", client.Hospital, client.Index, client.IsSurvivor, isSelfMaskRevealed)
 		}
 	}

@@ -77,7 +77,9 @@ type Options struct {
 	RelayBinaryPath string
 	// RelayDirectory receives the relays' keys and logs.
 	RelayDirectory string
-	Logger         *slog.Logger
+	// Clients must be the same for all members.
+	Clients generator.ClientOptions
+	Logger  *slog.Logger
 }
 
 // member is the state that the coordinator and a generator have in common.
@@ -124,7 +126,10 @@ func (options *Options) validateFields() error {
 
 // hashPlan covers the options that must be the same for all members.
 func (options *Options) hashPlan() history.Hash {
-	text, _ := json.Marshal([]any{options.Workload, options.MemberAddresses, options.HospitalGroupCount, options.RelayBinaryPath != ""}) // A parsed workload has a JSON form.
+	plan := []any{
+		options.Workload, options.MemberAddresses, options.HospitalGroupCount, options.RelayBinaryPath != "", options.Clients,
+	}
+	text, _ := json.Marshal(plan) // A parsed workload has a JSON form.
 	return sha256.Sum256(text)
 }
 
@@ -139,6 +144,7 @@ func (local *member) openLoad(share *generator.Share, listRelayAddresses func(id
 		LedgerAddresses:    local.LedgerAddresses,
 		ListRelayAddresses: listRelayAddresses,
 		Share:              share,
+		ClientOptions:      local.Clients,
 		Faults:             faults,
 		Logger:             local.Logger,
 	})

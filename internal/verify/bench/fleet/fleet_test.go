@@ -12,6 +12,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -52,6 +53,7 @@ func runMembers(t *testing.T, definition *workload.Workload) (result *report.Rep
 		options := Options{
 			Workload: definition, Deployment: cluster.Deployment, LedgerAddresses: cluster.ListLedgerAddresses(),
 			MemberAddresses: addresses[:3], MemberIndex: index, HospitalGroupCount: 2, MonitorAddresses: addresses[3:],
+			Clients:         generator.ClientOptions{TransactionClientCount: 3, HasSeparateAgents: true},
 			RelayBinaryPath: clustertest.BuildBinary(t), RelayDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
 		members.Go(func() error {
@@ -77,6 +79,9 @@ func TestTwoGeneratorsProduceOneCheckedReport(t *testing.T) {
 			t.Fatalf("report is %+v, expected no violation, 4 scheduled rounds and the usage of 9 processes", result)
 		}
 		if result.ReleasedRoundCount > 0 {
+			if count := result.UncheckedCounts["weights"]; count != 0 {
+				t.Errorf("the weights of %d versions are unchecked, expected the generators to download all", count)
+			}
 			return
 		}
 		definition.Duration *= 2

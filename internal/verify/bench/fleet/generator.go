@@ -83,7 +83,7 @@ func (local *member) setUpClients(ctx context.Context) error {
 		return err
 	}
 	if plan != local.hashPlan() {
-		return fmt.Errorf("member %d differs from the coordinator in its workload, members, hospital groups or relays, expected the same", local.MemberIndex)
+		return fmt.Errorf("member %d differs from the coordinator in its workload, members, hospital groups, relays or client flags, expected the same", local.MemberIndex)
 	}
 	begin, end := local.layout.splitRange(local.Workload.PatientCount, local.layout.enrollerCount, local.MemberIndex)
 	ledgerIndexes, err := local.load.EnrollPatients(ctx, begin, end)
@@ -132,6 +132,7 @@ func (local *member) checkModels(ctx context.Context, own *history.History) (ver
 		}
 		record.Models[index], models = history.MergeModel(local.Workload, own.Faults, parts[0], parts[1:]), append(models, local.layout.models[index])
 	}
+	local.load.DownloadRetainedVersions(ctx, record.Models)
 	local.exchange.publishFunc(itemAccounts, func(recipient int) any {
 		_, _, scope := local.getCheckedShards(recipient)
 		selected := map[int]history.Model{}

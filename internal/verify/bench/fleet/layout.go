@@ -72,7 +72,7 @@ func getIndexParent(member int) int { return (member - 1) / indexTreeDegree }
 
 // getShare returns the clients of a generator.
 func (grid *layout) getShare(member int) *generator.Share {
-	share := &generator.Share{}
+	share := &generator.Share{DownloadedModels: grid.listCheckedModels(member)}
 	for _, checker := range grid.modelCheckers {
 		share.HasModel = append(share.HasModel, grid.getColumn(checker) == grid.getColumn(member))
 	}

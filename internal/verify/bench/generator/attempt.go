@@ -25,9 +25,9 @@ type attempt struct {
 	// resolved is closed once the survivors are known, or there will be none.
 	resolved chan struct{}
 
-	mutex      sync.Mutex // guards the fields below
-	record     history.Attempt
-	isResolved bool
+	mutex                    sync.Mutex // guards the fields below
+	record                   history.Attempt
+	isResolved, hasDuplicate bool
 	// These are set from attachRound until finishClients. participants is indexed by client number.
 	participants []*participant
 	stopAwaiting context.CancelFunc
@@ -139,6 +139,27 @@ func (attempt *attempt) recordReplay(isAddedTwice bool) {
 	}
 }
 
+// claimDuplicate returns true for its first caller, who then sends its upload a second time.
+func (attempt *attempt) claimDuplicate() bool {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	isFirst := !attempt.hasDuplicate
+	attempt.hasDuplicate = true
+	return isFirst
+}
+
+func (attempt *attempt) recordDuplicateReply() {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	attempt.record.DuplicateTime = attempt.study.generator.getTime()
+}
+
+func (attempt *attempt) wasChargeSeen() bool {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	return attempt.record.Decision.IsCharged()
+}
+
 func (attempt *attempt) recordOutcome(message *pomonav1.Outcome) {
 	generator, outcome := attempt.study.generator, convertOutcome(message)
 	attempt.mutex.Lock()
@@ -147,6 +168,7 @@ func (attempt *attempt) recordOutcome(message *pomonav1.Outcome) {
 	record.OpenTime = time.UnixMilli(message.GetOpenTimeUnixMs()).Sub(generator.startTime)
 	if outcome.IsDecided() && record.DecisionTime == 0 {
 		record.DecisionTime, record.Decision = generator.getTime(), outcome
+		record.PollFailureTime = time.Duration(attempt.study.pollFailureTime.Load())
 	}
 	if outcome.IsCharged() && attempt.stopAwaiting != nil {
 		attempt.stopAwaiting()
@@ -180,6 +202,16 @@ func (attempt *attempt) recordSurvivors(names []string) {
 	}
 	if len(sample) > 0 {
 		generator.recentContributors.Store(&sample)
+	}
+}
+
+// abandonSurvivors ends the wait for the survivors, unless they are known.
+func (attempt *attempt) abandonSurvivors() {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	if !attempt.isResolved {
+		attempt.record.AreSurvivorsUnread = true
+		attempt.resolveSurvivors(nil)
 	}
 }
 

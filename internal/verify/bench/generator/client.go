@@ -14,7 +14,7 @@ func (round *round) runClient(ctx context.Context, attempt *attempt, number int,
 	generator, plan := round.generator, round.plans[number]
 	trace := &requestTrace{round: round, attempt: attempt, isCaptured: round.mayBeReplayed(), replayCtx: ctx}
 	ctx = context.WithValue(ctx, requestTraceKey{}, trace)
-	member, update := round.joinAttempt(ctx, attempt, number, joinDeadline)
+	member, update := round.joinAttempt(ctx, trace, number, joinDeadline)
 	if update == nil {
 		return
 	}
@@ -32,8 +32,10 @@ func (round *round) runClient(ctx context.Context, attempt *attempt, number int,
 
 // joinAttempt fetches the model and names the client's patients. It returns a nil update if the
 // client is not in the roster.
-func (round *round) joinAttempt(ctx context.Context, attempt *attempt, number int, joinDeadline time.Time) (*participant, *client.Update) {
-	generator := round.generator
+func (round *round) joinAttempt(
+	ctx context.Context, trace *requestTrace, number int, joinDeadline time.Time,
+) (*participant, *client.Update) {
+	generator, attempt := round.generator, trace.attempt
 	ctx, cancel := generator.setDeadline(ctx, round.deadline)
 	defer cancel()
 	// The hospital already has the announcement, so neither call needs the network.
@@ -52,6 +54,7 @@ func (round *round) joinAttempt(ctx context.Context, attempt *attempt, number in
 	}
 	member := attempt.addParticipant(number)
 	update, err := announced.Join(ctx, round.namedLists[number])
+	member.LastJoinTime = max(member.JoinTime, trace.lastJoinTime)
 	if generator.countError("Join", err) {
 		return nil, nil
 	}

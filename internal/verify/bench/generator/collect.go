@@ -41,7 +41,11 @@ func (generator *Generator) ReadFinalOutcomes(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, settleDeadline.Add(settleTimeout))
 	defer cancel()
 	err := generator.visitStudies(ctx, parallelRequestCount, func(study *study, ctx context.Context) error {
-		return study.readFinalState(ctx, settleDeadline)
+		err := study.readFinalState(ctx, settleDeadline)
+		study.mutex.Lock()
+		defer study.mutex.Unlock()
+		study.record.IsFinalStateUnread = err != nil
+		return err
 	})
 	if err != nil {
 		generator.addFailure("read the final outcomes: %v", err)
@@ -74,6 +78,7 @@ func (generator *Generator) GetHistory() *history.History {
 	defer generator.mutex.Unlock()
 	slices.SortFunc(generator.transactions, func(a, b history.Transaction) int { return cmp.Compare(a.ScheduledTime, b.ScheduledTime) })
 	record.Transactions, record.Reads = generator.transactions, generator.reads
+	record.FailedReadTimes = generator.failedReadTimes
 	record.RequestErrorCounts, record.Failures = maps.Clone(generator.errorCounts), slices.Clone(generator.failures)
 	return record
 }
@@ -121,8 +126,10 @@ func (study *study) readFinalState(ctx context.Context, settleDeadline time.Time
 	for _, message := range listed.GetModels() {
 		version := convertVersion(message, study.generator.getTime())
 		version.IsFinalRead = true
-		if _, err := callWithRetry(ctx, study.downloadVersion, &version); err != nil {
-			return err
+		if study.generator.Share.hasDownloads(study.Index) {
+			if _, err := callWithRetry(ctx, study.downloadVersion, &version); err != nil {
+				return err
+			}
 		}
 		study.addVersion(version)
 	}

@@ -34,8 +34,6 @@ import (
 const (
 	// retryDelay separates the tries of a failed request.
 	retryDelay = 500 * time.Millisecond
-	// readTimeout bounds one poll or read, so that a faulty group delays no later one for long.
-	readTimeout = 2 * time.Second
 	// drainTimeout is how long outcomes are awaited after all work and faults should have ended. It
 	// exceeds the 60 s within which the service must end a reservation.
 	drainTimeout     = 75 * time.Second
@@ -61,6 +59,9 @@ type ClientOptions struct {
 	// of those that read budgets. Each has its own certificate and connections. The owners of
 	// transactions then belong to the hospitals in turn, and otherwise to the operator.
 	TransactionClientCount int
+	// HasSeparateAgents gives each client what one agent process has: its own connections, long polls,
+	// downloads and caches. Otherwise a hospital's clients share them.
+	HasSeparateAgents bool
 	// ReadInterval separates the budget reads. The default is defaultReadInterval.
 	ReadInterval time.Duration
 }
@@ -89,7 +90,7 @@ type Generator struct {
 	clientDeployment  *client.Deployment
 	operator, auditor *client.Ledger
 	// transactionOwners send the transactions in turn. It is empty where transactionProcess sends them.
-	transactionOwners []transactionOwner
+	transactionOwners []*client.Ledger
 	// endpoints has at least one auditor's client for each ledger node alone.
 	endpoints     []*client.Ledger
 	agents        map[population.ClientID]*client.Agent
@@ -128,15 +129,19 @@ type Generator struct {
 	// recentContributors holds some positions of the latest released round.
 	recentContributors atomic.Pointer[[]uint32]
 
-	mutex        sync.Mutex // guards the fields below
-	transactions []history.Transaction
-	reads        []history.BudgetRead
-	errorCounts  map[string]int
-	failures     []string
+	mutex           sync.Mutex // guards the fields below
+	transactions    []history.Transaction
+	reads           []history.BudgetRead
+	failedReadTimes []time.Duration
+	errorCounts     map[string]int
+	failures        []string
 }
 
 // New creates every client, without making a connection.
 func New(options Options) (_ *Generator, err error) {
+	if count := options.TransactionClientCount; count < 0 {
+		return nil, fmt.Errorf("transaction client count is %d, expected at least 0", count)
+	}
 	cpuCount := runtime.GOMAXPROCS(0)
 	generator := &Generator{
 		Options:       options,
@@ -246,6 +251,9 @@ func (generator *Generator) addAgent(id population.ClientID) error {
 		return nil
 	}
 	config, err := generator.issueConfig(getClientPrincipal(id), generator.LedgerAddresses)
+	if err == nil && generator.HasSeparateAgents {
+		config.Deployment, err = client.ParseDeployment(config.Deployment.EncodeManifest())
+	}
 	if err == nil {
 		generator.agents[id], err = client.NewAgent(config)
 	}
@@ -309,9 +317,9 @@ func callWithRetry[Request, Response any](ctx context.Context, call func(context
 	return transport.RetryValue(ctx, callRetryPolicy, func(ctx context.Context) (Response, error) { return call(ctx, request) })
 }
 
-// callOnce makes a call with readTimeout.
+// callOnce makes a call with history.ReadTimeout.
 func callOnce[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, history.ReadTimeout)
 	defer cancel()
 	return call(ctx, request)
 }
@@ -359,7 +367,7 @@ func (generator *Generator) getDrainDeadline() time.Duration {
 		end = max(end, fault.At+fault.Duration)
 	}
 	// A trigger can fire two periods after at_s, and a straggler's replay is 2.3 periods after its start.
-	return (end + 3*maxPeriod).ToDuration() + transactionRetryTime + drainTimeout
+	return (end + 3*maxPeriod).ToDuration() + history.TransactionRetryTime + drainTimeout
 }
 
 // RunWorkload runs every round, transaction and reader, and returns when each has its outcome or

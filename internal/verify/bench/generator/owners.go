@@ -11,15 +11,8 @@ import (
 
 // OwnerCredential is what a process needs to create the library client of one owner of transactions.
 type OwnerCredential struct {
-	// Hospital is empty for the operator.
-	Hospital                      string
 	CertificatePEM, PrivateKeyPEM []byte
 	Proxy                         *url.URL
-}
-
-type transactionOwner struct {
-	*client.Ledger
-	hospital string
 }
 
 func formatClientName(index int) string { return fmt.Sprintf("bench-%d", index) }
@@ -35,8 +28,7 @@ func (generator *Generator) issueOwnerCredentials() (credentials []OwnerCredenti
 		if err != nil {
 			return nil, err
 		}
-		credential := OwnerCredential{principal.Hospital, config.CertificatePEM, config.PrivateKeyPEM, config.Proxy}
-		credentials = append(credentials, credential)
+		credentials = append(credentials, OwnerCredential{config.CertificatePEM, config.PrivateKeyPEM, config.Proxy})
 	}
 	return credentials, nil
 }
@@ -50,7 +42,7 @@ func (generator *Generator) addTransactionOwners(credentials []OwnerCredential) 
 		if err != nil {
 			return err
 		}
-		generator.transactionOwners = append(generator.transactionOwners, transactionOwner{ledger, credential.Hospital})
+		generator.transactionOwners = append(generator.transactionOwners, ledger)
 	}
 	return nil
 }

@@ -46,15 +46,18 @@ func (generator *Generator) readBudget(ctx context.Context, endpoint *client.Led
 	token := generator.tokens.GetToken(int(generator.enrollment.PatientIndexes[position]))
 	beginTime := generator.getTime()
 	response, err := callOnce(ctx, endpoint.GetBudget, &pomonav1.GetBudgetRequest{Token: token[:]})
-	if generator.countError("GetBudget", err) {
-		return
-	}
+	endTime, hasFailed := generator.getTime(), generator.countError("GetBudget", err)
 	generator.mutex.Lock()
 	defer generator.mutex.Unlock()
+	if hasFailed {
+		generator.failedReadTimes = append(generator.failedReadTimes, beginTime)
+		return
+	}
 	generator.reads = append(generator.reads, history.BudgetRead{
 		Position:       position,
 		IsProvisional:  response.GetProvisional(),
 		BeginTime:      beginTime,
+		EndTime:        endTime,
 		CommittedUnits: response.GetCommittedUnits(),
 		ReservedUnits:  response.GetReservedUnits(),
 		RemainingUnits: response.GetRemainingUnits(),

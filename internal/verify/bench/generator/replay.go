@@ -3,14 +3,17 @@ package generator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
 // maxReplayBytes bounds the uploads that are kept whole for a replay. At a fault every round in
@@ -62,18 +65,46 @@ func (transport *tracingTransport) scheduleReplay(trace *requestTrace, request *
 }
 
 func (transport *tracingTransport) sendReplay(trace *requestTrace, request *http.Request) {
-	const maxResponseBytes = 1 << 20
-	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), history.ReadTimeout)
 	defer cancel()
-	response, err := transport.next.RoundTrip(request.WithContext(ctx))
+	response, err := transport.sendRepeatedRequest(trace.attempt, request.WithContext(ctx), trace.isUploadAccepted.Load())
+	if err == nil {
+		_ = response.Body.Close() // The body is in memory.
+	}
+}
+
+// sendRepeatedRequest sends a copy of an earlier request, and records whether the service added an
+// accepted upload again.
+func (transport *tracingTransport) sendRepeatedRequest(
+	attempt *attempt, request *http.Request, isUploadAccepted bool,
+) (*http.Response, error) {
+	const maxResponseBytes = 1 << 20
+	response, err := transport.next.RoundTrip(request)
 	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	var result pomonav1.UploadResponse
+	hasResult := isUpload(request) && response.StatusCode == http.StatusOK && proto.Unmarshal(body, &result) == nil
+	attempt.recordReplay(hasResult && result.GetAdded() && isUploadAccepted)
+	return response, nil
+}
+
+// sendDuplicate repeats an attempt's first accepted upload at once. A replay one period later finds the
+// attempt closed, and so cannot show a double addition.
+func (pending *pendingUpload) sendDuplicate(ctx context.Context, upload *client.Upload) {
+	if !pending.attempt.claimDuplicate() {
 		return
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	var result pomonav1.UploadResponse
-	isAdded := err == nil && isUpload(request) && response.StatusCode == http.StatusOK && proto.Unmarshal(body, &result) == nil && result.GetAdded()
-	trace.attempt.recordReplay(isAdded && trace.isUploadAccepted.Load())
+	pending.isDuplicate = true
+	defer func() { pending.isDuplicate = false }()
+	if _, err := upload.Submit(ctx); err == nil {
+		pending.attempt.recordDuplicateReply()
+	}
 }
 
 type zeroReader struct{}

@@ -64,7 +64,11 @@ func (round *round) runRound(ctx context.Context) {
 					numbers = append(numbers, number)
 				}
 			}
-			if len(numbers) > 0 {
+			sharingCount := max(1, len(numbers))
+			if generator.HasSeparateAgents {
+				sharingCount = 1
+			}
+			for numbers := range slices.Chunk(numbers, sharingCount) {
 				round.clients.Go(func() { round.followAttempts(ctx, awaitCtx, numbers) })
 			}
 		}
@@ -74,14 +78,15 @@ func (round *round) runRound(ctx context.Context) {
 		select {
 		case <-attempt.resolved:
 		case <-ctx.Done():
+			attempt.abandonSurvivors()
 		}
 	}
 	round.recordRound()
 	round.replays.Wait()
 }
 
-// followAttempts starts one hospital's clients in each attempt of the round. The library gives a
-// hospital's clients one long poll between them, so the first client waits for all.
+// followAttempts starts some clients in each attempt of the round. They must share one long poll in
+// the library, so that the first client waits for all.
 func (round *round) followAttempts(ctx, awaitCtx context.Context, numbers []int) {
 	generator := round.generator
 	generator.recordLag("await", round.start)

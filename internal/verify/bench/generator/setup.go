@@ -271,7 +271,8 @@ func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedul
 			return cmp.Or(group.Wait(), err)
 		}
 		for _, id := range study.Clients {
-			if !generator.Share.hasHospital(id.Hospital) || isConnected[route{id, aggregator}] && id.Index > 0 {
+			isShared := id.Index > 0 && !generator.HasSeparateAgents
+			if !generator.Share.hasHospital(id.Hospital) || isConnected[route{id, aggregator}] && isShared {
 				continue
 			}
 			isConnected[route{id, aggregator}] = true

@@ -2,11 +2,13 @@ package generator
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
@@ -20,6 +22,9 @@ type Share struct {
 	ClientsFinished <-chan struct{}
 	// HasModel and HasHospital are indexed by model and hospital index.
 	HasModel, HasHospital []bool
+	// DownloadedModels has the indexes of the models whose versions this share downloads. The readers
+	// download none, because one machine cannot receive every version within its retention.
+	DownloadedModels []int
 }
 
 func (share *Share) hasReaders() bool { return share == nil || share.ClientsFinished != nil }
@@ -27,6 +32,10 @@ func (share *Share) hasReaders() bool { return share == nil || share.ClientsFini
 func (share *Share) hasClients() bool { return share == nil || share.ClientsFinished == nil }
 
 func (share *Share) hasModel(index int) bool { return share.hasReaders() || share.HasModel[index] }
+
+func (share *Share) hasDownloads(modelIndex int) bool {
+	return share == nil || slices.Contains(share.DownloadedModels, modelIndex)
+}
 
 func (share *Share) hasHospital(index uint16) bool {
 	return share == nil || share.hasClients() && share.HasHospital[index]
@@ -57,10 +66,12 @@ func (round *round) pollSurvivors(ctx context.Context, attempt *attempt) {
 	for transport.Sleep(ctx, interval) == nil {
 		outcomes, err := round.readAttempts(ctx, attempt.id)
 		if err == nil && len(outcomes) > 0 && convertAttemptID(outcomes[0].GetAttempt()) == attempt.id && outcomes[0].GetState() == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
-			var response *pomonav1.GetModelResponse
-			response, err = callOnce(ctx, generator.auditor.GetModel, &pomonav1.GetModelRequest{Study: round.name, Version: new(attempt.id.Round), MetadataOnly: true, IncludeSurvivors: true})
+			var survivors []string
+			survivors, err = round.readVersion(ctx, &history.Version{Number: attempt.id.Round}, false)
 			if err == nil {
-				attempt.recordSurvivors(response.GetSurvivors())
+				attempt.recordSurvivors(survivors)
+			} else if isNotFound(err) {
+				attempt.abandonSurvivors()
 			}
 		}
 		generator.countError("read the survivors", err)

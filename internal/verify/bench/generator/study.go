@@ -2,15 +2,13 @@ package generator
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
 )
@@ -18,6 +16,8 @@ import (
 const (
 	versionPollInterval = 100 * time.Millisecond
 	attemptPollInterval = 500 * time.Millisecond
+	// downloadPollFraction is the part of a period between two polls of a share that has no readers.
+	downloadPollFraction = 0.25
 	// preparationFraction is the part of a period before a round in which its patient lists are built.
 	preparationFraction = 0.25
 )
@@ -31,6 +31,8 @@ type study struct {
 	cohort    *population.Cohort
 	// pendingVersions were seen and not yet downloaded when runRounds returned.
 	pendingVersions []history.Version
+	// pollFailureTime is the begin of the current series of failed polls of the attempts, or zero.
+	pollFailureTime atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// record lacks its Attempts until the history is collected.
@@ -88,8 +90,11 @@ func (study *study) runRounds(ctx context.Context) {
 	defer stopPolls()
 	share := study.generator.Share
 	if share.hasReaders() {
-		polls.Go(func() { study.pendingVersions = study.pollVersions(pollCtx) })
+		polls.Go(func() { study.pendingVersions = study.pollVersions(pollCtx, versionPollInterval) })
 		polls.Go(func() { study.pollAttempts(pollCtx) })
+	} else if share.hasDownloads(study.Index) {
+		interval := study.GetPeriodFraction(downloadPollFraction)
+		polls.Go(func() { study.pendingVersions = study.pollVersions(pollCtx, interval) })
 	}
 	if !share.hasClients() {
 		select {
@@ -112,7 +117,7 @@ func (study *study) runRounds(ctx context.Context) {
 // repeatPoll calls poll at every interval from time zero on, and skips the calls that a slow one overlaps.
 func (study *study) repeatPoll(ctx context.Context, interval time.Duration, poll func()) {
 	// The offset spreads the models' polls over the interval.
-	instant := interval * time.Duration(study.Index) / time.Duration(len(study.generator.studies))
+	instant := interval * time.Duration(study.Index) / time.Duration(len(study.generator.Workload.ListModels()))
 	for study.generator.sleepUntil(ctx, instant) == nil {
 		poll()
 		instant += ((study.generator.getTime()-instant)/interval + 1) * interval
@@ -123,8 +128,10 @@ func (study *study) repeatPoll(ctx context.Context, interval time.Duration, poll
 func (study *study) pollAttempts(ctx context.Context) {
 	var first history.AttemptID
 	study.repeatPoll(ctx, attemptPollInterval, func() {
+		beginTime, failureTime := study.generator.getTime(), time.Duration(study.pollFailureTime.Load())
 		outcomes, err := study.readAttempts(ctx, first)
 		if ctx.Err() == nil {
+			study.pollFailureTime.Store(int64(updatePollFailureTime(failureTime, beginTime, err)))
 			study.generator.countError("ListAttempts", err)
 		}
 		// Only the last attempt can still change.
@@ -159,86 +166,4 @@ func (study *study) findChargedAttempt(ctx context.Context, round uint64) (*atte
 			}
 		}
 	}
-}
-
-func convertVersion(version *pomonav1.ModelVersion, instant time.Duration) history.Version {
-	return history.Version{Number: version.GetVersion(), Time: instant, FileHash: convertHash(version.GetSha256()), SumHash: convertHash(version.GetSumSha256())}
-}
-
-// pollVersions records every change of the latest version until ctx ends. It returns the versions
-// that it has seen and not yet downloaded.
-func (study *study) pollVersions(ctx context.Context) (pending []history.Version) {
-	var previous history.Version
-	study.repeatPoll(ctx, versionPollInterval, func() {
-		response, err := callOnce(ctx, study.generator.auditor.GetModel, &pomonav1.GetModelRequest{Study: study.name, MetadataOnly: true})
-		if ctx.Err() != nil || study.generator.countError("GetModel", err) {
-			return
-		}
-		latest := convertVersion(response.GetModel(), study.generator.getTime())
-		if latest.Number != previous.Number || latest.FileHash != previous.FileHash || latest.SumHash != previous.SumHash {
-			for number := previous.Number + 1; number < latest.Number; number++ {
-				pending = append(pending, history.Version{Number: number, Time: latest.Time})
-			}
-			previous, pending = latest, append(pending, latest)
-		}
-		for len(pending) > 0 {
-			err := study.recordRelease(ctx, &pending[0])
-			if ctx.Err() != nil || (study.generator.countError("download a version", err) && client.IsRetryable(err)) {
-				return
-			}
-			study.addVersion(pending[0])
-			pending = pending[1:]
-		}
-	})
-	return pending
-}
-
-// recordPendingVersions downloads and records pendingVersions. One that is still unreadable when ctx
-// ends is recorded without its WeightsHash, which the checker reports.
-func (study *study) recordPendingVersions(ctx context.Context) {
-	for _, version := range study.pendingVersions {
-		err := transport.Retry(ctx, callRetryPolicy, func(ctx context.Context) error { return study.recordRelease(ctx, &version) })
-		study.generator.countError("download a version", err)
-		study.addVersion(version)
-	}
-}
-
-func (study *study) addVersion(version history.Version) {
-	study.mutex.Lock()
-	defer study.mutex.Unlock()
-	study.record.Versions = append(study.record.Versions, version)
-}
-
-// recordRelease completes the record of a version that has become readable, and of its attempt.
-func (study *study) recordRelease(ctx context.Context, version *history.Version) error {
-	var charged *attempt
-	if version.Number > 0 {
-		var err error
-		if charged, err = study.findChargedAttempt(ctx, version.Number); err != nil {
-			return err
-		}
-		version.IsUncommitted = version.IsUncommitted || charged == nil
-	}
-	survivors, err := study.downloadVersion(ctx, version)
-	if err == nil && charged != nil {
-		charged.recordSurvivors(survivors)
-	}
-	return err
-}
-
-// downloadVersion sets version's WeightsHash, if the file is the one that version names, and its
-// other hashes if they are unset.
-func (study *study) downloadVersion(ctx context.Context, version *history.Version) (survivors []string, err error) {
-	response, err := callOnce(ctx, study.generator.auditor.GetModel, &pomonav1.GetModelRequest{Study: study.name, Version: new(version.Number), IncludeSurvivors: true})
-	if err != nil {
-		return nil, err
-	}
-	if version.FileHash == (history.Hash{}) {
-		stated := convertVersion(response.GetModel(), version.Time)
-		version.FileHash, version.SumHash = stated.FileHash, stated.SumHash
-	}
-	if model, err := client.DecodeModel(response.GetWeights()); err == nil && sha256.Sum256(response.GetWeights()) == version.FileHash {
-		version.WeightsHash = history.HashWords(model.GetWeights())
-	}
-	return slices.Clone(response.GetSurvivors()), nil
 }

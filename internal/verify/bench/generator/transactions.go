@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -12,7 +13,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// transactionRetryTime is how long after its arrival a transaction's requests are retried.
-	transactionRetryTime = 10 * time.Second
 	// transactionTimeout is the ledger's maximum, which is the hardest case for ending an abandoned one.
 	transactionTimeout     = 30 * time.Second
 	transactionReplayDelay = 5 * time.Second
@@ -48,7 +46,7 @@ func (generator *Generator) listHotPatients(ledgerIndexes []uint32) []HotPatient
 type transaction struct {
 	history.Transaction
 	generator *Generator
-	owner     transactionOwner
+	owner     *client.Ledger
 	key       string
 	// pollSlots is the semaphore of the key's decision group.
 	pollSlots chan struct{}
@@ -95,7 +93,7 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 	mayBeReplayed := generator.hasOverdueFault(transaction.FinishTime) || isReplayed()
 	if mayBeReplayed && transport.Sleep(ctx, transactionReplayDelay) == nil && isReplayed() {
 		for _, send := range transaction.requests {
-			replayCtx, cancel := context.WithTimeout(ctx, readTimeout)
+			replayCtx, cancel := context.WithTimeout(ctx, history.ReadTimeout)
 			if outcome, err := send(replayCtx); err == nil {
 				// A reservation may show as undecided only while no decision has been acknowledged.
 				if transaction.recordOutcome(outcome); transaction.DecisionTime != 0 {
@@ -114,7 +112,7 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 // sendRequests reserves, and then commits, releases a reservation of nobody, or abandons.
 func (transaction *transaction) sendRequests(ctx context.Context, plan population.TransactionPlan) {
 	generator, ledger := transaction.generator, transaction.owner
-	ctx, cancel := generator.setDeadline(ctx, plan.ScheduledTime+transactionRetryTime)
+	ctx, cancel := generator.setDeadline(ctx, plan.ScheduledTime+history.TransactionRetryTime)
 	defer cancel()
 	tokens := make([]client.Token, len(plan.PatientIndexes))
 	for offset, patientIndex := range plan.PatientIndexes {
@@ -176,15 +174,27 @@ func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
 // awaitDecision polls a transaction whose end its owner did not see.
 func (transaction *transaction) awaitDecision(ctx context.Context) {
 	for transaction.DecisionTime == 0 {
+		beginTime := transaction.generator.getTime()
 		transaction.pollSlots <- struct{}{}
 		response, err := callOnce(ctx, transaction.owner.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
 		<-transaction.pollSlots
 		transaction.recordOutcome(response.GetTransaction())
-		if client.GetErrorReason(err) == apierror.NotFound {
+		if isNotFound(err) {
 			transaction.DecisionTime = transaction.generator.getTime()
 		}
-		if transaction.DecisionTime == 0 && transport.Sleep(ctx, retryDelay) != nil {
+		if transaction.DecisionTime != 0 || ctx.Err() != nil {
 			return
 		}
+		transaction.PollFailureTime = updatePollFailureTime(transaction.PollFailureTime, beginTime, err)
+		_ = transport.Sleep(ctx, retryDelay) // The next iteration tests ctx.
 	}
+}
+
+// updatePollFailureTime returns the begin of the unbroken series of failed polls that includes the poll
+// at beginTime, or zero if that poll succeeded.
+func updatePollFailureTime(previousTime, beginTime time.Duration, pollErr error) time.Duration {
+	if pollErr == nil {
+		return 0
+	}
+	return cmp.Or(previousTime, beginTime)
 }

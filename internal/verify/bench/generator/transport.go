@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -29,6 +30,9 @@ type requestTrace struct {
 	// hasUnansweredUpload means that a try may have been added to the sum without the client learning so.
 	hasUnansweredUpload bool
 	isUploadAccepted    atomic.Bool
+	// isDuplicate is set while an accepted upload is being sent a second time.
+	isDuplicate  bool
+	lastJoinTime time.Duration
 }
 
 // tracingTransport sits between a client and the aggregators or relays. It counts WAN bytes, cuts
@@ -47,6 +51,11 @@ func (transport *tracingTransport) RoundTrip(request *http.Request) (*http.Respo
 	// Other calls may be shared by a hospital's clients, and change no state.
 	if trace == nil || !isUpload(request) && request.URL.Path != pomonav1connect.AggregatorServiceJoinProcedure {
 		return transport.sendCounted(request, request.ContentLength)
+	}
+	if !isUpload(request) {
+		trace.lastJoinTime = transport.generator.getTime()
+	} else if trace.isDuplicate {
+		return transport.sendRepeatedRequest(trace.attempt, request, true)
 	}
 	request = request.Clone(request.Context())
 	if isUpload(request) && trace.stopAfterHalf != nil {

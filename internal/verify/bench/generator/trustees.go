@@ -85,6 +85,7 @@ func (generator *Generator) ObserveReveal(ctx context.Context, trusteeIndex int,
 		defer cancel()
 		charged, err := study.findChargedAttempt(ctx, attempt.id.Round)
 		reveal.IsUncommitted = err == nil && charged != attempt
+		reveal.IsCommitUnread = err != nil && !attempt.wasChargeSeen()
 
 		study.mutex.Lock()
 		study.record.Reveals = append(study.record.Reveals, reveal)

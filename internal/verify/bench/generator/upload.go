@@ -92,6 +92,9 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 		receipt, err = upload.Submit(sendCtx)
 	}
 	sendTime := generator.getTime()
+	if err == nil {
+		pending.sendDuplicate(ctx, upload)
+	}
 	if receipt != nil {
 		attempt.recordRelayedUpload(member, receipt.GetSumID(), *plaintext)
 		plaintextPool.Put(plaintext)

@@ -16,7 +16,7 @@ import (
 //	gob stream  the workload as JSON bytes; the History without its Models; the model count; each Model
 //
 // One value for each model bounds the size of gob's buffers.
-const fileMagic = "pomona-bench history 1\n"
+const fileMagic = "pomona-bench history 2\n"
 
 // WriteFile writes the workload and its history to writer.
 func WriteFile(writer io.Writer, definition *workload.Workload, record *History) error {

@@ -24,6 +24,13 @@ const (
 	SchedulingLagQuantile = 0.99
 )
 
+const (
+	// ReadTimeout bounds one poll or read, so that a faulty group delays no later one for long.
+	ReadTimeout = 2 * time.Second
+	// TransactionRetryTime is how long after its arrival a transaction's requests are retried.
+	TransactionRetryTime = 10 * time.Second
+)
+
 // History is one run.
 type History struct {
 	Directory Directory
@@ -31,6 +38,8 @@ type History struct {
 	Models       []Model
 	Transactions []Transaction
 	Reads        []BudgetRead
+	// FailedReadTimes has the begin of each budget read that got no answer.
+	FailedReadTimes []time.Duration
 	// Faults has one element for each fault of the workload.
 	Faults []Fault
 	Final  FinalState
@@ -56,6 +65,8 @@ type Model struct {
 	Versions []Version
 	Prepares []Prepare
 	Reveals  []Reveal
+	// IsFinalStateUnread means that the outcomes and versions could not all be read again at the end.
+	IsFinalStateUnread bool
 }
 
 // Round is one scheduled start of a model. The service numbers only the rounds that it charges, so
@@ -112,6 +123,8 @@ type Attempt struct {
 	// DecisionTime is when Decision, the first decided outcome, was read.
 	DecisionTime time.Duration
 	Decision     Outcome
+	// PollFailureTime is the begin of the unbroken series of failed polls that preceded DecisionTime.
+	PollFailureTime time.Duration
 	// Final is the outcome at the end of the run.
 	Final Outcome
 	// UploadDeadline is the earliest that an admission reply stated.
@@ -125,6 +138,9 @@ type Attempt struct {
 	// Contributed is the union of the survivors' admitted patients, and Unused is the rest of the
 	// union of all clients' admitted patients. Without a released version there are no survivors.
 	Contributed, Unused *roaring.Bitmap
+	// AreSurvivorsUnread means that the list of survivors could not be read, so that Unused may include
+	// contributors.
+	AreSurvivorsUnread bool
 	// UnknownSurvivorCount counts the survivors that the service listed and that sent no join.
 	UnknownSurvivorCount int
 	// Sum adds, modulo 2^32, the noised and unmasked vectors of the clients with IsInSum set.
@@ -132,6 +148,8 @@ type Attempt struct {
 	// ReplayCount counts the replayed requests that were answered, and ReplayAddedCount the
 	// uploads among them that the service added to a sum.
 	ReplayCount, ReplayAddedCount int
+	// DuplicateTime is when the service answered the immediate duplicate of the first accepted upload.
+	DuplicateTime time.Duration
 }
 
 // UploadState is how far a client's upload got.
@@ -162,7 +180,9 @@ type Client struct {
 	// JoinTime is when the join was first sent, AdmissionTime when its reply arrived, and
 	// UploadTime when the upload was acknowledged.
 	JoinTime, AdmissionTime, UploadTime time.Duration
-	RosterIndex                         uint16
+	// LastJoinTime is when the last try of the join was sent.
+	LastJoinTime time.Duration
+	RosterIndex  uint16
 	// Neighbors holds roster indexes. It is empty unless the tap saw the attempt's roster.
 	Neighbors     []uint16
 	AdmittedCount uint32
@@ -190,14 +210,20 @@ type Version struct {
 	Number uint64
 	// Time is when the reply arrived.
 	Time time.Duration
-	// FileHash and SumHash are the service's statements.
+	// FileHash and SumHash are the service's statements. Both are zero if they could not be read.
 	FileHash, SumHash Hash
-	// WeightsHash is HashWords of the float32 weights in the downloaded file. It is zero if the
-	// version could not be downloaded.
+	// WeightsHash is HashWords of the float32 weights in the downloaded file. It is zero if that file
+	// is invalid or does not have FileHash, and if IsFileUnread is set.
 	WeightsHash Hash
+	// IsFileUnread means that no download succeeded.
+	IsFileUnread bool
+	// IsLost means that the service denied having the version while the study still had to retain it.
+	IsLost bool
 	// IsUncommitted means that a later read of the ledger showed no charged attempt of this round.
 	IsUncommitted bool
-	IsFinalRead   bool
+	// IsCommitUnread means that no such read succeeded promptly after Time.
+	IsCommitUnread bool
+	IsFinalRead    bool
 }
 
 // Prepare is a survivor set that an aggregator sent to the trustees.
@@ -217,6 +243,8 @@ type Reveal struct {
 	ShareCount int
 	// IsUncommitted means that a later read of the ledger showed the attempt as not charged.
 	IsUncommitted bool
+	// IsCommitUnread means that the reply was passed on before any such read had succeeded.
+	IsCommitUnread bool
 }
 
 // Transaction is one direct transaction.
@@ -235,6 +263,8 @@ type Transaction struct {
 	// unspecified if the ledger stated that the transaction does not exist.
 	DecisionTime time.Duration
 	Decision     Outcome
+	// PollFailureTime is the begin of the unbroken series of failed polls that preceded DecisionTime.
+	PollFailureTime time.Duration
 	// Replay is the outcome that the last replayed request returned from DecisionTime on, or nil.
 	Replay *Outcome
 }
@@ -243,7 +273,7 @@ type Transaction struct {
 type BudgetRead struct {
 	Position                                      uint32
 	IsProvisional                                 bool
-	BeginTime                                     time.Duration
+	BeginTime, EndTime                            time.Duration
 	CommittedUnits, ReservedUnits, RemainingUnits uint64
 }
 

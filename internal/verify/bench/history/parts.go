@@ -10,7 +10,7 @@ import (
 )
 
 // MergeModel returns the record of one model that several generators drove. It takes the outcomes
-// and versions from observed, and the clients and patients from parts, whose hospitals are disjoint.
+// and versions from observed, and the clients, patients and downloads from parts, whose hospitals are disjoint.
 // It modifies none of them.
 func MergeModel(definition *workload.Workload, faults []Fault, observed Model, parts []Model) Model {
 	attempts := map[AttemptID]*Attempt{}
@@ -31,7 +31,11 @@ func MergeModel(definition *workload.Workload, faults []Fault, observed Model, p
 			}
 		}
 	}
-	merged := Model{Rounds: make([]Round, len(observed.Rounds)), Versions: observed.Versions}
+	merged := Model{Rounds: make([]Round, len(observed.Rounds)), Versions: slices.Clone(observed.Versions)}
+	merged.IsFinalStateUnread = observed.IsFinalStateUnread
+	for _, part := range parts {
+		merged.addDownloads(part.Versions)
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(attempts), CompareAttemptIDs) {
 		attempts[id].Unused.AndNot(attempts[id].Contributed)
 		merged.Attempts = append(merged.Attempts, *attempts[id])
@@ -40,6 +44,24 @@ func MergeModel(definition *workload.Workload, faults []Fault, observed Model, p
 		merged.mergeRound(definition, faults, roundIndex, parts)
 	}
 	return merged
+}
+
+// addDownloads completes the first reads with another generator's downloads. A download of another file
+// than the first read named leaves WeightsHash zero.
+func (model *Model) addDownloads(downloads []Version) {
+	for _, download := range downloads {
+		version := model.FindFirstRead(download.Number)
+		if version == nil || !version.IsFileUnread || download.IsFileUnread && !download.IsLost {
+			continue
+		}
+		if version.FileHash == (Hash{}) {
+			version.FileHash, version.SumHash = download.FileHash, download.SumHash
+		}
+		if version.FileHash == download.FileHash {
+			version.WeightsHash = download.WeightsHash
+		}
+		version.IsFileUnread, version.IsLost = download.IsFileUnread, version.IsLost || download.IsLost
+	}
 }
 
 func (attempt *Attempt) addPart(part *Attempt) {
@@ -51,6 +73,10 @@ func (attempt *Attempt) addPart(part *Attempt) {
 	attempt.Contributed.Or(part.Contributed)
 	attempt.Unused.Or(part.Unused)
 	attempt.UnknownSurvivorCount += part.UnknownSurvivorCount
+	attempt.AreSurvivorsUnread = attempt.AreSurvivorsUnread || part.AreSurvivorsUnread
+	if part.DuplicateTime != 0 && (attempt.DuplicateTime == 0 || part.DuplicateTime < attempt.DuplicateTime) {
+		attempt.DuplicateTime = part.DuplicateTime
+	}
 	attempt.ReplayCount += part.ReplayCount
 	attempt.ReplayAddedCount += part.ReplayAddedCount
 	attempt.Sum = append(attempt.Sum, make([]uint32, max(0, len(part.Sum)-len(attempt.Sum)))...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
@@ -22,6 +23,9 @@ type Report struct {
 	Violations     []string `json:"violations"`
 	ViolationCount int      `json:"violation_count"`
 	UnmetCriteria  []string `json:"unmet_criteria"`
+	// UncheckedCounts counts, by rule, the cases whose evidence could not be read. A threshold whose
+	// figure has no samples counts once, under the key of that figure.
+	UncheckedCounts map[string]int `json:"unchecked_counts"`
 	// Omissions lists what a run on several machines could not check or measure.
 	Omissions []string `json:"omissions,omitempty"`
 
@@ -42,14 +46,20 @@ type Report struct {
 	FaultP99OverheadSeconds *float64   `json:"fault_p99_overhead_s"`
 	InterruptedRoundCount   int        `json:"interrupted_round_count"`
 	MaxOrphanSeconds        float64    `json:"max_orphan_reservation_s"`
+	JoinP99Seconds          *float64   `json:"join_p99_s"`
+	BudgetReadP99Millis     *float64   `json:"budget_read_p99_ms"`
+	MaxReleaseGapSeconds    *float64   `json:"max_release_gap_s"`
+	MinStudyReleaseCount    int        `json:"min_study_release_count"`
 
 	PatientsPerServiceCPUSecond *float64           `json:"patients_per_service_cpu_s"`
 	ServiceCPUSecondsPerRound   *float64           `json:"service_cpu_s_per_round"`
+	RoleCPUSecondsPerRound      map[string]float64 `json:"role_cpu_s_per_round"`
 	ProcessCPUSeconds           map[string]float64 `json:"process_cpu_s"`
 	RelayCPUSeconds             float64            `json:"relay_cpu_s"`
 	GeneratorCPUSeconds         float64            `json:"generator_cpu_s"`
 	PeakServiceMemoryBytes      uint64             `json:"peak_service_memory_bytes"`
 	DiskBytesWritten            uint64             `json:"disk_bytes_written"`
+	DiskBytesPerRound           *float64           `json:"disk_bytes_per_round"`
 	WANBytesPerRound            *float64           `json:"wan_bytes_per_round"`
 	WANUploadBytesPerRound      *float64           `json:"wan_upload_bytes_per_round"`
 	WANModelBytesPerRound       *float64           `json:"wan_model_bytes_per_round"`
@@ -80,6 +90,8 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 		UnmetCriteria:          []string{},
 		FaultOnTimeFractions:   []*float64{},
 		LateRounds:             []string{},
+		UncheckedCounts:        map[string]int{},
+		RoleCPUSecondsPerRound: map[string]float64{},
 		TransactionCount:       len(record.Transactions),
 		BudgetReadCount:        len(record.Reads),
 		MaxOrphanSeconds:       result.MaxOrphanTime.Seconds(),
@@ -111,7 +123,10 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 	}
 	report.addRoundFigures(record, rounds)
 	report.addTransactionFigures(record)
+	report.addReleaseFigures(definition, rounds)
+	report.addReadFigures(record)
 	report.applyCriteria(definition.PassCriteria)
+	report.applyCoverage(result)
 	if record.Soak != nil {
 		result, failures := soak.Evaluate(record.Soak.Samples, definition.Duration.ToDuration(), report.ReleasedRoundCount, soak.ComputePermanentBytes(record))
 		report.Soak, report.UnmetCriteria = &result, append(report.UnmetCriteria, failures...)
@@ -142,6 +157,7 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 		outside                   onTimeCount
 		inside                    = make([]onTimeCount, len(record.Faults))
 		overheads, faultOverheads []float64
+		joinSeconds               []float64
 		onTimePatientCount        uint64
 	)
 	for _, round := range rounds {
@@ -149,6 +165,7 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 		isOutside, startsInside, isInterrupted := isOutsideWindows(record.Faults, round.Start, round.Deadline), false, false
 		if isOutside {
 			outside.addRound(round)
+			joinSeconds = append(joinSeconds, round.JoinSeconds...)
 		}
 		for index, fault := range record.Faults {
 			if fault.IsWindowOpenDuring(round.Start, round.Start) {
@@ -186,12 +203,76 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 	}
 	report.P50OverheadSeconds, report.P99OverheadSeconds = ComputeQuantile(overheads, 0.5), ComputeQuantile(overheads, 0.99)
 	report.FaultP99OverheadSeconds = ComputeQuantile(faultOverheads, 0.99)
+	report.JoinP99Seconds = ComputeQuantile(joinSeconds, 0.99)
 	serviceSeconds, releasedCount := record.Usage.ServiceCPUTime.Seconds(), float64(report.ReleasedRoundCount)
 	report.PatientsPerServiceCPUSecond = computeRatio(float64(onTimePatientCount), serviceSeconds)
 	report.ServiceCPUSecondsPerRound = computeRatio(serviceSeconds, releasedCount)
+	for name, cpuTime := range record.Usage.ProcessCPUTimes {
+		if role, _, _ := strings.Cut(name, "-"); releasedCount > 0 {
+			report.RoleCPUSecondsPerRound[role] += cpuTime.Seconds() / releasedCount
+		}
+	}
+	report.DiskBytesPerRound = computeRatio(float64(record.Usage.DiskBytesWritten), releasedCount)
 	report.WANBytesPerRound = computeRatio(float64(record.Usage.WANBytes), releasedCount)
 	report.WANUploadBytesPerRound = computeRatio(float64(record.Usage.WANUploadBytes), releasedCount)
 	report.WANModelBytesPerRound = computeRatio(float64(record.Usage.WANModelBytes), releasedCount)
+}
+
+// addReleaseFigures measures starvation, inside fault windows too. The intervals without a release
+// include those from time zero and until duration_s.
+func (report *Report) addReleaseFigures(definition *workload.Workload, rounds []Round) {
+	if len(rounds) == 0 {
+		return
+	}
+	releaseCounts, releaseTimes := make([]int, len(definition.ListModels())), []time.Duration{0}
+	for _, round := range rounds {
+		if round.ReadableTime != 0 {
+			releaseCounts[round.ModelIndex]++
+			releaseTimes = append(releaseTimes, round.ReadableTime)
+		}
+	}
+	slices.Sort(releaseTimes)
+	maxGap := definition.Duration.ToDuration() - releaseTimes[len(releaseTimes)-1]
+	for index, releaseTime := range releaseTimes[1:] {
+		maxGap = max(maxGap, releaseTime-releaseTimes[index])
+	}
+	report.MaxReleaseGapSeconds, report.MinStudyReleaseCount = new(maxGap.Seconds()), slices.Min(releaseCounts)
+}
+
+// addReadFigures counts a read that failed with its whole timeout.
+func (report *Report) addReadFigures(record *history.History) {
+	var latencies []float64
+	addRead := func(begin, end time.Duration) {
+		if isOutsideWindows(record.Faults, begin, end) {
+			latencies = append(latencies, convertToMillis(end-begin))
+		}
+	}
+	for _, read := range record.Reads {
+		addRead(read.BeginTime, read.EndTime)
+	}
+	for _, begin := range record.FailedReadTimes {
+		addRead(begin, begin+history.ReadTimeout)
+	}
+	report.BudgetReadP99Millis = ComputeQuantile(latencies, 0.99)
+}
+
+// applyCoverage makes the run invalid if the checks had too little evidence.
+func (report *Report) applyCoverage(result checker.Result) {
+	for index, coverage := range result.Coverage {
+		rule := checker.Rule(index)
+		if coverage.UncheckedCount > 0 {
+			report.UncheckedCounts[rule.String()] = coverage.UncheckedCount
+		}
+		if maxCount := rule.GetMaxUncheckedCount(coverage); coverage.UncheckedCount > maxCount {
+			report.UnmetCriteria = append(report.UnmetCriteria, fmt.Sprintf(
+				"the run is invalid: rule %s went unchecked in %d of %d cases, expected at most %d",
+				rule, coverage.UncheckedCount, coverage.UncheckedCount+coverage.CheckedCount, maxCount))
+		}
+	}
+	if report.RequiredRoundCount > 0 && report.ReleasedRoundCount == 0 {
+		report.UnmetCriteria = append(report.UnmetCriteria,
+			"the run is invalid: released_round_count is 0, expected at least 1 for checks 2, 3, 6 and 7")
+	}
 }
 
 func (report *Report) addTransactionFigures(record *history.History) {
@@ -215,26 +296,36 @@ func ComputeOnTimeFraction(faults []history.Fault, rounds []Round, begin, end ti
 }
 
 // ComputeDirectP99Millis covers the transactions that arrive from begin up to end, outside fault windows.
-// One that failed counts with the time until its owner stopped retrying.
+// One that failed counts with at least history.TransactionRetryTime, however soon it was refused.
 func ComputeDirectP99Millis(record *history.History, begin, end time.Duration) *float64 {
 	var latencies []float64
 	for _, transaction := range record.Transactions {
 		isCounted := !transaction.IsAbandoned && begin <= transaction.ScheduledTime && transaction.ScheduledTime < end
 		if isCounted && isOutsideWindows(record.Faults, transaction.ScheduledTime, transaction.FinishTime) {
-			latencies = append(latencies, convertToMillis(transaction.FinishTime-transaction.ScheduledTime))
+			latency := transaction.FinishTime - transaction.ScheduledTime
+			if transaction.DecisionTime == 0 || transaction.DecisionTime > transaction.FinishTime {
+				latency = max(latency, history.TransactionRetryTime)
+			}
+			latencies = append(latencies, convertToMillis(latency))
 		}
 	}
 	return ComputeQuantile(latencies, 0.99)
 }
 
 func (report *Report) applyCriteria(criteria workload.PassCriteria) {
+	isComparable := func(key string, value, limit *float64) bool {
+		if value == nil && limit != nil {
+			report.UncheckedCounts[key] = 1
+		}
+		return value != nil && limit != nil
+	}
 	requireAtLeast := func(key string, value, limit *float64) {
-		if value != nil && limit != nil && *value < *limit {
+		if isComparable(key, value, limit) && *value < *limit {
 			report.UnmetCriteria = append(report.UnmetCriteria, fmt.Sprintf("%s is %.6g, expected at least %v", key, *value, *limit))
 		}
 	}
 	requireAtMost := func(key string, value, limit *float64) {
-		if value != nil && limit != nil && *value > *limit {
+		if isComparable(key, value, limit) && *value > *limit {
 			report.UnmetCriteria = append(report.UnmetCriteria, fmt.Sprintf("%s is %.6g, expected at most %v", key, *value, *limit))
 		}
 	}

@@ -35,7 +35,14 @@ func TestReportFigures(t *testing.T) {
 		{"correct run", func(*workload.Workload, *history.History) {}, map[string]float64{
 			"on_time_fraction": 1, "admission_fraction": 1, "p50_overhead_s": 0.5, "p99_overhead_s": 0.5, "direct_p99_ms": 20,
 			"released_round_count": 3, "required_round_count": 3, "service_cpu_s_per_round": 2, "fault_p99_overhead_s": math.NaN(),
+			"join_p99_s": 0.1, "budget_read_p99_ms": 5, "max_release_gap_s": 10, "min_study_release_count": 3,
 		}, ""},
+		{"failed read", func(_ *workload.Workload, record *history.History) { record.FailedReadTimes = []time.Duration{1} },
+			map[string]float64{"budget_read_p99_ms": 2000}, ""},
+		{"transaction refused at once", func(_ *workload.Workload, record *history.History) {
+			record.Transactions = append(record.Transactions,
+				history.Transaction{ScheduledTime: 1, FinishTime: 2, DecisionTime: 3})
+		}, map[string]float64{"direct_p99_ms": 10_000}, "direct_p99_ms"},
 		{"late round", func(_ *workload.Workload, record *history.History) { delayLastRound(record) },
 			map[string]float64{"on_time_fraction": 2.0 / 3, "p99_overhead_s": 4.201, "interrupted_round_count": 0}, "on_time_fraction"},
 		{"late round in flight at an onset", func(definition *workload.Workload, record *history.History) {

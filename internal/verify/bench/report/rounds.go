@@ -28,7 +28,10 @@ type Round struct {
 	ReadableTime, Overhead time.Duration
 	PatientCount           uint64
 	ReplayCount            int
-	Description            string
+	// JoinSeconds has, for each client of the first attempt that any joined, the time from Start until
+	// it sent the last try of its join.
+	JoinSeconds []float64
+	Description string
 }
 
 // IsOnTime reports whether the version was readable within one period of the scheduled start.
@@ -50,6 +53,11 @@ func ListRounds(definition *workload.Workload, record *history.History, models [
 			result.IsRequired = hasEnoughClients(definition, record.Faults, model, roundIndex)
 			var outcomes []string
 			for position, attempt := range attempts[roundIndex] {
+				if result.JoinSeconds == nil {
+					for index := range attempt.Clients {
+						result.JoinSeconds = append(result.JoinSeconds, (attempt.Clients[index].LastJoinTime - result.Start).Seconds())
+					}
+				}
 				result.ReplayCount += attempt.ReplayCount
 				outcomes = append(outcomes, strings.TrimSpace(fmt.Sprintf("%d joins, %v at %.2f s %s", len(attempt.Clients), attempt.Final.State, attempt.DecisionTime.Seconds(), attempt.Final.Reason)))
 				if version := modelRecord.FindFirstRead(attempt.ID.Round); version != nil && attempt.IsCharged() {

@@ -17,15 +17,36 @@ func FormatFigure(format string, value *float64) string {
 	return fmt.Sprintf(format, *value)
 }
 
-// WriteSummary writes the report for a person, with the verdict last.
+// WriteSummary writes the report for a person, with the lists first and the figures and the verdict last.
 func (report *Report) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	for _, name := range slices.Sorted(maps.Keys(report.RequestErrorCounts)) {
+		fmt.Fprintf(table, "failed requests\t%d %s\n", report.RequestErrorCounts[name], name)
+	}
+	for _, section := range []struct {
+		label string
+		lines []string
+	}{{"omitted", report.Omissions}, {"late round", report.LateRounds}, {"VIOLATION", report.Violations}, {"UNMET", report.UnmetCriteria}} {
+		for _, line := range section.lines {
+			fmt.Fprintf(table, "%s\t%s\n", section.label, line)
+		}
+	}
+	var processTimes []string
+	for _, name := range slices.Sorted(maps.Keys(report.ProcessCPUSeconds)) {
+		processTimes = append(processTimes, fmt.Sprintf("%s %.1f", name, report.ProcessCPUSeconds[name]))
+	}
+	fmt.Fprintf(table, "CPU s by process\t%s\n", strings.Join(processTimes, ", "))
 	fmt.Fprintf(table, "rounds\t%d scheduled, %d required, %d released\n", report.ScheduledRoundCount, report.RequiredRoundCount, report.ReleasedRoundCount)
+	fmt.Fprintf(table, "releases\tlongest interval without one %s, fewest of a study %d\n",
+		FormatFigure("%.1f s", report.MaxReleaseGapSeconds), report.MinStudyReleaseCount)
 	fmt.Fprintf(table, "on time\t%s\n", FormatFigure("%.4f", report.OnTimeFraction))
 	fmt.Fprintf(table, "admitted\t%s\n", FormatFigure("%.4f", report.AdmissionFraction))
 	fmt.Fprintf(table, "overhead\tp50 %s, p99 %s\n", FormatFigure("%.3f s", report.P50OverheadSeconds), FormatFigure("%.3f s", report.P99OverheadSeconds))
 	fmt.Fprintf(table, "direct transactions\t%d, p99 %s\n", report.TransactionCount, FormatFigure("%.1f ms", report.DirectP99Millis))
-	fmt.Fprintf(table, "budget reads, replays\t%d, %d\n", report.BudgetReadCount, report.ReplayCount)
+	fmt.Fprintf(table, "budget reads\t%d, p99 %s\n",
+		report.BudgetReadCount, FormatFigure("%.1f ms", report.BudgetReadP99Millis))
+	fmt.Fprintf(table, "joins\tp99 %s\n", FormatFigure("%.3f s", report.JoinP99Seconds))
+	fmt.Fprintf(table, "replays\t%d\n", report.ReplayCount)
 	if len(report.FaultOnTimeFractions) > 0 {
 		var fractions []string
 		for _, fraction := range report.FaultOnTimeFractions {
@@ -36,11 +57,12 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "longest orphan reservation\t%.1f s\n", report.MaxOrphanSeconds)
 	fmt.Fprintf(table, "service CPU\t%s a round, %s patients a second\n", FormatFigure("%.3f s", report.ServiceCPUSecondsPerRound), FormatFigure("%.0f", report.PatientsPerServiceCPUSecond))
-	var processTimes []string
-	for _, name := range slices.Sorted(maps.Keys(report.ProcessCPUSeconds)) {
-		processTimes = append(processTimes, fmt.Sprintf("%s %.1f", name, report.ProcessCPUSeconds[name]))
+	var roleTimes []string
+	for _, role := range slices.Sorted(maps.Keys(report.RoleCPUSecondsPerRound)) {
+		roleTimes = append(roleTimes, fmt.Sprintf("%s %.3f", role, report.RoleCPUSecondsPerRound[role]))
 	}
-	fmt.Fprintf(table, "CPU s by process\t%s\n", strings.Join(processTimes, ", "))
+	fmt.Fprintf(table, "CPU s a round by role\t%s\n", strings.Join(roleTimes, ", "))
+	fmt.Fprintf(table, "disk writes\t%s a round\n", FormatFigure("%.0f bytes", report.DiskBytesPerRound))
 	fmt.Fprintf(table, "service memory, disk writes\t%d MiB, %d MiB\n", report.PeakServiceMemoryBytes>>20, report.DiskBytesWritten>>20)
 	if report.Soak != nil {
 		memory, disk := report.Soak.MemoryBytes, report.Soak.DiskBytes
@@ -52,16 +74,8 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 		fmt.Fprintf(table, "relays\t%.1f CPU s\n", report.RelayCPUSeconds)
 	}
 	fmt.Fprintf(table, "generator\t%.1f CPU s, p99 lag %.1f ms\n", report.GeneratorCPUSeconds, report.SchedulingLagP99Millis)
-	for _, name := range slices.Sorted(maps.Keys(report.RequestErrorCounts)) {
-		fmt.Fprintf(table, "failed requests\t%d %s\n", report.RequestErrorCounts[name], name)
-	}
-	for _, section := range []struct {
-		label string
-		lines []string
-	}{{"omitted", report.Omissions}, {"late round", report.LateRounds}, {"VIOLATION", report.Violations}, {"UNMET", report.UnmetCriteria}} {
-		for _, line := range section.lines {
-			fmt.Fprintf(table, "%s\t%s\n", section.label, line)
-		}
+	for _, rule := range slices.Sorted(maps.Keys(report.UncheckedCounts)) {
+		fmt.Fprintf(table, "unchecked\t%d %s\n", report.UncheckedCounts[rule], rule)
 	}
 	if report.Passed {
 		fmt.Fprintln(table, "PASSED")

@@ -19,8 +19,9 @@ const (
 	sampleInterval = time.Second
 	// MinRoundCount is the number of released rounds below which a run proves too little.
 	MinRoundCount = 1000
-	// maxGrowthFraction allows for the cycles of garbage collection, checkpoints and compaction.
-	maxGrowthFraction = 0.1
+	// maxGrowthFraction allows for the cycles of garbage collection, checkpoints and compaction, which
+	// nearly cancel in the mean of a third.
+	maxGrowthFraction = 0.03
 	// These bound the outcome that each replica keeps for good, of an attempt and of a transaction.
 	attemptOutcomeBytes, transactionOutcomeBytes = 1024, 256
 )

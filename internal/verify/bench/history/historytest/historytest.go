@@ -129,12 +129,13 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	parameters, err := quantization.DeriveParameters(settings, clientCount, model.GetHospitalClientCount(0))
 	builder.checkError(err)
 	attempt := history.Attempt{
-		ID:           history.AttemptID{Round: uint64(roundIndex + 1), Attempt: 1},
-		RoundIndex:   roundIndex,
-		OpenTime:     start,
-		DecisionTime: start + ReadableDelay,
-		Parameters:   parameters,
-		Sum:          make([]uint32, settings.GetVectorLength()),
+		ID:            history.AttemptID{Round: uint64(roundIndex + 1), Attempt: 1},
+		RoundIndex:    roundIndex,
+		OpenTime:      start,
+		DecisionTime:  start + ReadableDelay,
+		DuplicateTime: start + uploadDelay - 1,
+		Parameters:    parameters,
+		Sum:           make([]uint32, settings.GetVectorLength()),
 	}
 	codec := quantization.NewCodec(parameters, attempt.RotationSeed)
 
@@ -149,7 +150,7 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 		client := history.Client{
 			Hospital: id.Hospital, Index: id.Index, JoinTime: start + 1, AdmissionTime: start + AdmissionDelay, Sigma: parameters.Sigma,
 			RosterIndex: uint16(number), Neighbors: []uint16{uint16((number + 1) % clientCount), uint16((number + clientCount - 1) % clientCount)},
-			AdmittedCount: uint32(len(admittedLists[number])),
+			AdmittedCount: uint32(len(admittedLists[number])), LastJoinTime: start + AdmissionDelay/2,
 		}
 		if number < clientCount-1 {
 			client.Upload, client.UploadTime, client.IsSurvivor, client.IsInSum = history.UploadAccepted, start+uploadDelay, true, true
@@ -217,7 +218,7 @@ func (builder *builder) addTransactionAndRead(instant time.Duration, position ui
 		Decision: builder.chargePatients(positions, pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED, builder.workload.DirectTransactions.Cost),
 	})
 	builder.history.Reads = append(builder.history.Reads, history.BudgetRead{
-		Position: position, BeginTime: instant + 2*latency,
+		Position: position, BeginTime: instant + 2*latency, EndTime: instant + 2*latency + 5*time.Millisecond,
 		CommittedUnits: builder.spentUnits[position], RemainingUnits: builder.capacityUnits[position] - builder.spentUnits[position],
 	})
 }

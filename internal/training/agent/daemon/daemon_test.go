@@ -277,6 +277,8 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	session.sendRequest(request{Operation: "resolve", payload: fmt.Appendf(nil, "%X\n\n", agent.tokens[0][:])}, "position 1: token is empty")
 	session.sendRequest(request{Operation: "resolve", payload: fmt.Appendf(nil, "%x\n", cluster.agents[1].tokens[0][:])}, "position 0 is not enrolled")
 	session.sendRequest(request{Operation: "start", PatientCount: 1}, "patient_count is 1")
+	session.sendRequest(request{Operation: "start", TrainingSeconds: -1}, "training_seconds is -1")
+	session.sendRequest(request{Operation: "start", TrainingSeconds: 1e300}, "longer upload_timeout")
 	session.sendRequest(request{Operation: "start", payload: []byte{1}}, "multiple of 4")
 	_, err := session.Write(appendValues(nil, []uint32{2, maxPayloadBytes + 1}))
 	testutil.RequireNoError(t, err)

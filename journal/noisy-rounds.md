@@ -1,0 +1,69 @@
+# Rounds of nearly pure noise
+
+## Problem
+
+A study of 100,000 parameters minimizes the distance to a point, from distance 1. At round 18 its 80,000 patients reach
+`max_allowance_share`, and 5 of another policy remain. Without a check it completes round 36 at distance 15.9, and retention
+has deleted every good version. Trainers that are all late with a secret sample have the same effect, and the admitted count
+then looks normal.
+
+## What to decide from
+
+Only the last option was built. The others were rejected by calculation.
+
+| Option | Result |
+| --- | --- |
+| The noised count must exceed 2 standard deviations | The count has 8 times a coordinate's noise. The heart study of 20 rounds, which learns, has a count of 3.3 deviations and would fail one round in 10. An empty sum would still pass one in 44. |
+| The gradient's norm against the noise's | A converged model's sum has the norm of noise too |
+| The charged count alone | Does not see late trainers |
+| One limit on the noise's norm over the patient count | It is 8 for 5 patients and 14 parameters, and 17 for an ordinary sample of 256 and 8 million parameters |
+| The charged count against a loose absolute limit and a tighter one relative to the study's peak, and a CUSUM test of the noised count | Chosen. A learning rate is tuned to a study's usual noise, so it is a rise in noise that destroys a good model. |
+
+The CUSUM test, from `go test -v ./internal/study/noisecheck`, with simulated counts:
+
+| Study | Count, in deviations | False rejections in a million rounds | Mean empty rounds until rejection | Mean error of the restored version |
+| --- | --- | --- | --- | --- |
+| Demo | 75 | 0 | 1.00 | 0 |
+| Heart, 5 rounds | 6.7 | 2 | 1.02 | 0 |
+| Heart, 20 rounds | 3.3 | 12 | 2.33 | 0.12 |
+| A sample of 32 | 2.5 | 18 | 3.62 | 0.38 |
+| Heart, 100 rounds | 1.5 | 17 | 8.95 | 1.24 |
+
+The delay is why a rejection returns to the version at which the evidence was last zero, and not to the latest.
+
+## What a rejection does
+
+Recording the round as failed would leave the damaged version as the latest. Releasing the last good weights as the round's
+version keeps one model for each charge, and makes the latest version the one to download and to resume from.
+
+The opt-out is beside the specification. Inside it, agents and trustees of the first release would refuse the study, and
+nobody could change it after a pause.
+
+## On a cluster
+
+The first study was stored by the first release. Both ran with that release's agents and trustees.
+
+| Study | Paused at | Distance | After `study resume` |
+| --- | --- | --- | --- |
+| 5 patients left | Round 18 | 0.167 | Paused at round 19, at 0.167 |
+| Every trainer late in round 4 | Round 4 | 0.344 | Complete, at 0.123 |
+
+The demo reached 90.3%. None of the heart example's 20 studies paused. Mean accuracy of 5 runs, with unseeded noise:
+
+| Scaling, epsilon | First release | With the check |
+| --- | --- | --- |
+| Fixed, 1 | 0.810 | 0.813 |
+| Fixed, 10 | 0.814 | 0.815 |
+| Per hospital, 1 | 0.732 (0.698 to 0.748) | 0.717 (0.695 to 0.746) |
+| Per hospital, 10 | 0.729 | 0.722 |
+
+## Keeping a late trainer out
+
+| Option | Why not |
+| --- | --- |
+| Stop joining after a late round | Lateness depends on the secret sample, and the aggregator sees who joins |
+| Time the trainer on a second sample of real patients | Taking part would depend on one patient's records, and on those of patients who are denied or withdrawn |
+| Time it on synthetic records | Chosen |
+
+The Go library cannot make records for an opaque trainer, so the caller supplies the rehearsal. Without one the library
+can time only an empty sample. Requiring a rehearsal would break every existing program that samples.

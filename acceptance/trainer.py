@@ -24,10 +24,14 @@ coordinate = int(coordinate_text)
 tokens = Path(token_path).read_text().split()
 event_descriptor = os.open(event_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
 has_trained = False
+# True while train_model checks and times the model, before it joins. Its first log message ends that.
+is_checking = False
 
 
 def record_patient(weights, patient_index):
     global has_trained
+    if is_checking:
+        return
     has_trained = True
     digest = hashlib.sha256(weights.astype("<f4").tobytes()).hexdigest()
     os.write(event_descriptor, f"{time.monotonic_ns()} {digest} {patient_index}\n".encode())
@@ -77,6 +81,8 @@ class SeparatorHandler(logging.Handler):
     """The package logs each submitted or missed attempt, which is train_model's only sign of an attempt's end."""
 
     def emit(self, record):
+        global is_checking
+        is_checking = False
         record_separator()
 
 
@@ -84,7 +90,7 @@ logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(mess
 if interface != "loop":
     logging.getLogger("pomona").addHandler(SeparatorHandler())
 while True:
-    has_trained = False
+    has_trained, is_checking = False, interface != "loop"
     record_separator()
     try:
         (train_with_loop if interface == "loop" else train_with_torch)()

@@ -1,8 +1,10 @@
 import copy
 import json
+import re
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
@@ -18,7 +20,7 @@ from torch.utils.data import Dataset, TensorDataset
 import pomona
 from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, run_pomona, wait_until
 from pomona._clipping import CLIP_FRACTION
-from pomona.torch import get_trainable_parameters, train_model
+from pomona.torch import _Trainer, get_trainable_parameters, train_model
 
 # With these, a round subtracts its noised sum from the weights, and waits for all four hospitals.
 SETTINGS = {
@@ -90,7 +92,9 @@ def download_step(cluster: DevCluster, study: str, initial_model: nn.Module) -> 
     return torch.cat([(value - released[name]).flatten() for name, value in initial_model.state_dict().items()])
 
 
-def test_released_update_matches_single_process_computation(cluster: DevCluster) -> None:
+def test_released_update_matches_single_process_computation(
+    cluster: DevCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
     torch.manual_seed(0)
     generator, loss_function, clip_norm = np.random.default_rng(0), nn.BCEWithLogitsLoss(), 1.3
     model = nn.Sequential(nn.Linear(128, 256), nn.ReLU(), nn.Linear(256, 256), nn.ReLU(), nn.Linear(256, 1))
@@ -103,6 +107,13 @@ def test_released_update_matches_single_process_computation(cluster: DevCluster)
         cluster.enroll_patients(hospital, drawn, "large")
         datasets.append(RecordingDataset(torch.randn(800, 128), (torch.rand(800, 1) < 0.9).float()))
         datasets[-1].inputs[:5, 0] = torch.nan
+    train_round = _Trainer.train_round
+
+    def train_recorded_round(trainer: _Trainer, current: pomona.Round, dataset: RecordingDataset) -> None:
+        dataset.read_indexes.clear()  # The checks before joining also read rows.
+        train_round(trainer, current, dataset)
+
+    monkeypatch.setattr(_Trainer, "train_round", train_recorded_round)
 
     def train_hospital(hospital: int) -> pomona.StudyResult:
         arguments = copy.deepcopy(model), datasets[hospital], tokens[hospital], loss_function
@@ -142,7 +153,7 @@ class RecurrentModel(nn.Module):
         return self.output(self.recurrence(inputs)[0][:, -1])
 
 
-def test_unvectorized_model_trains_and_evaluates_multiclass(cluster: DevCluster) -> None:
+def test_recurrent_model_trains_and_evaluates_multiclass(cluster: DevCluster) -> None:
     torch.manual_seed(0)
     model, loss_function, tokens = RecurrentModel(), nn.CrossEntropyLoss(), enroll_new_patients(cluster, 50)
     settings = {"round_count": 2, "evaluation.task": "multiclass", "optimizer.divisor": 200}
@@ -151,8 +162,7 @@ def test_unvectorized_model_trains_and_evaluates_multiclass(cluster: DevCluster)
 
     def train_hospital(hospital: int) -> None:
         arguments = copy.deepcopy(model), TensorDataset(inputs, targets), tokens[hospital], loss_function
-        # vmap does not support this model, so it is computed one patient at a time.
-        train_model("recurrent", *arguments, vectorize=False, socket_path=cluster.get_socket_path(hospital))
+        train_model("recurrent", *arguments, vectorize=hospital % 2 == 0, socket_path=cluster.get_socket_path(hospital))
 
     run_hospitals(train_hospital)
     losses = [loss_function(model(inputs[[row]]), targets[[row]]) for row in range(50)]
@@ -194,27 +204,6 @@ def test_model_state_does_not_pass_between_patients(cluster: DevCluster) -> None
     # Dropout adds a standard deviation of 0.16 to the sum.
     assert released["weight"].item() == pytest.approx(1 - 400 * 0.25, abs=2 * NOISE_BOUND)
     assert released["unused"].tolist() == pytest.approx([1, 1], abs=NOISE_BOUND)
-
-
-def test_weights_changed_in_place_do_not_pass_between_patients(cluster: DevCluster) -> None:
-    class GrowingModel(nn.Linear):
-        """Writes to its weights, as nn.Embedding does with max_norm."""
-
-        def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-            self.weight.detach().add_(0.25)
-            return super().forward(inputs)
-
-    tokens = enroll_new_patients(cluster, 50)
-    cluster.create_study("in-place", {"weight": torch.zeros(1, 1)}, SETTINGS)
-
-    def train_hospital(hospital: int) -> None:
-        arguments = GrowingModel(1, 1, bias=False), TensorDataset(torch.ones(50, 1), torch.zeros(50, 1))
-        train_model(
-            "in-place", *arguments, tokens[hospital], nn.MSELoss(), socket_path=cluster.get_socket_path(hospital)
-        )
-
-    run_hospitals(train_hospital)
-    assert cluster.download_model("in-place")["weight"].item() == pytest.approx(-200 * 0.5, abs=NOISE_BOUND)
 
 
 def test_evaluation_round_measures_held_out_rows(cluster: DevCluster) -> None:
@@ -262,17 +251,51 @@ def test_patient_whose_rows_raise_counts_as_zero(cluster: DevCluster) -> None:
     assert metrics["patient_count"] == pytest.approx(HOSPITAL_COUNT * 28, abs=2 * NOISE_BOUND)
 
 
-def test_error_for_every_patient_is_raised(cluster: DevCluster) -> None:
-    model, tokens = nn.Linear(8, 3), enroll_new_patients(cluster, 30)
-    cluster.create_study("wrong-shape", get_trainable_parameters(model), SETTINGS)
+def count_used_rounds(cluster: DevCluster, study: str) -> int:
+    approvals = cluster.run_command("agent-0", "agent", "approvals")["approvals"]
+    return next(record["used_round_count"] for record in approvals if record["study"] == study)
 
-    def train_hospital(hospital: int) -> None:
-        arguments = copy.deepcopy(model), TensorDataset(torch.ones(30, 5), torch.zeros(30, 3)), tokens[hospital]
-        with pytest.raises(RuntimeError, match="shapes cannot be multiplied"):
-            train_model("wrong-shape", *arguments, nn.MSELoss(), socket_path=cluster.get_socket_path(hospital))
 
-    run_hospitals(train_hospital)
-    cluster.run_command("researcher", "study", "stop", "wrong-shape")
+class SlowModel(nn.Linear):
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        time.sleep(0.02)
+        return super().forward(inputs)
+
+
+def test_trainer_that_would_be_late_does_not_join(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
+    model, tokens = SlowModel(3, 1), generate_tokens(1000)
+    cluster.enroll_patients(0, tokens, "large")
+    settings = {"sampling_rate": 0.5, "join_timeout": "2s", "upload_timeout": "10s"}
+    cluster.create_study("slow", get_trainable_parameters(model), {**SETTINGS, **settings})
+    arguments = model, TensorDataset(torch.zeros(1000, 3), torch.zeros(1000, 1)), tokens, nn.MSELoss()
+    with caplog.at_level("INFO", "pomona"), pytest.raises(pomona.AgentError, match="upload_timeout"):
+        train_model("slow", *arguments, vectorize=False, socket_path=cluster.get_socket_path(0))
+    assert float(re.search(r"round with 617 patients will take about (\S+) s", caplog.text)[1]) >= 617 * 0.02
+    assert count_used_rounds(cluster, "slow") == 0
+
+
+def test_frozen_tensors_must_be_those_of_the_researcher(cluster: DevCluster) -> None:
+    model, tokens = StatefulModel(), enroll_new_patients(cluster, 5)
+    weights = get_trainable_parameters(model)
+    cluster.create_study("frozen", weights, SETTINGS)
+    digest = weights.popitem()[0].removeprefix("pomona.frozen_sha256.")
+    cluster.create_study("no-digest", weights, SETTINGS)
+
+    def train_hospital(hospital: int, study: str = "no-digest", frozen_sha256: str | None = digest) -> Any:
+        arguments = model, TensorDataset(torch.ones(5, 1), torch.ones(5, 1)), tokens[hospital], nn.MSELoss()
+        return train_model(
+            study, *arguments, frozen_sha256=frozen_sha256, socket_path=cluster.get_socket_path(hospital)
+        )
+
+    model.call_count += 1
+    for study in "frozen", "no-digest":
+        with pytest.raises(ValueError, match=f"expected the researcher's {digest}"):
+            train_hospital(0, study, None if study == "frozen" else digest)
+    model.call_count -= 1
+    with pytest.raises(ValueError, match=f"{digest}, and pass it as frozen_sha256"):
+        train_hospital(0, "no-digest", None)
+    assert count_used_rounds(cluster, "frozen") == count_used_rounds(cluster, "no-digest") == 0
+    assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 1)] * HOSPITAL_COUNT
 
 
 def test_agent_clips_gradients_of_the_loop(cluster: DevCluster) -> None:
@@ -310,7 +333,10 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         ({"model": nn.InstanceNorm1d(3, track_running_stats=True)}, ValueError, "is a InstanceNorm1d"),
         ({"model": nn.Linear(3, 1).double()}, ValueError, "dtype torch.float64"),
         ({"model": nn.Linear(1, 3)}, ValueError, r"'weight' has shape \(3, 1\), expected \(1, 3\)"),
-        ({"model": nn.Sequential(nn.Linear(3, 1))}, ValueError, "'0.weight' is not in the study"),
+        ({"model": nn.Sequential(nn.Linear(3, 1))}, ValueError, "prefix '0': unwrap the model"),
+        ({"model": nn.Bilinear(3, 3, 1, bias=False)}, ValueError, "'bias' is missing"),
+        ({"dataset": TensorDataset(torch.ones(2, 5), torch.ones(2, 1))}, ValueError, "shapes cannot be multiplied"),
+        ({"dataset": [("text", 1)] * 2}, TypeError, "must be a pair"),
         ({"study_name": "other"}, pomona.NotApprovedError, "pomona agent approve"),
         ({"tokens": tokens[:1]}, ValueError, "tokens has 1 values"),
         ({"tokens": [tokens[0], float("nan")]}, TypeError, r"tokens\[1\] is a float"),
@@ -322,8 +348,7 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         with pytest.raises(error_type, match=message) as raised:
             train_model(**{**valid, **changes}, loss_function=nn.MSELoss(), socket_path=cluster.get_socket_path(0))
         assert not any(token in str(raised.value) for token in tokens)
-    approvals = cluster.run_command("agent-0", "agent", "approvals")["approvals"]
-    assert [record["used_round_count"] for record in approvals if record["study"] == "refusals"] == [0]
+    assert count_used_rounds(cluster, "refusals") == 0
 
 
 # Prints each round's number, and submits the round after a line of input.

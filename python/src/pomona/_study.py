@@ -38,6 +38,18 @@ class StudyResult:
     submitted_attempt_count: int
 
 
+def encode_evaluations(
+    patients: Sequence[Patient], losses: ArrayLike, labels: ArrayLike, predictions: ArrayLike
+) -> NDArray[np.void]:
+    """Return the rows of an add_evaluation request. Like `labels`, they have dimensions (patient, row)."""
+    rows = np.zeros(np.shape(labels), _EVALUATED_ROW)
+    with np.errstate(over="ignore"):
+        rows["patient"] = [[patient._ledger_index] for patient in patients]
+        rows["loss"] = np.asarray(losses).reshape(-1, 1)
+        rows["label"], rows["prediction"] = np.asarray(labels), np.asarray(predictions)
+    return rows
+
+
 class _Cohort:
     """The rows of a table, grouped by the ledger's patient index."""
 
@@ -109,11 +121,10 @@ class Round:
                 f"labels has {label_array.size} values and predictions {prediction_array.size}, "
                 "expected one of each for every row"
             )
-        rows = np.zeros(max(label_array.size, 1), _EVALUATED_ROW)
-        with np.errstate(over="ignore"):
-            rows["patient"], rows["loss"] = patient._ledger_index, loss
-            if needs_labels:
-                rows["label"], rows["prediction"] = label_array, prediction_array
+        columns = (label_array[None], prediction_array[None]) if needs_labels else ([[0]], [[0]])
+        self._add_encoded_evaluations(encode_evaluations([patient], [loss], *columns))
+
+    def _add_encoded_evaluations(self, rows: NDArray[np.void]) -> None:
         self._send_request("add_evaluation", rows.tobytes())
 
     def _add_clipped_sum(self, clipped_sum: NDArray[np.float64], patient_count: int) -> None:
@@ -146,6 +157,9 @@ class Study:
     ) -> None:
         self.name = name
         self.result: StudyResult | None = None
+        # The time that a round needs. Set it before iterating, from synthetic inputs and public values. The agent
+        # refuses a value above max_training_seconds, and drops out, uncharged, of an attempt that has less time left.
+        self.training_seconds = 0.0
         self._socket_path, self._reconnect_timeout = path, timeout
         self._connection = Connection(path)
         try:
@@ -172,6 +186,15 @@ class Study:
         return float(self._description["clip_norm"])
 
     @property
+    def sampling_rate(self) -> float:
+        return self._get_setting("sampling_rate")
+
+    @property
+    def max_training_seconds(self) -> float:
+        """The time that a round allows for training if all clients join at once."""
+        return self._get_setting("max_training_seconds")
+
+    @property
     def evaluation_task(self) -> Literal["binary", "multiclass", "regression"] | None:
         return self._description.get("evaluation_task")
 
@@ -193,6 +216,8 @@ class Study:
             elif tuple(shape) != self.shapes[name]:
                 problems.append(f"{name!r} has shape {tuple(shape)}, expected {self.shapes[name]}")
         if problems:
+            if {name.partition(".")[2] for name in shapes} == set(self.shapes):
+                problems = [f"each name has the prefix {next(iter(shapes)).partition('.')[0]!r}: unwrap the model"]
             raise ValueError(f"the tensors differ from those of study {self.name!r}: " + "; ".join(problems[:10]))
 
     def __iter__(self) -> Iterator[Round]:
@@ -211,6 +236,11 @@ class Study:
         finally:
             self.close()
 
+    def _get_setting(self, name: str) -> float:
+        if name not in self._description:
+            raise AgentError(f"the agent does not report {name}: upgrade it to the release of this package")
+        return float(self._description[name])
+
     def _open_study(self) -> Header:
         return self._connection.send_request("open", protocol_version=PROTOCOL_VERSION, study=self.name)[0]
 
@@ -228,7 +258,12 @@ class Study:
 
     def _start_training(self) -> None:
         training, evaluation = self._training_cohort.ledger_indexes, self._evaluation_cohort.ledger_indexes
-        self._connection.send_request("start", training.tobytes() + evaluation.tobytes(), patient_count=len(training))
+        self._connection.send_request(
+            "start",
+            training.tobytes() + evaluation.tobytes(),
+            patient_count=len(training),
+            training_seconds=self.training_seconds,
+        )
 
     def _await_round(self) -> tuple[Header, bytearray]:
         while True:

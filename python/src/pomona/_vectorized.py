@@ -1,158 +1,214 @@
-"""Per-patient gradients under vmap, with the weight gradients of linear layers and convolutions left as two factors.
+"""Computes a batch of patients under vmap, which keeps every layer from mixing the batch's slots.
 
-A linear layer's weight gradient is `output_gradients.T @ inputs`. For a patient with few rows, writing that matrix to
-memory and reading it twice costs more than the rest of training (journal/python-linear-gradients.md).
+A slot holds one row if the model treats rows independently, and otherwise all of one patient's rows. The loss function
+always receives all of one patient's outputs.
 
-A convolution is a linear layer on patches of its input. With few patches, that product is faster than the grouped
-convolution that vmap would use (journal/python-convolutions-and-padding.md).
+PyTorch's rounding depends on its operands' shapes, so no shape here depends on the batch's patients: the model runs on
+`BatchFormat.batch_size` slots, and the loss function on a number of patients that is fixed by their row count.
 """
 
-from collections.abc import Callable
-from typing import Any
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import groupby
+from typing import Any, NamedTuple
 
 import torch
-from torch._C._functorch import current_level
-from torch.autograd.forward_ad import unpack_dual
-from torch.func import grad, vmap
-from torch.nn.functional import conv1d, conv2d, conv3d, embedding, linear, pad
-from torch.overrides import TorchFunctionMode
+from torch import nn
+from torch.autograd.graph import disable_saved_tensors_hooks
+from torch.func import vmap
+from torch.utils._pytree import tree_flatten, tree_unflatten
 
-from pomona._clipping import DeferredGradient, FactoredGradient, Gradient, should_factor
-
-Parameters = dict[str, torch.Tensor]
-PatientLossFunction = Callable[[Parameters, torch.Tensor, torch.Tensor], torch.Tensor]
-
-_CONVOLUTIONS = (conv1d, conv2d, conv3d)
-# For a weight with fewer values, the PyTorch calls for each patient cost more than the grouped convolution.
-_MIN_DEFERRED_WEIGHT_SIZE = 1 << 13
+from pomona._clipping import FactoredGradient, Gradient, Segment, SparseGradient, should_factor
+from pomona._layers import LayerCall, LayerInterceptor, SharedParameter
+from pomona._randomness import BatchStreams
+from pomona._replica import LossFunction, Replica
+from pomona._rows import Rows
+from pomona._weights import Tensors, split_tensors
 
 
-class EmbeddingIndexChecker(TorchFunctionMode):
-    """Raises for an embedding index outside its table.
-
-    vmap concatenates tables that differ by patient, as after dropout, so that index would select another patient's row.
-    """
-
-    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if function is embedding or function is torch.embedding:
-            names = ("input", "weight") if function is embedding else ("weight", "indices")
-            values = dict(zip(names, arguments, strict=False)) | (keywords or {})
-            indexes = values["input" if function is embedding else "indices"]
-            # All patients share this table, so the kernel checks each index against its length.
-            embedding(indexes, torch.empty(len(values["weight"]), 1, device=indexes.device))
-        return function(*arguments, **(keywords or {}))
+class BatchFormat(NamedTuple):
+    batch_size: int
+    rows_per_slot: int
+    # The number of patients in one vectorized call of the loss function, by each one's slot count. For any other slot
+    # count the loss function is called for each patient, without vmap.
+    loss_group_sizes: Mapping[int, int]
 
 
-def _extract_linear_rows(inputs: torch.Tensor, weight: torch.Tensor, _options: list[Any]) -> torch.Tensor | None:
-    """Return `inputs`, or None if autograd should compute the gradient of `weight`."""
-    return inputs if weight.ndim == 2 and should_factor(inputs.shape[:-1].numel(), *weight.shape) else None
+class BatchResult(NamedTuple):
+    segments: list[Segment]
+    # These two have one value for each patient. A patient is not included if the loss function raised an exception.
+    losses: torch.Tensor
+    is_included: torch.Tensor
+    # The pair (outputs, targets), with the slot as first dimension.
+    pair: Rows
+    # One for each trainable parameter, in training.
+    gradients: list[Gradient]
 
 
-def _extract_patches(inputs: torch.Tensor, weight: torch.Tensor, options: list[Any]) -> torch.Tensor | None:
-    """Return a convolution's patches, with dimensions (row, *output position, channel, *kernel position).
-
-    Return None if `weight` is small or smaller than the patches, or unless `options` are those that an nn.Conv module
-    passes for one group and numeric padding.
-    """
-    if weight.numel() < _MIN_DEFERRED_WEIGHT_SIZE or inputs.ndim != weight.ndim or options[4:] != [1]:
-        return None
-    if not all(isinstance(values, tuple) and len(values) == weight.ndim - 2 for values in options[1:4]):
-        return None
-    strides, paddings, dilations = options[1:4]
-    patches = pad(inputs, [padding for padding in reversed(paddings) for _ in range(2)]) if any(paddings) else inputs
-    for dimension, (size, stride, dilation) in enumerate(zip(weight.shape[2:], strides, dilations, strict=True), 2):
-        patches = patches.unfold(dimension, (size - 1) * dilation + 1, stride)[..., ::dilation]
-    return patches.movedim(1, inputs.ndim - 1) if 0 < patches.numel() <= weight.numel() else None
+class LossResult(NamedTuple):
+    segment: Segment
+    losses: torch.Tensor
+    # For each column that requires a gradient, with dimensions (patient, slot).
+    gradients: Sequence[torch.Tensor]
 
 
-class _LinearRecorder(TorchFunctionMode):
-    """Records linear layers and convolutions whose weight is in `parameters`. Every other use is left to autograd."""
-
-    def __init__(self, parameters: Parameters, zero: torch.Tensor) -> None:
-        super().__init__()
-        self._names, self._zero = {id(parameter): name for name, parameter in parameters.items()}, zero
-        # The rows of a call inside the model's own vmap could not be used outside it.
-        self._level = current_level()
-        # For each call: the weight's name, the input rows, and a zero offset whose gradient is the output's.
-        self.calls: list[tuple[str, torch.Tensor, torch.Tensor]] = []
-
-    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if function is torch.autograd.grad:
-            raise NotImplementedError("a derivative inside the model would not depend on the detached weights")
-        is_supported = function is linear or function in _CONVOLUTIONS
-        if is_supported and not keywords and torch.is_grad_enabled() and current_level() == self._level:
-            inputs, weight, *options = arguments
-            extract_rows = _extract_linear_rows if function is linear else _extract_patches
-            if id(weight) in self._names and (rows := extract_rows(inputs.detach(), weight, options)) is not None:
-                outputs = function(inputs, weight.detach(), *options)
-                return self._record_call(weight, rows, outputs, feature_dimension=-1 if function is linear else 1)
-        return function(*arguments, **(keywords or {}))
-
-    def _record_call(
-        self, weight: torch.Tensor, rows: torch.Tensor, outputs: torch.Tensor, feature_dimension: int
-    ) -> torch.Tensor:
-        has_tangent = unpack_dual(outputs).tangent is not None  # type: ignore[no-untyped-call]
-        if has_tangent or outputs.dtype != weight.dtype:
-            raise NotImplementedError("autocast or forward-mode differentiation is enabled")
-        offset = self._zero.expand(outputs.movedim(feature_dimension, -1).shape)
-        # A copy, because the model may later modify its inputs in place.
-        rows = rows.clone(memory_format=torch.contiguous_format).reshape(-1, weight.shape[1:].numel())
-        self.calls.append((self._names[id(weight)], rows, offset))
-        return outputs + offset.movedim(-1, feature_dimension)
+def _pad_tensor(tensor: torch.Tensor, length: int) -> torch.Tensor:
+    """Return a contiguous copy that repeats the last entry, because zeros could be an invalid input."""
+    return tensor.detach().index_select(0, torch.arange(length).clamp_(max=len(tensor) - 1)).contiguous()
 
 
-def _compute_factored_gradients(
-    compute_loss: PatientLossFunction, parameters: Parameters, zero: torch.Tensor, *rows: torch.Tensor
-) -> list[Gradient]:
-    """Return one patient's gradients. `parameters` and `zero` must be differentiable."""
-    with _LinearRecorder(parameters, zero) as recorder:
-        loss = compute_loss(parameters, *rows)
-    offsets = [offset for _, _, offset in recorder.calls]
-    derivatives = torch.autograd.grad(loss, [*parameters.values(), *offsets], allow_unused=True)
-    factors: dict[str, list[tuple[torch.Tensor, torch.Tensor]]] = {name: [] for name in parameters}
-    for (name, inputs, _), output_gradients in zip(recorder.calls, derivatives[len(parameters) :], strict=True):
-        if output_gradients is not None:
-            factors[name].append((output_gradients.reshape(len(inputs), -1), inputs))
-    gradients: list[Gradient] = []
-    for (name, parameter), remainder in zip(parameters.items(), derivatives, strict=False):
-        if not (pairs := factors[name]):
-            gradients.append(torch.zeros_like(parameter) if remainder is None else remainder)
-            continue
-        output_gradients, inputs = pairs[0] if len(pairs) == 1 else map(torch.cat, zip(*pairs, strict=True))
-        if remainder is None and parameter.ndim > 2:
-            gradients.append(DeferredGradient(output_gradients, inputs))
-        elif remainder is None and should_factor(len(inputs), *parameter.shape):
-            gradients.append(FactoredGradient(output_gradients, inputs))
-        else:
-            product = (output_gradients.T @ inputs).view_as(parameter)
-            gradients.append(product if remainder is None else product + remainder)
-    return gradients
+def _find_segments(slot_counts: Sequence[int]) -> list[Segment]:
+    segments, first_slot = [], 0
+    for slot_count, group in groupby(slot_counts):
+        segments.append(Segment(first_slot, len(list(group)), slot_count))
+        first_slot += segments[-1].patient_count * slot_count
+    return segments
 
 
-# Without no_grad, an input that requires a gradient would keep every batch's graph alive.
-@torch.no_grad()
-def compute_batch_gradients(
-    compute_loss: PatientLossFunction, parameters: Parameters, inputs: torch.Tensor, targets: torch.Tensor
-) -> list[Gradient]:
-    """Return one gradient for each parameter, with the patient as its first dimension.
+def _convert_to_dense(gradient: torch.Tensor | FactoredGradient | SparseGradient, shape: torch.Size) -> torch.Tensor:
+    if isinstance(gradient, FactoredGradient):
+        left, right = gradient.output_gradients.mT, gradient.inputs
+        return left * right if right.shape[1] == 1 else left @ right
+    if isinstance(gradient, SparseGradient):
+        values, indexes = gradient
+        return torch.zeros(len(values), *shape).scatter_add_(1, indexes[..., None].expand_as(values), values)
+    return gradient
 
-    `compute_loss` receives copies of `parameters` and one patient's `inputs` and `targets`.
-    """
 
-    def copy_parameters(leaves: Parameters) -> Parameters:
-        return {name: leaf.clone() for name, leaf in leaves.items()}
+def _merge_gradients(parts: Sequence[Any], shape: torch.Size) -> Gradient:
+    """Return the sum of the gradients from each use of a parameter."""
+    if len(parts) > 1 and {type(part) for part in parts} in ({FactoredGradient}, {SparseGradient}):
+        parts = [type(parts[0])(*(torch.cat(tensors, dim=1) for tensors in zip(*parts, strict=True)))]
+    match parts:
+        case []:
+            return None
+        case [SparseGradient() as sparse]:
+            return sparse
+        case [FactoredGradient() as factored] if should_factor(factored.inputs.shape[1], *shape):
+            return factored
+    first, *others = (_convert_to_dense(part, shape) for part in parts)
+    return sum(others, first)
 
-    def compute_factored(zero: torch.Tensor, leaves: Parameters, *rows: torch.Tensor) -> tuple[torch.Tensor, Any]:
-        return zero, _compute_factored_gradients(compute_loss, copy_parameters(leaves), zero, *rows)
 
-    try:
-        # `grad` only makes its arguments differentiable under vmap. The result is its auxiliary output.
-        compute_gradients = grad(compute_factored, argnums=(0, 1), has_aux=True)
-        zero = next(iter(parameters.values())).new_zeros(())
-        return list(
-            vmap(compute_gradients, (None, None, 0, 0), randomness="different")(zero, parameters, inputs, targets)[1]
-        )
-    except NotImplementedError:  # This depends on the model, never on a record's values.
-        compute_unfactored = grad(lambda leaves, *rows: compute_loss(copy_parameters(leaves), *rows))
-        gradients = vmap(compute_unfactored, (None, 0, 0), randomness="different")(parameters, inputs, targets)
-        return list(gradients.values())
+class BatchRunner:
+    """Runs a replica that shares its parameters with other threads, so the model must not modify them."""
+
+    def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
+        trainable, frozen = split_tensors(model)
+        # A meta tensor has no values, so a use of a parameter that bypasses its module fails.
+        substitutes: Tensors = {name: nn.Parameter(value.detach().to("meta")) for name, value in trainable.items()}
+        substitutes |= {name: value for name, value in frozen.items() if isinstance(value, nn.Parameter)}
+        self._replica, self._is_training = Replica(model, loss_function, is_training, substitutes), is_training
+        names = {id(parameter): name for name, parameter in self._replica.parameters.items()}
+        self._bindings: list[tuple[dict[str, Any], str, str]] = [
+            (module._parameters, attribute, names[id(parameter)])
+            for module in self._replica.modules
+            for attribute, parameter in module._parameters.items()
+            if id(parameter) in names
+        ]
+
+    def run_batch(
+        self,
+        batch_format: BatchFormat,
+        weights: Tensors,
+        rows: Rows,
+        slot_counts: Sequence[int],
+        streams: BatchStreams | None = None,
+    ) -> BatchResult:
+        """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills."""
+        batch_size, rows_per_slot, _ = batch_format
+        columns = [_pad_tensor(torch.unflatten(item, 0, (-1, rows_per_slot)), batch_size) for item in rows.columns]
+        inputs, targets = tree_unflatten(columns, rows.structure)
+        with torch.set_grad_enabled(self._is_training):
+            shared = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
+            expanded = [
+                weight.detach().expand(batch_size, *weight.shape).requires_grad_() for weight in shared.values()
+            ]
+            outputs, calls = self._run_model(shared, expanded, inputs, streams)
+            leaves, structure = tree_flatten((outputs, targets))
+            pair, segments = Rows(structure, leaves), _find_segments(slot_counts)
+            differentiable = [leaf for leaf in leaves if leaf.requires_grad and self._is_training]
+            output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiable]
+            # Both are indexed by each patient's first slot.
+            losses, is_included = torch.zeros(batch_size), torch.zeros(batch_size, dtype=torch.bool)
+            for segment in segments:
+                group_size = batch_format.loss_group_sizes.get(segment.slot_count, 1)
+                for part, part_losses, gradients in self._compute_losses(pair, segment, group_size):
+                    part.select_slots(losses)[:, 0], part.select_slots(is_included)[:, 0] = part_losses, True
+                    for destination, gradient in zip(output_gradients, gradients, strict=True):
+                        part.select_slots(destination).copy_(gradient)
+        counts = torch.tensor(slot_counts)
+        first_slots = counts.cumsum(0) - counts
+        result = BatchResult(segments, losses[first_slots], is_included[first_slots], pair, [])
+        if self._is_training:
+            sources: list[Any] = [*expanded, *(call.output for call in calls)]
+            derivatives = torch.autograd.grad(differentiable, sources, output_gradients, allow_unused=True)
+            parts: dict[str, list[Gradient]] = defaultdict(list)
+            for name, derivative in zip(weights, derivatives, strict=False):
+                if derivative is not None:
+                    parts[name].append(derivative)
+            for call, derivative in zip(calls, derivatives[len(weights) :], strict=True):
+                if derivative is not None:
+                    parts[call.name].append(call.compute_gradient(derivative))
+            result.gradients.extend(_merge_gradients(parts[name], weight.shape) for name, weight in weights.items())
+        return result
+
+    def _run_model(
+        self, shared: Tensors, expanded: list[torch.Tensor], inputs: Any, streams: BatchStreams | None
+    ) -> tuple[Any, list[LayerCall]]:
+        calls: list[LayerCall] = []
+
+        def run_slot(slot_weights: list[torch.Tensor], slot_inputs: Any) -> Any:
+            by_name = dict(zip(shared, slot_weights, strict=True))
+            for module_parameters, attribute, name in self._bindings:
+                module_parameters[attribute] = by_name[name]
+            parameters = {id(by_name[name]): SharedParameter(name, value) for name, value in shared.items()}
+            with LayerInterceptor(parameters, len(expanded[0]), streams) as interceptor:
+                outputs = self._replica.call_model(slot_inputs)
+            calls.extend(interceptor.calls)
+            return outputs
+
+        with self._replica.model_state, disable_saved_tensors_hooks("the model uses activation checkpointing"):
+            return vmap(run_slot)(expanded, inputs), calls
+
+    def _compute_losses(self, pair: Rows, segment: Segment, group_size: int) -> Iterator[LossResult]:
+        """Yield the results for parts of `segment`, leaving out the patients for whom the loss function raises.
+
+        Bisection finds such a patient in 2 log2(group_size) calls of the loss function, without rerunning the model.
+        """
+        first_slot, patient_count, slot_count = segment
+        if patient_count <= group_size:
+            try:
+                result = self.compute_group_losses(pair, segment, group_size)
+            except Exception:
+                if patient_count == 1:
+                    return
+            else:
+                yield result
+                return
+        half = patient_count // 2
+        yield from self._compute_losses(pair, Segment(first_slot, half, slot_count), group_size)
+        second_half = Segment(first_slot + half * slot_count, patient_count - half, slot_count)
+        yield from self._compute_losses(pair, second_half, group_size)
+
+    def compute_group_losses(self, pair: Rows, segment: Segment, group_size: int) -> LossResult:
+        def compute_loss(*columns: torch.Tensor) -> torch.Tensor:
+            return self._replica.compute_loss(*tree_unflatten(columns, pair.structure))
+
+        leaves = [
+            _pad_tensor(segment.select_slots(column.detach()), group_size).requires_grad_(column.requires_grad)
+            for column in pair.columns
+        ]
+        # These are copies, because autograd does not allow the loss function to modify a leaf in place.
+        columns = [(leaf.flatten(1, 2) if segment.slot_count > 1 else leaf.squeeze(1)).clone() for leaf in leaves]
+        with self._replica.loss_state:
+            if group_size == 1:
+                losses = compute_loss(*(column[0] for column in columns))[None]
+            else:
+                losses = vmap(compute_loss)(*columns)
+        gradients: Sequence[torch.Tensor] = ()
+        if self._is_training:
+            sources = [leaf for leaf in leaves if leaf.requires_grad]
+            gradients = torch.autograd.grad(losses.sum(), sources, materialize_grads=True)
+        count = segment.patient_count
+        return LossResult(segment, losses.detach()[:count], [gradient[:count] for gradient in gradients])

@@ -1,0 +1,220 @@
+"""Replacements for PyTorch functions while a model runs under vmap, with one slot of a batch as its input.
+
+Each trainable parameter is expanded over the slots, so autograd alone would give its gradient for each slot. That is
+correct for any use of a parameter, but slow for a large one. So linear layers, convolutions and embeddings instead run
+once for the whole batch with the shared weight, and their per-slot gradients are derived from their inputs and their
+output gradients.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import torch
+from torch._C._functorch import _add_batch_dim, _remove_batch_dim, is_batchedtensor, maybe_current_level
+from torch._functorch.pyfunctorch import temporarily_pop_interpreter_stack
+from torch.autograd.graph import GradientEdge, get_gradient_edge
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
+
+from pomona._clipping import FactoredGradient, Gradient, SparseGradient
+from pomona._decompositions import call_decomposed
+from pomona._randomness import BatchStreams
+
+# Below this many multiplications, oneDNN's call overhead exceeds its gain.
+_MIN_ONEDNN_MULTIPLICATION_COUNT = 1 << 21
+_HAS_ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.cpu.get_cpu_capability() == "AVX512"  # type: ignore[no-untyped-call]
+
+
+class SharedParameter(NamedTuple):
+    name: str
+    # The weight that all slots share. It requires a gradient, so that a layer's output always has one.
+    value: torch.Tensor
+
+
+class LayerCall(NamedTuple):
+    """One use of a parameter, whose per-slot gradient is a function of the gradient at `output`."""
+
+    name: str
+    output: GradientEdge
+    compute_gradient: Callable[[torch.Tensor], Gradient]
+
+
+def _multiply_transposed(inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+    result: torch.Tensor = torch.ops.mkldnn._linear_pointwise(inputs.contiguous(), weight, bias, "none", [], "")
+    return result
+
+
+class _OneDNNLinear(torch.autograd.Function):
+    """`functional.linear` through oneDNN, which uses AVX-512 on processors where PyTorch's default BLAS does not."""
+
+    @staticmethod
+    def forward(context: Any, inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+        context.weight = weight.detach().contiguous()
+        return _multiply_transposed(inputs, context.weight, None if bias is None else bias.contiguous())
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, None, None]:
+        is_needed = context.needs_input_grad[0]
+        return _multiply_transposed(gradients[0], context.weight.T, None) if is_needed else None, None, None
+
+
+def _extract_patches(inputs: torch.Tensor, kernel_shape: Sequence[int], *options: Sequence[int]) -> torch.Tensor:
+    """Return a view of a convolution's patches, with dimensions (row, channel, *output position, *kernel position)."""
+    strides, paddings, dilations = options
+    if any(paddings):
+        inputs = functional.pad(inputs, [padding for padding in reversed(paddings) for _ in range(2)])
+    for dimension, (size, stride, dilation) in enumerate(zip(kernel_shape, strides, dilations, strict=True), 2):
+        inputs = inputs.unfold(dimension, (size - 1) * dilation + 1, stride)[..., ::dilation]
+    return inputs
+
+
+class LayerInterceptor(TorchFunctionMode):
+    """Enter it inside vmap. A handler returns NotImplemented to leave a call to vmap.
+
+    `parameters` is keyed by the id of each expanded parameter. Without `streams`, dropout keeps every value.
+    """
+
+    def __init__(self, parameters: dict[int, SharedParameter], batch_size: int, streams: BatchStreams | None) -> None:
+        super().__init__()
+        self._parameters, self._batch_size, self._streams = parameters, batch_size, streams
+        self._level: Any = maybe_current_level()
+        self.calls: list[LayerCall] = []
+
+    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        keywords, result = keywords or {}, NotImplemented
+        if function in _UNSUPPORTED_FUNCTIONS or maybe_current_level() != self._level:
+            raise NotImplementedError("the model computes a derivative or uses a torch.func transform")
+        if function in _HANDLERS:
+            if torch.is_autocast_enabled("cpu"):
+                raise NotImplementedError("the model uses autocast")
+            result = _HANDLERS[function](self, *arguments, **keywords)
+        return call_decomposed(self, function, types, arguments, keywords) if result is NotImplemented else result
+
+    def _unwrap_slots(self, tensor: torch.Tensor) -> torch.Tensor:
+        """Return all slots' values of `tensor`, with the slot as first dimension."""
+        return _remove_batch_dim(tensor, self._level, self._batch_size, 0)
+
+    def _wrap_slots(self, tensor: torch.Tensor, slot_shape: Sequence[int]) -> torch.Tensor:
+        return _add_batch_dim(tensor.view(self._batch_size, *slot_shape), 0, self._level)
+
+    def _get_shared_values(self, *tensors: torch.Tensor | None) -> list[Any] | None:
+        """Return the value of each tensor that all slots share, or None if one may differ between slots."""
+        values = [self._parameters[id(item)].value if id(item) in self._parameters else item for item in tensors]
+        return None if any(value is not None and is_batchedtensor(value) for value in values) else values
+
+    def _record_call(
+        self, parameter: torch.Tensor | None, outputs: torch.Tensor, compute: Callable[[torch.Tensor], Gradient]
+    ) -> None:
+        if id(parameter) in self._parameters and outputs.requires_grad:
+            self.calls.append(LayerCall(self._parameters[id(parameter)].name, get_gradient_edge(outputs), compute))
+
+    def _run_linear(self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None = None) -> Any:
+        if weight.ndim != 2 or (shared := self._get_shared_values(weight, bias)) is None:
+            return NotImplemented
+        (output_count, input_count), batch_size = weight.shape, self._batch_size
+        rows = self._unwrap_slots(input).reshape(-1, input.shape[-1])
+        with temporarily_pop_interpreter_stack():
+            if _HAS_ONEDNN and rows.numel() * output_count >= _MIN_ONEDNN_MULTIPLICATION_COUNT:
+                outputs = _OneDNNLinear.apply(rows, *shared)  # type: ignore[no-untyped-call]
+            else:
+                outputs = functional.linear(rows, *shared)
+        inputs, shape = rows.detach().view(batch_size, -1, input_count), (batch_size, -1, output_count)
+        self._record_call(weight, outputs, lambda gradients: FactoredGradient(gradients.reshape(shape), inputs))
+        self._record_call(bias, outputs, lambda gradients: gradients.reshape(shape).sum(dim=1))
+        return self._wrap_slots(outputs, (*input.shape[:-1], output_count))
+
+    def _run_convolution(
+        self,
+        input: torch.Tensor,
+        weight: torch.Tensor,
+        bias: torch.Tensor | None = None,
+        stride: Any = 1,
+        padding: Any = 0,
+        dilation: Any = 1,
+        groups: int = 1,
+    ) -> Any:
+        kernel_shape, batch_size = weight.shape[2:], self._batch_size
+        rank = len(kernel_shape)
+
+        def expand_option(value: Any) -> list[int]:
+            return [value] * rank if isinstance(value, int) else list(value) * (rank // len(value))
+
+        if padding == "same" and all(size % 2 for size in kernel_shape):
+            padding = [size // 2 * step for size, step in zip(kernel_shape, expand_option(dilation), strict=True)]
+        shared = self._get_shared_values(weight, bias)
+        if shared is None or padding == "same" or input.ndim != weight.ndim:
+            return NotImplemented
+        stride, padding, dilation = map(expand_option, (stride, 0 if padding == "valid" else padding, dilation))
+        rows = self._unwrap_slots(input).flatten(0, 1)
+        outputs = torch.convolution(rows, shared[0], shared[1], stride, padding, dilation, False, [0] * rank, groups)
+        row_count, channel_count, position_count = len(input), len(weight), outputs.shape[2:].numel()
+
+        def compute_weight_gradient(gradients: torch.Tensor) -> torch.Tensor:
+            patches = _extract_patches(rows.detach(), kernel_shape, stride, padding, dilation)
+            # The result has dimensions (slot, channel, *kernel position, row, *output position).
+            order = (0, 2, *range(3 + rank, 3 + 2 * rank), 1, *range(3, 3 + rank))
+            patches = torch.unflatten(patches, 0, (batch_size, row_count)).permute(order)
+            gradients = gradients.reshape(batch_size, row_count, channel_count, position_count).transpose(1, 2)
+            shape = (batch_size * groups, -1, row_count * position_count)
+            return (gradients.reshape(shape) @ patches.reshape(shape).mT).view(batch_size, *shared[0].shape)
+
+        self._record_call(weight, outputs, compute_weight_gradient)
+        bias_shape = (batch_size, row_count, channel_count, position_count)
+        self._record_call(bias, outputs, lambda gradients: gradients.reshape(bias_shape).sum(dim=(1, 3)))
+        return self._wrap_slots(outputs, (row_count, *outputs.shape[1:]))
+
+    def _run_embedding(
+        self, input: torch.Tensor, weight: torch.Tensor, padding_idx: int | None = None, **options: Any
+    ) -> Any:
+        if options.get("max_norm") is not None or options.get("scale_grad_by_freq"):
+            raise NotImplementedError("an embedding has max_norm or scale_grad_by_freq")
+        if (shared := self._get_shared_values(weight)) is None:
+            return self._check_embedding_indexes(weight, input)
+        indexes, table_length = self._unwrap_slots(input).reshape(self._batch_size, -1), len(weight)
+        outputs = functional.embedding(indexes, shared[0])
+
+        def compute_gradient(gradients: torch.Tensor) -> SparseGradient:
+            if padding_idx is not None:
+                gradients = gradients.masked_fill((indexes == padding_idx % table_length)[..., None], 0)
+            return SparseGradient(gradients, indexes.long())
+
+        self._record_call(weight, outputs, compute_gradient)
+        return self._wrap_slots(outputs, (*input.shape, weight.shape[1]))
+
+    def _check_embedding_indexes(self, weight: torch.Tensor, indices: torch.Tensor, *_: Any, **__: Any) -> Any:
+        """vmap concatenates tables that differ by slot, so an index outside one would select another patient's row."""
+        functional.embedding(indices, torch.empty(len(weight), 1))
+        return NotImplemented
+
+    def _run_dropout(
+        self, input: torch.Tensor, p: float, training: bool, inplace: bool, spatial_rank: int = 0
+    ) -> torch.Tensor:
+        """The last `spatial_rank` dimensions share one mask value."""
+        if not training or p == 0:
+            return input
+        if spatial_rank and input.ndim != spatial_rank + 2:
+            raise NotImplementedError("channel dropout has an input without a batch dimension")
+        shape = (*input.shape[: input.ndim - spatial_rank], *[1] * spatial_rank)
+        if self._streams is None:
+            mask = torch.ones(self._batch_size, math.prod(shape))
+        else:
+            mask = self._streams.draw_mask(self._batch_size, math.prod(shape), p)
+        mask = self._wrap_slots(mask.to(input.dtype), shape)
+        return input.mul_(mask) if inplace else input * mask
+
+
+_UNSUPPORTED_FUNCTIONS = {torch.autograd.grad, torch.autograd.backward, torch.Tensor.backward, torch._make_dual}
+_HANDLERS: dict[Any, Callable[..., Any]] = {
+    functional.linear: LayerInterceptor._run_linear,
+    functional.conv1d: LayerInterceptor._run_convolution,
+    functional.conv2d: LayerInterceptor._run_convolution,
+    functional.conv3d: LayerInterceptor._run_convolution,
+    functional.embedding: LayerInterceptor._run_embedding,
+    torch.embedding: LayerInterceptor._check_embedding_indexes,
+    functional.dropout: LayerInterceptor._run_dropout,
+    functional.dropout1d: partial(LayerInterceptor._run_dropout, spatial_rank=1),
+    functional.dropout2d: partial(LayerInterceptor._run_dropout, spatial_rank=2),
+    functional.dropout3d: partial(LayerInterceptor._run_dropout, spatial_rank=3),
+}

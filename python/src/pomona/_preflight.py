@@ -1,0 +1,165 @@
+"""What the trainer learns about a dataset and a model before it joins a round.
+
+Whether a hospital joins, and how it batches, must not depend on one patient's records. So the model runs on synthetic
+rows, and the dataset contributes only coarse statistics of its typical patient.
+"""
+
+import math
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
+
+from pomona._decompositions import call_decomposed
+from pomona._rows import Layout, Rows, RowSource, collate_items, generate_rows
+from pomona._sequential import PatientResult, SequentialRunner
+from pomona._study import Patient
+from pomona._weights import Tensors
+
+# A model must accept these row counts, unless the caller states others.
+DEFAULT_ROW_COUNTS = (1, 2, 3)
+
+
+class DatasetProfile(NamedTuple):
+    # That of the patient with the median row size, and the share of the patients who have it, in steps of a quarter.
+    layout: Layout
+    layout_share: float
+    mean_row_count: float
+    load_seconds_per_row: float
+
+
+class SyntheticRows(NamedTuple):
+    # Maps a row count to rows that the model accepts.
+    generate: Callable[[int], Rows]
+    # Whether the rows differ from one another and give finite results, as the checks of vectorization require.
+    is_varied: bool
+
+
+def profile_dataset(
+    source: RowSource,
+    patients: Sequence[Patient],
+    probe_patients: Sequence[Patient],
+    example_item: Any,
+    row_counts: Sequence[int] | None,
+) -> DatasetProfile:
+    layouts, durations, errors = [], [], []
+    for patient in probe_patients:
+        start_time = time.perf_counter()
+        try:
+            layouts.append(source.load_rows(patient.row_indexes[:1], 0)[0].layout)
+        except Exception as error:
+            errors.append(error)
+        durations.append(time.perf_counter() - start_time)
+    if example_item is not None:
+        layout, share = collate_items([example_item]).layout, 1.0
+    elif layouts:
+        layout, count = Counter(layouts).most_common(1)[0]
+        share = round(4 * count / len(layouts)) / 4
+        if 2 * count <= len(layouts):
+            layout, share = sorted(layouts, key=lambda item: item.value_count)[len(layouts) // 2], 0
+    else:
+        raise errors[0]
+    mean_row_count = statistics.fmean(row_counts) if row_counts else _compute_coarse_row_count(patients)
+    return DatasetProfile(layout, share, mean_row_count, 0 if source.table else statistics.median(durations))
+
+
+def _compute_coarse_row_count(patients: Sequence[Patient]) -> float:
+    """Return the mean row count without the largest 1%, rounded to a power of sqrt(2)."""
+    counts = np.sort([len(patient.row_indexes) for patient in patients])
+    trimmed_mean = counts[: max(len(counts) * 99 // 100, 1)].mean()
+    return float(2 ** (round(2 * math.log2(trimmed_mean)) / 2))
+
+
+def generate_weights(parameters: Tensors) -> Tensors:
+    """Return random weights that keep activations near 1. The caller's values may be uninitialized or zero."""
+    generator, weights = torch.Generator().manual_seed(0), {}
+    for name, parameter in parameters.items():
+        values = torch.randn(parameter.shape, generator=generator)
+        if parameter.ndim > 1:
+            weights[name] = values / parameter.shape[1:].numel() ** 0.5
+        else:
+            weights[name] = values / 10 + (0.1 if "bias" in name else 0.5)
+    return weights
+
+
+def find_synthetic_rows(
+    run_patient: Callable[[Rows], PatientResult], layout: Layout, example_item: Any, row_counts: Sequence[int]
+) -> SyntheticRows:
+    """Return the first kind of synthetic rows for which `run_patient` succeeds at each of `row_counts`.
+
+    Raises:
+        ValueError: There is none.
+    """
+    # An integer may be an index, a mask or a length.
+    candidates = [
+        SyntheticRows(partial(generate_rows, layout, integer_range=integers), len(integers) > 1)
+        for integers in (range(2), range(1, 3), range(1, 2), range(1))
+    ]
+    if example_item is not None:
+        candidates.append(SyntheticRows(lambda row_count: collate_items([example_item] * row_count), False))
+    accepted, failures = [], []
+    for candidate in candidates:
+        errors, is_finite = {}, True
+        for row_count in row_counts:
+            try:
+                result = run_patient(candidate.generate(row_count))
+            except Exception as error:
+                errors[row_count] = error
+            else:
+                tensors = (tensor for tensor in (result.loss, *result.gradients) if tensor is not None)
+                is_finite = is_finite and all(tensor.to_dense().isfinite().all() for tensor in tensors)
+        if errors:
+            failures.append(errors)
+        elif is_finite:
+            return candidate
+        else:
+            accepted.append(candidate._replace(is_varied=False))
+    if accepted:
+        return accepted[0]
+    errors = min(failures, key=len)
+    remedy = "if the rows need particular values, pass a fictitious one as example_item"
+    if len(errors) < len(row_counts):
+        remedy = (
+            "keep the row dimension for any row count, for example with squeeze(-1) in place of squeeze(), or pass "
+            "row_counts if no patient has this row count"
+        )
+    row_count, cause = next(iter(errors.items()))
+    raise ValueError(
+        f"the model or loss_function fails for a synthetic patient with row count {row_count} and row shapes "
+        f"{[tuple(shape) for shape in layout.shapes]}: {type(cause).__name__}: {cause}; {remedy}"
+    ) from cause
+
+
+class _StorageRecorder(TorchFunctionMode):
+    """Records the storage of each tensor that a PyTorch call returns."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.storages: dict[int, torch.UntypedStorage] = {}
+
+    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        result = call_decomposed(self, function, types, arguments, keywords or {})
+        for leaf in tree_leaves(result):
+            if isinstance(leaf, torch.Tensor):
+                with suppress(NotImplementedError):  # A sparse or a transformed tensor has no storage.
+                    storage = leaf.untyped_storage()
+                    self.storages[id(storage)] = storage
+        return result
+
+
+def measure_activation_bytes(runner: SequentialRunner, rows: Rows) -> int:
+    """Return the memory that the forward pass allocates for `rows`."""
+    recorder = _StorageRecorder()
+    runner.run_patient([rows], mode=recorder)
+    for tensor in (runner.replica.parameters | runner.replica.frozen_tensors).values():
+        with suppress(NotImplementedError):
+            recorder.storages.pop(id(tensor.untyped_storage()), None)
+    return sum(storage.nbytes() for storage in recorder.storages.values())

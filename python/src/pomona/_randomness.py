@@ -1,0 +1,95 @@
+"""Random streams that belong to one patient each.
+
+With a shared stream, one patient's row count would shift the dropout masks of all later patients, and so move the sum
+by far more than the clip norm. Here a patient's stream depends only on the round's key and their ledger index.
+"""
+
+import hashlib
+import pickle
+import random
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import torch
+
+_GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
+
+# Held from seeding the process's global generators until the patient's last draw, because several trainers may run in
+# threads of one process.
+_global_generator_lock = threading.RLock()
+
+
+def derive_seed(key: bytes, ledger_index: int) -> int:
+    return int.from_bytes(hashlib.blake2b(key + ledger_index.to_bytes(8), digest_size=8).digest())
+
+
+def hash_global_generators() -> bytes:
+    """Return a digest of the global generators' states, which changes with each draw."""
+    with _global_generator_lock:
+        states = torch.get_rng_state().numpy(), np.random.get_state(), random.getstate()
+    return hashlib.blake2b(pickle.dumps(states)).digest()
+
+
+def find_generators(owners: Iterable[object]) -> list[Any]:
+    """Return the random generators that are attributes of `owners`."""
+    values = (value for owner in owners for value in getattr(owner, "__dict__", {}).values())
+    return [value for value in values if isinstance(value, _GENERATOR_TYPES)]
+
+
+@contextmanager
+def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]:
+    """Seed `generators` and the global generators of PyTorch, NumPy and Python, and reserve the global ones."""
+    with _global_generator_lock:
+        if torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
+            torch.cuda.manual_seed_all(seed)
+        for index, generator in enumerate([torch.default_generator, np.random, random, *generators]):
+            value = (seed + index) % 2**32
+            if isinstance(generator, torch.Generator):
+                generator.manual_seed(value)
+            elif isinstance(generator, np.random.Generator):
+                generator.bit_generator.state = type(generator.bit_generator)(value).state
+            else:
+                generator.seed(value)
+        yield
+
+
+@contextmanager
+def preserve_global_generators() -> Iterator[None]:
+    """Restore the global generators' states on exit."""
+    with _global_generator_lock:
+        torch_state, numpy_state, python_state = torch.get_rng_state(), np.random.get_state(), random.getstate()
+    try:
+        yield
+    finally:
+        with _global_generator_lock:
+            torch.set_rng_state(torch_state)
+            np.random.set_state(numpy_state)
+            random.setstate(python_state)
+
+
+class BatchStreams:
+    """The streams of a batch's patients, each of whom occupies `slot_counts[i]` consecutive slots."""
+
+    def __init__(self, key: bytes, ledger_indexes: Sequence[int], slot_counts: Sequence[int]) -> None:
+        self._key, self._ledger_indexes, self._slot_counts = key, ledger_indexes, slot_counts
+
+    @cached_property
+    def _generators(self) -> list[np.random.SFC64]:
+        return [np.random.SFC64(derive_seed(self._key, index)) for index in self._ledger_indexes]
+
+    def draw_mask(self, batch_size: int, slot_length: int, drop_probability: float) -> torch.Tensor:
+        """Return a dropout mask with mean 1 and dimensions (slot, value). It is zero in the padding slots."""
+        is_kept, start = np.zeros(batch_size * slot_length, np.bool_), 0
+        if drop_probability >= 1:
+            return torch.zeros(batch_size, slot_length)
+        threshold = np.uint32(drop_probability * 2**32)
+        for generator, slot_count in zip(self._generators, self._slot_counts, strict=True):
+            length = slot_count * slot_length
+            values = generator.random_raw((length + 1) // 2).view(np.uint32)[:length]
+            np.greater_equal(values, threshold, out=is_kept[start : start + length])
+            start += length
+        return torch.from_numpy(is_kept * np.float32(1 / (1 - drop_probability))).view(batch_size, slot_length)

@@ -1,0 +1,117 @@
+"""Loading a patient's rows from a dataset, and generating synthetic rows with the same layout."""
+
+import math
+import time
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
+from torch.utils.data import Dataset, TensorDataset, default_collate
+
+from pomona._randomness import find_generators, seed_generators
+
+
+class Layout(NamedTuple):
+    """The structure of a pair (input, target), with the shape and dtype of each of its tensors."""
+
+    structure: TreeSpec
+    shapes: tuple[torch.Size, ...]
+    dtypes: tuple[torch.dtype, ...]
+
+    @property
+    def value_count(self) -> int:
+        return sum(shape.numel() for shape in self.shapes)
+
+
+class Rows(NamedTuple):
+    """Rows with one layout. Each column is one tensor of the pair (input, target), with the row as first dimension."""
+
+    structure: TreeSpec
+    columns: list[torch.Tensor]
+
+    @property
+    def row_count(self) -> int:
+        return len(self.columns[0])
+
+    @property
+    def layout(self) -> Layout:
+        shapes = tuple(column.shape[1:] for column in self.columns)
+        return Layout(self.structure, shapes, tuple(column.dtype for column in self.columns))
+
+    def select_rows(self, indexes: slice | torch.Tensor) -> "Rows":
+        return Rows(self.structure, [column[indexes] for column in self.columns])
+
+    def copy_pair(self, device: torch.device) -> Any:
+        """Return the inputs and the targets, as copies that the model may modify."""
+        return tree_unflatten([column.to(device, copy=True) for column in self.columns], self.structure)
+
+
+def collate_items(items: Sequence[Any]) -> Rows:
+    return _flatten_pair(default_collate(list(items)))
+
+
+def concatenate_rows(parts: Sequence[Rows]) -> Rows:
+    columns = zip(*(part.columns for part in parts), strict=True)
+    return Rows(parts[0].structure, [torch.cat(column) for column in columns])
+
+
+def _flatten_pair(pair: Any) -> Rows:
+    if isinstance(pair, list | tuple) and len(pair) == 2:
+        columns, structure = tree_flatten(tuple(pair))
+        if all(isinstance(column, torch.Tensor) for column in columns):
+            return Rows(structure, [column.detach() for column in columns])
+    raise TypeError(
+        "each item of the dataset must be a pair (input, target) of tensors, numbers, or dictionaries or tuples of them"
+    )
+
+
+def generate_rows(layout: Layout, row_count: int, integer_range: range) -> Rows:
+    """Return synthetic rows, with floats in [0, 1) and integers in `integer_range`. Integer targets are at most 1."""
+    generator, columns = torch.Generator().manual_seed(row_count), []
+    for index, (shape, dtype) in enumerate(zip(layout.shapes, layout.dtypes, strict=True)):
+        size = (row_count, *shape)
+        if dtype.is_floating_point:
+            values = torch.rand(size, generator=generator)
+        else:
+            values = torch.randint(integer_range.start, integer_range.stop, size, generator=generator)
+        is_target = index >= layout.structure.child(0).num_leaves
+        columns.append((values.clamp(max=1) if is_target else values).to(dtype))
+    return Rows(layout.structure, columns)
+
+
+class RowSource:
+    """Reads a dataset. Only the thread that called the trainer uses it, so the dataset need not be thread-safe."""
+
+    def __init__(self, dataset: Dataset[Any] | Rows) -> None:
+        self._dataset = dataset
+        # All rows, if they are in memory with one layout.
+        self.table = dataset if isinstance(dataset, Rows) else None
+        if type(dataset) is TensorDataset:
+            self.table = _flatten_pair(dataset.tensors)
+        owners: list[Any] = [dataset]
+        for owner in owners:  # Subset and ConcatDataset hold further datasets.
+            nested = [getattr(owner, "dataset", None), *getattr(owner, "datasets", ())]
+            owners += [item for item in nested if isinstance(item, Dataset) and item is not owner]
+        self._generators = find_generators([*owners, *(getattr(owner, "transform", None) for owner in owners)])
+
+    def load_rows(self, row_indexes: NDArray[np.intp], seed: int, timeout_seconds: float = math.inf) -> list[Rows]:
+        """Return one patient's rows: as one part if their shapes are equal, and otherwise as one part each.
+
+        The rows that remain after `timeout_seconds` are left out.
+        """
+        if self.table is not None:
+            return [self.table.select_rows(torch.from_numpy(row_indexes))]
+        items = []
+        with seed_generators(seed, self._generators):
+            deadline = time.monotonic() + timeout_seconds
+            for index in row_indexes.tolist():
+                items.append(self._dataset[index])
+                if time.monotonic() > deadline:
+                    break
+        try:
+            return [collate_items(items)]
+        except RuntimeError:
+            return [collate_items([item]) for item in items]

@@ -1,0 +1,140 @@
+"""A model's tensors under the names that a study uses."""
+
+import hashlib
+from collections.abc import Collection, Iterator, Mapping
+
+import torch
+from torch import nn
+from torch.nn.modules.batchnorm import _BatchNorm
+
+Tensors = dict[str, torch.Tensor]
+
+# A study's hash covers its tensors' names, so a placeholder tensor with this prefix binds the study to the digest of
+# the frozen tensors. The placeholder's value is unused.
+DIGEST_PREFIX = "pomona.frozen_sha256."
+
+# The attribute that holds the wrapped module, by class name, so that neither Opacus nor torch._dynamo is imported.
+_WRAPPED_ATTRIBUTES = {
+    "AbstractGradSampleModule": "_module",
+    "DataParallel": "module",
+    "DifferentiallyPrivateDistributedDataParallel": "module",
+    "DistributedDataParallel": "module",
+    "GradSampleModule": "_module",
+    "OptimizedModule": "_orig_mod",
+}
+
+
+def unwrap_module(module: nn.Module) -> nn.Module:
+    """Return the module inside any wrappers of Opacus, `torch.compile` or `DataParallel`."""
+    for base_class in type(module).__mro__:
+        if attribute := _WRAPPED_ATTRIBUTES.get(base_class.__name__):
+            return unwrap_module(getattr(module, attribute))
+    return module
+
+
+def walk_modules(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, nn.Module]]:
+    """Yield each unwrapped module with the prefix of its tensors' names. A shared module appears once for each name."""
+    module = unwrap_module(module)
+    yield prefix, module
+    for name, child in module._modules.items():
+        if child is not None:
+            yield from walk_modules(child, f"{prefix}{name}.")
+
+
+def split_tensors(model: nn.Module) -> tuple[Tensors, Tensors]:
+    """Return the model's own trainable and frozen tensors. A tied tensor has only its first name."""
+    trainable: dict[int, tuple[str, torch.Tensor]] = {}
+    frozen: dict[int, tuple[str, torch.Tensor]] = {}
+    for prefix, module in walk_modules(model):
+        for name, value in (*module._parameters.items(), *module._buffers.items(), *vars(module).items()):
+            # weight_norm, spectral_norm and prune recompute such an attribute before each call.
+            is_derived = f"{name}_v" in module._parameters or f"{name}_orig" in module._parameters
+            if isinstance(value, torch.Tensor) and not (is_derived and name in vars(module)):
+                is_trainable = value.requires_grad and name in module._parameters
+                (trainable if is_trainable else frozen).setdefault(id(value), (prefix + name, value))
+    return dict(trainable.values()), dict(pair for key, pair in frozen.items() if key not in trainable)
+
+
+def get_trainable_parameters(model: nn.Module) -> Tensors:
+    """Return a copy of the tensors that a study trains, for `safetensors.torch.save_file`.
+
+    If the model has frozen parameters or buffers, the result also has one placeholder tensor whose name holds their
+    SHA-256 digest. The study's hash then covers them.
+
+    Raises:
+        ValueError: A module computes statistics over its batch, or a trainable parameter is not float32.
+    """
+    for prefix, module in walk_modules(model):
+        has_running_statistics = getattr(module, "track_running_stats", False)
+        if module.training if has_running_statistics else isinstance(module, _BatchNorm):
+            raise ValueError(
+                f"module {prefix[:-1]!r} is a {type(module).__name__}, whose statistics would mix patients' records: "
+                "use GroupNorm or LayerNorm, or call eval() on it to freeze pretrained running statistics"
+            )
+    trainable, frozen = split_tensors(model)
+    if not trainable:
+        raise ValueError("the model has no parameter with requires_grad")
+    names_by_address: dict[int, str] = {}
+    for name, parameter in trainable.items():
+        if parameter.dtype != torch.float32:
+            raise ValueError(f"parameter {name!r} has dtype {parameter.dtype}, expected torch.float32")
+        if (other_name := names_by_address.setdefault(parameter.data_ptr(), name)) != name:
+            raise ValueError(f"parameters {other_name!r} and {name!r} share memory: to tie them, use one nn.Parameter")
+    placeholder = {DIGEST_PREFIX + _compute_digest(frozen): torch.zeros(1)} if frozen else {}
+    return _copy_tensors(trainable) | placeholder
+
+
+def get_frozen_tensors(model: nn.Module) -> Tensors:
+    """Return a copy of the frozen parameters, buffers and tensor attributes, for `safetensors.torch.save_file`.
+
+    Every hospital needs the researcher's exact values, and sets them with `load_weights`.
+    """
+    return _copy_tensors(split_tensors(model)[1])
+
+
+def load_weights(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
+    """Copy into `model` a version of a study's weights, the result of `get_frozen_tensors`, or the union of both.
+
+    Raises:
+        ValueError: The names or shapes differ from the model's, or the weights were trained with other frozen tensors.
+            The model is then unchanged.
+    """
+    trainable, frozen = split_tensors(model)
+    values = {name: tensor for name, tensor in tensors.items() if not name.startswith(DIGEST_PREFIX)}
+    destinations = frozen
+    if values.keys() & trainable.keys():
+        destinations = frozen | trainable if values.keys() & frozen.keys() else trainable
+    shapes, expected_shapes = ({(name, item.shape) for name, item in group.items()} for group in (values, destinations))
+    if names := sorted({name for name, _ in shapes ^ expected_shapes}):
+        raise ValueError(f"tensors and model differ in the names or shapes of {names[:10]}")
+    if (digest := find_digest(tensors)) is not None:
+        check_digest({name: values.get(name, tensor).to(tensor.dtype) for name, tensor in frozen.items()}, digest)
+    with torch.no_grad():
+        for name, value in values.items():
+            destinations[name].copy_(value)
+
+
+def find_digest(names: Collection[str]) -> str | None:
+    """Return the digest in the name of the placeholder tensor, if there is one."""
+    return next((name.removeprefix(DIGEST_PREFIX) for name in names if name.startswith(DIGEST_PREFIX)), None)
+
+
+def check_digest(frozen: Tensors, expected_digest: str) -> None:
+    if (digest := _compute_digest(frozen)) != expected_digest:
+        raise ValueError(
+            f"the model's frozen parameters and buffers {sorted(frozen)[:10]} have SHA-256 {digest}, expected the "
+            f"researcher's {expected_digest}: pass the researcher's get_frozen_tensors(model) to load_weights first"
+        )
+
+
+def _copy_tensors(tensors: Tensors) -> Tensors:
+    return {name: item.detach().clone(memory_format=torch.contiguous_format) for name, item in tensors.items()}
+
+
+def _compute_digest(tensors: Tensors) -> str:
+    digest = hashlib.sha256()
+    for name, tensor in sorted(tensors.items()):
+        digest.update(f"{name}\0{tensor.dtype}\0{list(tensor.shape)}\0".encode())
+        values = tensor.detach().cpu().to_dense().flatten().clone(memory_format=torch.contiguous_format)
+        digest.update(values.view(torch.uint8).numpy().data)
+    return digest.hexdigest()

@@ -1,0 +1,364 @@
+"""Datasets, invalid records, state, limits and refusals, without an agent."""
+
+import copy
+import random
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.utils.data import Dataset, TensorDataset
+
+from local_round import LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
+from model_cases import Composite
+from pomona import _layers, _time_limit
+from pomona._clipping import CLIP_FRACTION
+from pomona._vectorized import BatchRunner
+from pomona.torch import measure_round
+
+
+@pytest.fixture(autouse=True)
+def seed_torch():
+    torch.manual_seed(0)
+
+
+@pytest.fixture
+def batch_threads(monkeypatch):
+    """The thread and its intra-op thread count, for each vectorized batch."""
+    calls, run_batch = [], BatchRunner.run_batch
+
+    def record_batch(*arguments):
+        calls.append((threading.get_ident(), torch.get_num_threads()))
+        return run_batch(*arguments)
+
+    monkeypatch.setattr(BatchRunner, "run_batch", record_batch)
+    return calls
+
+
+def check_against_loop(model, dataset, ledger_indexes, loss_function, **options):
+    trainer = LocalTrainer(model, dataset, ledger_indexes, loss_function, **options)
+    actual = trainer.run_round()
+    expected = sum_clipped_gradients(model, compute_losses(model, dataset, ledger_indexes, loss_function))
+    assert compute_relative_error(actual, expected) < 1e-5
+    return trainer
+
+
+def measure_first_patient_effect(trainer):
+    full_sum = trainer.run_round()
+    assert full_sum.any()
+    return np.linalg.norm(full_sum - trainer.run_round(trainer.cohort.ledger_indexes[1:]))
+
+
+def test_changing_a_row_count_does_not_shift_dropout_masks():
+    model = nn.Sequential(nn.Linear(20, 32), nn.ReLU(), nn.Dropout(0.5), nn.Linear(32, 1))
+    inputs, targets, sums = 3 * torch.randn(1501, 20), torch.rand(1501, 1).round(), []
+    for start in 0, 1:
+        dataset = TensorDataset(inputs[start:], targets[start:])
+        sums.append(LocalTrainer(model, dataset, [0, *range(1500)][start:], nn.BCEWithLogitsLoss()).run_round())
+    assert np.linalg.norm(sums[0] - sums[1]) <= 2
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_dropout_masks_have_the_stated_rate_and_differ_by_patient_row_and_round(vectorize):
+    model = nn.Sequential(nn.Dropout(0.2), nn.Linear(4000, 1, bias=False))
+    dataset = TensorDataset(torch.ones(4, 4000), torch.zeros(4))
+    trainer = LocalTrainer(model, dataset, [0, 1, 2, 2], lambda outputs, _: outputs.sum(), 1e6, vectorize=vectorize)
+    first, second, both_rows = (trainer.run_round([patient]) for patient in range(3))
+    assert set(first) == {0, 1.25}
+    assert np.mean(first == 0) == pytest.approx(0.2, abs=0.03)
+    for total in first + second, both_rows, first + trainer.run_round([0], is_same_key=False):
+        assert np.mean(total == 0) == pytest.approx(0.04, abs=0.015)
+
+
+class AugmentedDataset(Dataset):
+    def __init__(self):
+        self.generator = np.random.default_rng(0)
+
+    def __getitem__(self, index):
+        noise = torch.randn(8) + random.gauss(0, 1) + np.random.randn() + self.generator.normal()
+        return noise, torch.tensor([100.0])
+
+
+def test_augmentation_does_not_couple_patients_or_change_global_generators():
+    model = nn.Linear(8, 1)
+    states = torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist()
+    trainer = LocalTrainer(model, AugmentedDataset(), range(300), nn.MSELoss())
+    assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
+    assert states == (torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist())
+
+
+class StatefulModel(nn.Linear):
+    def __init__(self, write_state):
+        super().__init__(4, 1)
+        self.write_state, self.previous, self.history = write_state, 0, []
+        self.frozen = nn.Parameter(torch.zeros(()), requires_grad=False)
+        self.register_buffer("total", torch.zeros(()))
+
+    def forward(self, inputs):
+        offset = self.previous + sum(self.history) + self.total + self.frozen
+        self.write_state(self, inputs.mean())
+        return super().forward(inputs + offset)
+
+
+STATE_WRITERS = {
+    "attribute": lambda model, value: setattr(model, "previous", value),
+    "list": lambda model, value: model.history.append(value),
+    "buffer": lambda model, value: model.total.add_(value),
+    "counter": lambda model, _: model.total.add_(1),
+    "replaced buffer": lambda model, value: setattr(model, "total", value),
+    "frozen parameter": lambda model, value: model.frozen.add_(value),
+    "weight": lambda model, value: model.weight.detach().add_(value),
+    "weight data": lambda model, _: model.weight.data.add_(1),
+    "replaced weight data": lambda model, value: setattr(model.weight, "data", model.weight + value),
+}
+
+
+@pytest.mark.parametrize("name", STATE_WRITERS)
+def test_state_reaches_neither_the_next_patient_nor_the_caller(name):
+    model, dataset = StatefulModel(STATE_WRITERS[name]), TensorDataset(torch.randn(20, 4), torch.randn(20, 1))
+    initial_model = copy.deepcopy(model)
+    actual = LocalTrainer(model, dataset, range(20), nn.MSELoss(), max_batch_row_count=8).run_round()
+    torch.testing.assert_close(model.state_dict(), initial_model.state_dict(), rtol=0, atol=0)
+    assert (model.previous, model.history) == (0, [])
+    expected = 0
+    for inputs, targets in dataset:
+        fresh_model = copy.deepcopy(initial_model)
+        expected += sum_clipped_gradients(fresh_model, [functional.mse_loss(fresh_model(inputs), targets)])
+    assert compute_relative_error(actual, expected) < 1e-5
+
+
+def test_loss_that_references_the_model_uses_the_weights_of_the_round():
+    model, dataset = nn.Linear(4, 1), TensorDataset(torch.randn(20, 4), torch.randn(20, 1))
+
+    def compute_loss(outputs, targets):
+        return functional.mse_loss(outputs, targets) + sum(weight.square().sum() for weight in model.parameters())
+
+    trainer = LocalTrainer(model, dataset, range(20), compute_loss)
+    trainer.weights["weight"] += 1
+    actual = trainer.run_round()
+    model.load_state_dict(trainer.weights)
+    expected = sum_clipped_gradients(model, compute_losses(model, dataset, range(20), compute_loss))
+    assert compute_relative_error(actual, expected) < 1e-5
+
+    external = SimpleNamespace(weight=model.weight)
+    with pytest.raises(ValueError, match="'weight' is used through a reference from outside the model"):
+        LocalTrainer(model, dataset, range(20), lambda outputs, _: outputs + external.weight.sum())
+
+
+LOSS_FUNCTIONS = {
+    "sum": nn.CrossEntropyLoss(reduction="sum"),
+    "unreduced": nn.CrossEntropyLoss(reduction="none", label_smoothing=0.1),
+    "class weights": nn.CrossEntropyLoss(torch.tensor([1.0, 5, 20])),
+    "ignored class": nn.CrossEntropyLoss(ignore_index=2),
+    "last row": lambda outputs, targets: functional.cross_entropy(outputs[-1], targets[-1]),
+    "boolean mask": lambda outputs, targets: outputs[targets > 0].square().sum(),
+}
+
+
+@pytest.mark.parametrize("name", LOSS_FUNCTIONS)
+def test_loss_function_receives_all_rows_of_one_patient(name):
+    dataset = TensorDataset(torch.randn(150, 6) / 3, torch.randint(3, (150,)))
+    trainer = check_against_loop(nn.Linear(6, 3), dataset, torch.randint(50, (150,)).numpy(), LOSS_FUNCTIONS[name])
+    assert trainer.get_strategy() == "rows"
+
+
+class KeywordModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding, self.head = nn.Embedding(30, 8), nn.Linear(8, 3)
+
+    def forward(self, input_ids, attention_mask=None):
+        hidden = (self.embedding(input_ids) * attention_mask[..., None]).sum(dim=1)
+        return {"hidden": hidden, "logits": self.head(hidden)}
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_dictionary_and_tuple_inputs(vectorize):
+    model, ledger_indexes = KeywordModel(), np.arange(40) % 25
+    inputs = [{"input_ids": torch.randint(30, (5,)), "attention_mask": torch.rand(5) < 0.7} for _ in range(40)]
+    dataset = [(row, {"labels": index % 3}) for index, row in enumerate(inputs)]
+    tuple_dataset = [(tuple(row.values()), target) for row, target in dataset]
+    dictionary_model = Composite(lambda layer, row: layer(**row), model)
+
+    def compute_loss(outputs, targets):
+        return functional.cross_entropy(outputs["logits"], targets["labels"])
+
+    expected = check_against_loop(dictionary_model, dataset, ledger_indexes, compute_loss, vectorize=vectorize)
+    for items in dataset, tuple_dataset:
+        trainer = LocalTrainer(model, items, ledger_indexes, compute_loss, vectorize=vectorize)
+        assert trainer.get_strategy() == ("rows" if vectorize else "sequential")
+        assert compute_relative_error(trainer.run_round(), expected.run_round()) < 1e-6
+    trainer = LocalTrainer(model, dataset, ledger_indexes, compute_loss, task="multiclass", vectorize=vectorize)
+    outputs = [model(**{key: value[None] for key, value in inputs[row].items()}) for row in (3, 28)]
+    assert trainer.run_round([3])["prediction"].tolist() == [item["logits"].argmax() for item in outputs]
+
+
+def test_rows_of_unequal_length_are_trained_on():
+    model = Composite(lambda layer, rows: layer(rows).tanh().mean(dim=1), nn.Linear(6, 1))
+    dataset = [(torch.randn(length, 6), torch.rand(1)) for length in [3] * 16 + [5] * 4 + [3] * 2 + [4] * 18]
+    loss_function = nn.BCEWithLogitsLoss(reduction="sum")
+    actual = LocalTrainer(model, dataset, [*range(20)] * 2, loss_function).run_round()
+    losses = (
+        sum(loss_function(model(row[None]), target[None]) for row, target in dataset[patient::20])
+        for patient in range(20)
+    )
+    assert compute_relative_error(actual, sum_clipped_gradients(model, losses)) < 1e-5
+
+
+def test_targets_of_unequal_length_give_the_mean_of_the_row_losses():
+    model, dataset = nn.Linear(6, 1), [(torch.randn(length, 6), torch.rand(length, 1)) for length in (3, 4)]
+    actual = LocalTrainer(model, dataset, [0, 0], nn.MSELoss(), clip_norm=100).run_round()
+    loss = sum(functional.mse_loss(model(row), target) for row, target in dataset) / 2
+    assert compute_relative_error(actual, sum_clipped_gradients(model, [loss], 100)) < 1e-5
+
+
+def test_squeeze_is_refused_whatever_the_row_counts():
+    model = Composite(lambda layer, rows: layer(rows).squeeze(), nn.Linear(4, 1))
+    dataset = TensorDataset(torch.randn(40, 4), torch.ones(40))
+    for ledger_indexes in range(40), np.arange(40) % 34, np.arange(40) % 20:
+        with pytest.raises(ValueError, match=r"row count 1 .* squeeze\(-1\)"):
+            LocalTrainer(model, dataset, ledger_indexes, nn.BCEWithLogitsLoss())
+    check_against_loop(model, dataset, np.arange(40) % 20, nn.BCEWithLogitsLoss(), row_counts=[2])
+
+
+def test_example_item_replaces_random_values():
+    model = Composite(lambda table, years: table(years - 1900), nn.Embedding(200, 1))
+    dataset = TensorDataset(torch.randint(1900, 2100, (20,)), torch.ones(20, 1))
+    with pytest.raises(ValueError, match="example_item"):
+        LocalTrainer(model, dataset, range(20), nn.MSELoss())
+    check_against_loop(model, dataset, range(20), nn.MSELoss(), example_item=(2000, torch.ones(1)))
+
+
+def test_outputs_that_do_not_fit_the_evaluation_task_are_refused():
+    dataset = TensorDataset(torch.randn(20, 4), torch.randint(3, (20,)))
+    with pytest.raises(ValueError, match=r"does not fit evaluation\.task binary"):
+        LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), task="binary")
+
+
+def test_only_a_majority_of_invalid_patients_is_refused():
+    dataset = TensorDataset(torch.randn(20, 4), torch.full((20,), 7))
+    with pytest.raises(ValueError, match="most patients' rows raise IndexError"):
+        LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss())
+    dataset.tensors[1][10:] = 0
+    for _ in range(30):
+        assert (
+            LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), vectorize=False).run_round().any()
+        )
+
+
+@pytest.mark.parametrize(("column", "max_batch_count"), [(1, 4), (0, 4 + 2 * 8)], ids=["label", "embedding index"])
+def test_invalid_patient_counts_as_zero_and_adds_bounded_work(column, max_batch_count, batch_threads, caplog):
+    model = nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 3))
+    dataset = TensorDataset(torch.randint(3, (1024,)), torch.randint(3, (1024,)))
+    trainer = LocalTrainer(model, dataset, range(1024), nn.CrossEntropyLoss(), max_batch_row_count=256)
+    expected = trainer.run_round([index for index in range(1024) if index != 200])
+    dataset.tensors[column][200] = 987654
+    batch_threads.clear()
+    assert compute_relative_error(trainer.run_round(), expected) < 1e-12
+    assert len(batch_threads) <= max_batch_count
+    assert "1 patients count as zero {'IndexError': 1}" in caplog.text
+    assert "987654" not in caplog.text
+
+
+def test_embedding_index_out_of_range_does_not_reach_other_patients():
+    # The product gives each slot a separate table.
+    model = Composite(lambda table, codes: functional.embedding(codes, 2 * table.weight).sum(dim=1), nn.Embedding(4, 1))
+    rows = [torch.arange(1, 400, 4)] + 20 * [torch.zeros(100, dtype=torch.int64)]
+    trainer = LocalTrainer(model, [(row, torch.tensor([-1000.0])) for row in rows], range(21), nn.MSELoss())
+    assert trainer.get_strategy() == "rows"
+    assert measure_first_patient_effect(trainer) < 1e-12
+
+
+def test_one_patient_does_not_promote_the_dtype_of_others():
+    rows = [torch.ones(2, dtype=torch.float64)] + 20 * [torch.ones(2)]
+    trainer = LocalTrainer(nn.Linear(2, 1), [(row, torch.tensor([-1000.0])) for row in rows], range(21), nn.MSELoss())
+    assert measure_first_patient_effect(trainer) < 1e-12
+
+
+def test_batch_size_accounts_for_activations():
+    model = nn.Sequential(nn.Conv2d(1, 4, 1), nn.Upsample(scale_factor=32), nn.AdaptiveAvgPool2d(1), nn.Flatten())
+    dataset = TensorDataset(torch.randn(20, 1, 8, 8), torch.ones(20, 4))
+    # One row has 1 MiB of activations.
+    trainer = check_against_loop(model, dataset, range(20), nn.MSELoss(), max_batch_bytes=10 << 20)
+    assert trainer.engine.plan.formats[1].batch_size == 8
+
+
+def test_patients_of_a_batch_that_runs_out_of_memory_are_trained_on(monkeypatch):
+    def raise_memory_error(*_):
+        raise MemoryError
+
+    dataset = TensorDataset(torch.randn(20, 4), torch.ones(20, 1))
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss())
+    expected = trainer.run_round()
+    monkeypatch.setattr(BatchRunner, "run_batch", raise_memory_error)
+    assert compute_relative_error(trainer.run_round(), expected) < 1e-6
+
+
+def test_kernel_whose_rounding_depends_on_position_is_not_vectorized(monkeypatch):
+    def multiply_unevenly(inputs, weight, bias):
+        outputs = functional.linear(inputs, weight, bias)
+        outputs[-1] *= 1 + 2**-23
+        return outputs
+
+    monkeypatch.setattr(_layers, "_HAS_ONEDNN", True)
+    monkeypatch.setattr(_layers, "_multiply_transposed", multiply_unevenly)
+    dataset = TensorDataset(torch.randn(20, 128), torch.randn(20, 128))
+    trainer = check_against_loop(nn.Linear(128, 128), dataset, range(20), nn.MSELoss())
+    assert "position" in trainer.engine.sequential_reason
+
+
+@pytest.mark.parametrize(
+    ("lengths", "expected_message"),
+    [
+        ([4] * 100, ""),
+        ([40], ""),
+        ([4] * 20_000, "0 patients count as zero {}, and 1 exceeded"),
+        ([4, 4, 100_000], "0 patients count as zero {}, and 1 exceeded"),
+        ([100_000], "1 patients count as zero {'TimeoutError': 1}"),
+    ],
+)
+def test_large_patient_uses_a_tenth_of_the_window_at_most(lengths, expected_message, monkeypatch, caplog):
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+
+    def advance_clock(layer, rows):
+        """A row of length 4 takes 10 ms, and the time is quadratic in the length."""
+        clock.seconds += 0.01 * len(rows) * (rows.shape[1] / 4) ** 2
+        return layer(rows.mean(dim=1))
+
+    dataset = [(torch.ones(length, 16), torch.ones(1)) for length in lengths + [4] * 10]
+    ledger_indexes = [0] * len(lengths) + [*range(1, 11)]
+    model = Composite(advance_clock, nn.Linear(16, 1))
+    trainer = LocalTrainer(model, dataset, ledger_indexes, nn.MSELoss(), vectorize=False, window_seconds=100)
+    trainer.engine.patient_limit = trainer.engine.patient_limit._replace(typical_seconds=0.03)
+    monkeypatch.setattr(_time_limit, "time", clock)
+    clock.seconds = 0
+    assert trainer.run_round([0]).any() == ("TimeoutError" not in expected_message)
+    assert clock.seconds <= 10
+    assert expected_message in caplog.text
+    assert bool(caplog.text) == bool(expected_message)
+
+
+def test_batches_run_on_every_allowed_thread(batch_threads):
+    model = nn.Sequential(nn.Linear(200, 200), nn.Dropout(0.5), nn.GELU(), nn.Linear(200, 1))
+    arguments = model, TensorDataset(torch.randn(3000, 200), torch.ones(3000, 1)), np.arange(3000) % 1700, nn.MSELoss()
+    expected = LocalTrainer(*arguments, max_batch_row_count=64).run_round()
+    torch.set_num_threads(3)
+    try:
+        trainer = LocalTrainer(*arguments, max_batch_row_count=64)
+        batch_threads.clear()
+        assert compute_relative_error(trainer.run_round(), expected) < 1e-12
+        assert [thread_count for _, thread_count in set(batch_threads)] == [1, 1, 1]
+        assert torch.get_num_threads() == 3
+    finally:
+        torch.set_num_threads(1)
+
+
+def test_measure_round_counts_invalid_patients():
+    dataset = TensorDataset(torch.randn(40, 4), torch.zeros(40, dtype=torch.long))
+    dataset.tensors[0][:2], dataset.tensors[1][5] = torch.nan, 3
+    measurement = measure_round(nn.Linear(4, 3), dataset, [str(row % 30) for row in range(40)], nn.CrossEntropyLoss())
+    assert (measurement.patient_count, measurement.sequential_reason) == (30, None)
+    assert measurement.zeroed_counts == {"IndexError": 1, "non-finite gradient": 2}

@@ -1,0 +1,76 @@
+import pytest
+import torch
+from safetensors.torch import load, save
+from torch import nn
+from torch.utils.data import TensorDataset
+
+from local_round import LocalTrainer
+from model_cases import DETERMINISTIC_CASES
+from pomona.torch import get_frozen_tensors, get_trainable_parameters, load_weights
+
+
+@pytest.mark.parametrize("name", ["tied embedding", "shared module", "frozen backbone", "plain parameters", "lstm"])
+def test_saved_tensors_load_into_a_new_model(name):
+    case = DETERMINISTIC_CASES[name]
+    source, destination, inputs = case.build_model(), case.build_model(), case.generate_row()[None]
+    load_weights(destination, load(save(get_frozen_tensors(source))))
+    load_weights(destination, load(save(get_trainable_parameters(source))))
+    assert torch.equal(destination(inputs), source(inputs))
+
+
+@pytest.mark.parametrize(
+    "add_tensor",
+    [
+        lambda model, value: model.register_parameter("extra", nn.Parameter(value, requires_grad=False)),
+        lambda model, value: model.register_buffer("extra", value.bfloat16()),
+        lambda model, value: model.register_buffer("extra", value.long(), persistent=False),
+        lambda model, value: setattr(model, "extra", value),
+    ],
+)
+def test_weights_do_not_load_over_other_frozen_tensors(add_tensor):
+    source, destination = nn.Linear(2, 1), nn.Linear(2, 1)
+    add_tensor(source, torch.ones(()))
+    add_tensor(destination, torch.zeros(()))
+    with pytest.raises(ValueError, match=r"\['extra'\] have SHA-256 .* get_frozen_tensors"):
+        load_weights(destination, get_trainable_parameters(source))
+    assert not torch.equal(destination.weight, source.weight)
+    load_weights(destination, get_trainable_parameters(source) | get_frozen_tensors(source))
+    assert torch.equal(destination.weight, source.weight)
+    assert destination.extra == 1
+
+
+def test_missing_and_misshapen_tensors_are_refused():
+    with pytest.raises(ValueError, match=r"\['bias', 'other', 'weight'\]"):
+        load_weights(nn.Linear(2, 1), {"weight": torch.zeros(2), "other": torch.zeros(1)})
+
+
+class GradSampleModule(nn.Module):
+    """Like Opacus's wrapper, it prefixes the names and adds hooks to the wrapped layers."""
+
+    def __init__(self, module):
+        super().__init__()
+        self._module = module
+        module[0].register_forward_hook(self.capture_activations)
+        module[0].register_full_backward_hook(self.capture_activations)
+
+    def capture_activations(self, *_):
+        raise AssertionError("the hook was called")
+
+    capture_activations.__module__ = "opacus.grad_sample.grad_sample_module"
+
+
+WRAPPERS = {
+    "opacus": GradSampleModule,
+    "data parallel": nn.DataParallel,
+    "compiled": lambda model: torch.compile(nn.DataParallel(model), backend="eager"),
+    "compiled layer": lambda model: nn.Sequential(torch.compile(model[0], backend="eager"), *model[1:]),
+}
+
+
+@pytest.mark.parametrize("name", WRAPPERS)
+def test_wrapped_model_has_the_same_names_and_sum(name):
+    model = nn.Sequential(nn.Linear(6, 8), nn.Tanh(), nn.Linear(8, 1))
+    arguments = TensorDataset(torch.randn(20, 6), torch.ones(20, 1)), range(20), nn.MSELoss()
+    expected, wrapped = LocalTrainer(model, *arguments).run_round(), WRAPPERS[name](model)
+    assert list(get_trainable_parameters(wrapped)) == ["0.weight", "0.bias", "2.weight", "2.bias"]
+    assert LocalTrainer(wrapped, *arguments).run_round().tolist() == expected.tolist()

@@ -1,4 +1,4 @@
-"""The models that overhead.py times. Each has one logit as output."""
+"""The models that compare.py times. Each has one logit as output."""
 
 from collections.abc import Callable
 from functools import partial
@@ -6,7 +6,7 @@ from functools import partial
 import torch
 from torch import nn
 
-MODEL_NAMES = ["mlp", "cnn", "cnn2d", "embedding", "transformer", "recurrent", "logistic"]
+MODEL_NAMES = ["dense", "mlp", "cnn", "cnn2d", "embedding", "large-embedding", "transformer", "lstm", "logistic"]
 
 
 class SequenceMean(nn.Module):
@@ -14,24 +14,18 @@ class SequenceMean(nn.Module):
         return inputs.mean(dim=1)
 
 
-class ElmanLayer(nn.Module):
-    """A recurrent layer that vmap supports, unlike nn.RNN."""
-
-    def __init__(self, input_count: int, hidden_count: int) -> None:
-        super().__init__()
-        self.cell = nn.Linear(input_count + hidden_count, hidden_count)
-
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        hidden = inputs.new_zeros(len(inputs), self.cell.out_features)
-        for step_inputs in inputs.unbind(dim=1):
-            hidden = self.cell(torch.cat([step_inputs, hidden], dim=1)).tanh()
-        return hidden
+class LastOutput(nn.Module):
+    def forward(self, result: tuple[torch.Tensor, object]) -> torch.Tensor:
+        return result[0][:, -1]
 
 
 def build_model(name: str) -> tuple[nn.Module, Callable[[int], torch.Tensor]]:
     """Return the model, and a function that generates a given number of input rows."""
     generate_values = torch.randn
     match name:
+        case "dense":
+            shape, layers = (448,), [nn.Linear(448, 1024), nn.ReLU(), nn.Linear(1024, 512), nn.ReLU()]
+            layers += [nn.Linear(512, 1)]
         case "mlp":
             shape, layers = (128,), [nn.Linear(128, 256), nn.ReLU(), nn.Linear(256, 256), nn.ReLU(), nn.Linear(256, 1)]
         case "cnn":
@@ -44,11 +38,14 @@ def build_model(name: str) -> tuple[nn.Module, Callable[[int], torch.Tensor]]:
         case "embedding":
             shape, generate_values = (20,), partial(torch.randint, 2000)
             layers = [nn.Embedding(2000, 48), SequenceMean(), nn.Linear(48, 64), nn.ReLU(), nn.Linear(64, 1)]
+        case "large-embedding":
+            shape, generate_values = (64,), partial(torch.randint, 30_000)
+            layers = [nn.Embedding(30_000, 64), SequenceMean(), nn.Linear(64, 128), nn.ReLU(), nn.Linear(128, 1)]
         case "transformer":
             encoders = [nn.TransformerEncoderLayer(64, 4, 256, batch_first=True) for _ in range(2)]
             shape, layers = (16, 24), [nn.Linear(24, 64), *encoders, SequenceMean(), nn.Linear(64, 1)]
-        case "recurrent":
-            shape, layers = (12, 24), [ElmanLayer(24, 128), nn.Linear(128, 1)]
+        case "lstm":
+            shape, layers = (12, 24), [nn.LSTM(24, 128, batch_first=True), LastOutput(), nn.Linear(128, 1)]
         case "logistic":
             shape, layers = (13,), [nn.Linear(13, 1)]
     return nn.Sequential(*layers), lambda row_count: generate_values((row_count, *shape))

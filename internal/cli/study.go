@@ -43,15 +43,11 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 	if err != nil {
 		return studyResult{}, fmt.Errorf("study %q: %w", study.GetName(), err)
 	}
-	chargedRoundCount := study.GetCurrentRound() - 1
-	if study.GetReleasePending() {
-		chargedRoundCount++
-	}
 	return studyResult{
 		Name: study.GetName(), Hash: hex.EncodeToString(spec.Hash[:]), Owner: study.GetOwner(),
 		State: health.FormatEnum(study.GetState(), "STUDY_STATE_"), StateReason: study.GetStateReason(),
-		ChargedRoundCount: chargedRoundCount, RoundCount: spec.GetRoundCount(), LatestVersion: study.GetLatestVersion(),
-		Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
+		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: spec.GetRoundCount(),
+		LatestVersion: study.GetLatestVersion(), Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
 	}, nil
 }
 

@@ -4,83 +4,65 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
-// allowanceLifetime spaces the scans, each of which holds up a shard for milliseconds.
-const allowanceLifetime = 30 * time.Second
-
-var forecastPercents = []uint64{10, 50, 90}
+const (
+	// allowanceLifetime spaces the scans, each of which holds up a shard for milliseconds.
+	allowanceLifetime = 30 * time.Second
+	// nearlyExhaustedBinCount is the bins of the patients with less than a tenth of their allowance left.
+	nearlyExhaustedBinCount = budget.HistogramBinCount / 10
+)
 
 // policyAllowance is the remaining allowance of one policy's patients.
 type policyAllowance struct {
-	Name         string  `json:"name"`
-	Epsilon      float64 `json:"epsilon"`
-	PatientCount uint64  `json:"patient_count"`
-	// ExhaustedCount is the patients without room for a round of any running study.
-	ExhaustedCount uint64                           `json:"exhausted_count"`
-	Histogram      [budget.HistogramBinCount]uint64 `json:"histogram"`
+	Name    string  `json:"name"`
+	Epsilon float64 `json:"epsilon"`
+	// PatientCount includes the next three counts, which are disjoint.
+	PatientCount   uint64 `json:"patient_count"`
+	WithdrawnCount uint64 `json:"withdrawn_count"`
+	// ExhaustedCount is the patients who have less left than findExhaustionThreshold returns.
+	ExhaustedCount       uint64 `json:"exhausted_count"`
+	NearlyExhaustedCount uint64 `json:"nearly_exhausted_count"`
+	// Histogram omits the withdrawn patients.
+	Histogram [budget.HistogramBinCount]uint64 `json:"histogram"`
 	// Forecast is empty while no running study charges the policy.
 	Forecast []forecastRow `json:"forecast"`
-}
-
-// forecastRow is the time until Percent of the patients have no allowance left.
-type forecastRow struct {
-	Percent uint64 `json:"percent"`
-	// AverageSeconds spreads the charges evenly over all patients.
-	AverageSeconds float64 `json:"average_seconds"`
-	// EarliestSeconds puts every patient in every round.
-	EarliestSeconds float64 `json:"earliest_seconds"`
-}
-
-// spendRate is what the running studies charge under one policy, if each repeats its latest round.
-type spendRate struct {
-	// unitsPerSecond is for a patient in every round, and totalUnitsPerSecond for all patients together.
-	unitsPerSecond, totalUnitsPerSecond float64
-	minCostUnits                        uint64
-}
-
-func computeSpendRates(histories []*history) (rates [budget.MaxPolicyCount]spendRate) {
-	for _, history := range histories {
-		released := history.listReleased()
-		if history.study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING || len(released) == 0 {
-			continue
-		}
-		latest, intervalSeconds := released[len(released)-1], history.period.Seconds()
-		if intervalSeconds == 0 && len(released) > 1 {
-			intervalSeconds = float64(latest.GetOpenTimeUnixMs()-released[0].GetOpenTimeUnixMs()) / 1000 / float64(len(released)-1)
-		}
-		for policyID, costUnits := range latest.GetCostUnits() {
-			if costUnits == 0 || intervalSeconds <= 0 || policyID >= len(rates) {
-				continue
-			}
-			rate := &rates[policyID]
-			rate.unitsPerSecond += float64(costUnits) / intervalSeconds
-			rate.totalUnitsPerSecond += float64(costUnits) / intervalSeconds * float64(latest.GetChargedCount())
-			rate.minCostUnits = min(cmp.Or(rate.minCostUnits, costUnits), costUnits)
-		}
-	}
-	return rates
 }
 
 // allowanceScan is one pass over the shards.
 type allowanceScan struct {
 	time time.Time
-	// policies are those that have patients.
-	policies []policyAllowance
+	// policies are those that have patients, and policyCount includes the others.
+	policies    []policyAllowance
+	policyCount int
 	// warning says what is missing, if anything.
 	warning string
 }
 
-func (collector *collector) scanAllowance(ctx context.Context, histories []*history, report *health.Report) allowanceScan {
-	rates := computeSpendRates(histories)
-	thresholdUnits := make([]uint64, len(rates))
-	for policyID, rate := range rates {
-		thresholdUnits[policyID] = max(rate.minCostUnits, 1)
+// isExpired is true at once for a scan without patients, which costs the shards nothing to repeat.
+func (scan *allowanceScan) isExpired() bool {
+	return len(scan.policies) == 0 || time.Since(scan.time) >= allowanceLifetime
+}
+
+func (collector *collector) scanAllowance(
+	ctx context.Context, histories []*history, report *health.Report,
+) allowanceScan {
+	listCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	listed, err := collector.ledger.ListPolicies(listCtx, &pomonav1.ListPoliciesRequest{})
+	if err != nil {
+		return allowanceScan{warning: fmt.Sprintf("Policies are unavailable: %v", err)}
+	}
+	thresholdUnits := make([]uint64, budget.MaxPolicyCount)
+	for _, policy := range listed.GetPolicies() {
+		thresholdUnits[uint8(policy.GetId())] = findExhaustionThreshold(histories, policy)
 	}
 	var shards []uint32
 	var shardCount int
@@ -91,65 +73,101 @@ func (collector *collector) scanAllowance(ctx context.Context, histories []*hist
 			}
 		}
 	}
-	responses := make([]*pomonav1.GetAllowanceHistogramResponse, len(shards))
-	errs := callInParallel(ctx, len(shards), func(ctx context.Context, index int) (err error) {
-		responses[index], err = collector.ledger.GetAllowanceHistogram(ctx, &pomonav1.GetAllowanceHistogramRequest{Shard: shards[index], ThresholdUnits: thresholdUnits})
-		return err
-	})
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	policies, err := collector.ledger.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
-	if err != nil {
-		return allowanceScan{time: time.Now(), warning: fmt.Sprintf("Policies are unavailable: %v", err)}
-	}
-	scan := allowanceScan{time: time.Now(), policies: buildAllowance(policies.GetPolicies(), responses, &rates)}
+	totalsByPolicy, errs := collector.sumHistograms(ctx, shards, thresholdUnits, "")
+	scan := allowanceScan{time: time.Now(), policies: []policyAllowance{}, policyCount: len(listed.GetPolicies())}
 	if missingCount := shardCount - len(shards) + len(errs); missingCount > 0 {
-		scan.warning = fmt.Sprintf("Remaining allowance omits the patients of %d of %d shards, which did not answer.", missingCount, shardCount)
+		scan.warning = fmt.Sprintf("Remaining allowance omits the patients of %d of %d shards, which did not answer.",
+			missingCount, shardCount)
+	} else if len(totalsByPolicy) > 1 {
+		collector.updateCohorts(ctx, shards, histories)
+	}
+	for _, policy := range listed.GetPolicies() {
+		if total := totalsByPolicy[policy.GetId()]; total.PatientCount > 0 {
+			total.Name, total.Epsilon = policy.GetName(), policy.GetEpsilon()
+			lowBalanceCount := sumCounts(total.Histogram[:nearlyExhaustedBinCount])
+			total.NearlyExhaustedCount = lowBalanceCount - min(lowBalanceCount, total.ExhaustedCount)
+			total.Forecast = computeForecast(histories, policy, &total, thresholdUnits[uint8(policy.GetId())])
+			scan.policies = append(scan.policies, total)
+		}
 	}
 	return scan
 }
 
-// buildAllowance adds up the shards' responses, which may be nil.
-func buildAllowance(policies []*pomonav1.Policy, responses []*pomonav1.GetAllowanceHistogramResponse, rates *[budget.MaxPolicyCount]spendRate) []policyAllowance {
-	totals := map[uint32]policyAllowance{}
-	var patientCount uint64
+// sumHistograms adds up the shards' counts by policy ID. A study restricts them to its latest cohort.
+func (collector *collector) sumHistograms(
+	ctx context.Context, shards []uint32, thresholdUnits []uint64, study string,
+) (map[uint32]policyAllowance, []error) {
+	responses := make([]*pomonav1.GetAllowanceHistogramResponse, len(shards))
+	errs := callInParallel(ctx, len(shards), func(ctx context.Context, index int) (err error) {
+		responses[index], err = collector.ledger.GetAllowanceHistogram(ctx,
+			&pomonav1.GetAllowanceHistogramRequest{Shard: shards[index], ThresholdUnits: thresholdUnits, Study: study})
+		return err
+	})
+	totalsByPolicy := map[uint32]policyAllowance{}
 	for _, response := range responses {
 		for _, histogram := range response.GetHistograms() {
-			total := totals[histogram.GetPolicyId()]
+			total, counts := totalsByPolicy[histogram.GetPolicyId()], histogram.GetPatientCounts()
 			total.ExhaustedCount += histogram.GetBelowThresholdCount()
-			for bin, count := range histogram.GetPatientCounts()[:min(len(histogram.GetPatientCounts()), budget.HistogramBinCount)] {
+			total.WithdrawnCount += histogram.GetWithdrawnCount()
+			for bin, count := range counts[:min(len(counts), budget.HistogramBinCount)] {
 				total.Histogram[bin] += count
-				total.PatientCount += count
-				patientCount += count
 			}
-			totals[histogram.GetPolicyId()] = total
+			total.PatientCount = sumCounts(total.Histogram[:]) + total.WithdrawnCount
+			totalsByPolicy[histogram.GetPolicyId()] = total
 		}
 	}
-	allowance := []policyAllowance{}
-	for _, policy := range policies {
-		total := totals[policy.GetId()]
-		if total.PatientCount == 0 {
-			continue
-		}
-		total.Name, total.Epsilon, total.Forecast = policy.GetName(), policy.GetEpsilon(), []forecastRow{}
-		if rate := rates[uint8(policy.GetId())]; rate.totalUnitsPerSecond > 0 {
-			// Counts of charged patients are not by policy, so every policy is taken to have its share.
-			averageUnitsPerSecond := min(rate.totalUnitsPerSecond/float64(patientCount), rate.unitsPerSecond)
-			for _, percent := range forecastPercents {
-				remainingUnits := total.findRemainingFraction(percent) * float64(policy.GetCapacityUnits())
-				total.Forecast = append(total.Forecast, forecastRow{percent, remainingUnits / averageUnitsPerSecond, remainingUnits / rate.unitsPerSecond})
-			}
-		}
-		allowance = append(allowance, total)
-	}
-	return allowance
+	return totalsByPolicy, errs
 }
 
-// findRemainingFraction returns the lower edge of the bin that holds a percentile, so that no forecast is late.
-func (total *policyAllowance) findRemainingFraction(percent uint64) float64 {
-	bin := 0
-	for count := total.Histogram[0]; 100*count < percent*total.PatientCount; count += total.Histogram[bin] {
-		bin++
+func sumCounts(counts []uint64) (total uint64) {
+	for _, count := range counts {
+		total += count
 	}
-	return float64(bin) / budget.HistogramBinCount
+	return total
+}
+
+// findExhaustionThreshold returns the balance below which the ledger denies a patient of policy in every
+// running study. While no study is charging the policy, it is the balance below which the ledger would deny
+// the patient in every study that exists, and without any study it is 1.
+func findExhaustionThreshold(histories []*history, policy *pomonav1.Policy) uint64 {
+	var runningCosts, allCosts []uint64
+	for _, history := range histories {
+		if costUnits := history.getReservedCost(policy); costUnits > 0 {
+			if allCosts = append(allCosts, costUnits); history.isCharging(policy) {
+				runningCosts = append(runningCosts, costUnits)
+			}
+		}
+	}
+	switch {
+	case len(runningCosts) > 0:
+		return slices.Min(runningCosts)
+	case len(allCosts) > 0:
+		return slices.Min(allCosts)
+	default:
+		return 1
+	}
+}
+
+// getReservedCost returns the worst-case cost by which the ledger admits a patient of policy to a round, or 0
+// for a malformed specification. An outcome has only the charged cost, which is lower with few dropouts.
+func (history *history) getReservedCost(policy *pomonav1.Policy) uint64 {
+	costUnits, found := history.reservedCostsByOrder[policy.GetOrder()]
+	if !found {
+		noiseMultiplier, samplingRate := history.spec.GetNoiseMultiplier(), history.spec.GetSamplingRate()
+		costUnits, _ = accounting.ComputeCostUnits(noiseMultiplier, samplingRate, int(policy.GetOrder()))
+		history.reservedCostsByOrder[policy.GetOrder()] = costUnits
+	}
+	return costUnits
+}
+
+// isCharging reports whether the study is running, and its max_allowance_share allows another round under policy.
+func (history *history) isCharging(policy *pomonav1.Policy) bool {
+	var spentUnits uint64
+	if spentByPolicy := history.study.GetSpentUnits(); int(policy.GetId()) < len(spentByPolicy) {
+		spentUnits = spentByPolicy[policy.GetId()]
+	}
+	// A ledger that is not upgraded yet reports no ceiling.
+	share := cmp.Or(history.spec.ComputeAllowedShare(policy, history.study), history.spec.GetMaxAllowanceShare())
+	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), share)
+	return history.isRunning() && spentUnits <= limitUnits && history.getReservedCost(policy) <= limitUnits-spentUnits
 }

@@ -56,30 +56,39 @@ func TestPageInBrowser(t *testing.T) {
 		}
 	})()
 	countElements := func(selector string) int { return len(page.MustElements(selector)) }
-	getText := func(selector string) string { return page.MustElement(selector).MustProperty("textContent").String() }
+	// One script finds and reads the element, because a refresh may replace it at any time.
+	getText := func(selector string) string {
+		return page.MustEval(`(selector) => document.querySelector(selector).textContent`, selector).String()
+	}
 
 	page.MustNavigate(origin).MustElementR("#warnings p", "token is missing")
 	checkEqual(t, "rows without the token", countElements("tr"), 0)
 
-	page.MustNavigate(server.GetURL()).MustElement("#nodes td")
+	page.MustNavigate(server.GetURL()).MustElement("#servers td")
 	checkEqual(t, "URL", page.MustInfo().URL, origin)
-	checkEqual(t, "study, refusal and bar counts", []int{countElements("#studies tbody tr"), countElements("#refusals tbody tr"), countElements("#allowance rect")}, []int{150, maxRefusalCount, 50})
+	checkEqual(t, "study, refusal and bar counts", []int{countElements("#studies tbody tr"), countElements("#refusals tbody tr"), countElements("#allowance rect")}, []int{150, 150, 50})
 	for selector, expected := range map[string]string{
 		"#studies td": hostileText + "-000", "#studies td:nth-child(2)": hostileText, "#studies .badge": "upload", "#refusals bdi": hostileText,
-		"#policy option": hostileText, "#nodes td:nth-child(2)": hostileText, "#nodes td:nth-child(3)": hostileText,
-		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "● 14,000,000 patients", "#allowance td:nth-child(3)": "45 days", "#overhead .active": "● 99th percentile 80 ms", "#readiness": "Ready",
+		"#policy option": hostileText, "#servers td:nth-child(3) span": hostileText,
+		"#servers .role": "ledger in " + hostileText + ", leads 2 of 2", "#studies td:nth-child(4)": "70 of 1,000",
+		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "14,000,000 patients", "#allowance td:nth-child(3)": "45 days", "#overhead .active": "● 99th percentile 80 ms", "#readiness": "Ready",
 	} {
 		checkEqual(t, selector, getText(selector), expected)
 	}
 	checkEqual(t, "injected elements", countElements("main img, main script"), 0)
 	checkEqual(t, "title", page.MustInfo().Title, "Pomona")
 
+	for _, expectedSuffix := range []string{"-009", "-000"} {
+		page.MustEval(`() => document.querySelector("#studies button[value=duration_ms]").click()`)
+		checkEqual(t, "first study by duration", getText("#studies td"), hostileText+expectedSuffix)
+	}
+
 	page.MustElement("#filter").MustInput("-14")
 	checkEqual(t, "filtered rows", countElements("#studies tbody tr"), 10)
 	ledger.isShardDown.Store(true)
 	page.MustElementR("#warnings p", "shard 1 has no leader")
 	checkEqual(t, "filtered rows after an update", countElements("#studies tbody tr"), 10)
-	page.MustReload().MustElement("#nodes td")
+	page.MustReload().MustElement("#servers td")
 	stopServer()
 	page.MustElementR(".stale #warnings p", "does not answer")
 
@@ -89,4 +98,32 @@ func TestPageInBrowser(t *testing.T) {
 	if _, err := page.Eval(`() => { document.body.innerHTML = "<b>markup</b>" }`); err == nil {
 		t.Error("assigning markup succeeded, expected the Content-Security-Policy to block it")
 	}
+}
+
+func TestPageFitsNarrowScreensAndDetectsAHang(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	ledger := &fakeLedger{text: "heart", studyCount: 20}
+	ledger.hasAggregator.Store(true)
+	server, _ := startServer(t, ledger, operator)
+	page := browser.MustPage(server.GetURL())
+	for _, width := range []int{390, 1024} {
+		page.MustElement("#servers td")
+		page.MustSetViewport(width, 768, 1, false).MustReload().MustElement("#servers td")
+		checkEqual(t, "elements that scroll sideways", page.MustEval(`() =>
+			[...document.querySelectorAll("html, .content")]
+				.filter((element) => element.scrollWidth > element.clientWidth)
+				.map((element) => innerWidth + " " + element.parentElement?.id).join()`).String(), "")
+		box := page.MustElementR("#warnings p", "Trustee north .* has failed").MustShape().Box()
+		checkEqual(t, "the failed trustee is on the first screen", box.Y+box.Height < 768, true)
+	}
+
+	ledger.statusMutex.Lock()
+	unlockStatus := sync.OnceFunc(ledger.statusMutex.Unlock)
+	defer unlockStatus()
+	page.MustElementR("#readiness", "Out of date")
+	page.MustElement("#filter").MustInput("heart")
+	checkEqual(t, "the page is stale after input", page.MustHas("main.stale"), true)
+	unlockStatus()
+	page.MustElement("main:not(.stale)")
 }

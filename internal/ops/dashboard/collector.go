@@ -3,11 +3,10 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
@@ -17,7 +16,9 @@ import (
 
 const (
 	snapshotLifetime = time.Second
-	// stepTimeout bounds each of a snapshot's three consecutive steps: studies, attempts, histograms.
+	// statusTimeout bounds the first step. It exceeds the ledger's own timeouts on servers that do not answer.
+	statusTimeout = 6 * time.Second
+	// stepTimeout bounds each of a snapshot's later steps: attempts, policies, histograms and cohorts.
 	stepTimeout = 3 * time.Second
 	// maxParallelCallCount bounds the calls of one step.
 	maxParallelCallCount = 16
@@ -27,27 +28,36 @@ const (
 type snapshot struct {
 	Viewer     string `json:"viewer"`
 	TimeUnixMs int64  `json:"time_unix_ms"`
-	// Warnings say what could not be read.
+	// Problems say why the cluster is not ready. The list is empty only if the ledger has confirmed that it is.
+	Problems []string `json:"problems"`
+	// Warnings name the failed servers, and what could not be read.
 	Warnings  []string          `json:"warnings"`
 	Health    *health.Report    `json:"health"`
 	Studies   []studyRow        `json:"studies"`
 	Refusals  []refusalRow      `json:"refusals"`
 	Overhead  *overhead         `json:"overhead"`
 	Allowance []policyAllowance `json:"allowance"`
+	// AllowanceTimeUnixMs is when Allowance was read.
+	AllowanceTimeUnixMs int64     `json:"allowance_time_unix_ms,omitempty"`
+	NextStep            *nextStep `json:"next_step"`
 }
 
 type studyRow struct {
-	Name       string `json:"name"`
-	Owner      string `json:"owner"`
-	Stage      string `json:"stage"`
-	Reason     string `json:"reason,omitempty"`
-	Round      uint64 `json:"round"`
-	RoundCount uint64 `json:"round_count"`
-	Attempt    uint32 `json:"attempt"`
-	Aggregator string `json:"aggregator"`
-	// These are of the latest released round.
-	ChargedCount uint64  `json:"charged_count,omitempty"`
-	OverheadMs   *uint32 `json:"overhead_ms,omitempty"`
+	Name              string `json:"name"`
+	Owner             string `json:"owner"`
+	Stage             string `json:"stage"`
+	Reason            string `json:"reason,omitempty"`
+	ChargedRoundCount uint64 `json:"charged_round_count"`
+	RoundCount        uint64 `json:"round_count"`
+	Attempt           uint32 `json:"attempt"`
+	Aggregator        string `json:"aggregator"`
+	// RefusalCount is the retained attempts that ended without a model.
+	RefusalCount int `json:"refusal_count,omitempty"`
+	// These are of the latest released round. Without its timings, ModelTimeUnixMs is when it opened.
+	ModelTimeUnixMs int64   `json:"model_time_unix_ms,omitempty"`
+	ChargedCount    uint64  `json:"charged_count,omitempty"`
+	DurationMs      *uint32 `json:"duration_ms,omitempty"`
+	OverheadMs      *uint32 `json:"overhead_ms,omitempty"`
 }
 
 // collector calls the ledger only while a page asks, and however many do, at most once in snapshotLifetime.
@@ -60,10 +70,15 @@ type collector struct {
 	latestTime       time.Time
 	historiesByStudy map[string]*history
 	allowance        allowanceScan
+	// leaseTimesByAggregator is when a snapshot last showed each aggregator with a lease.
+	leaseTimesByAggregator map[string]time.Time
 }
 
 func newCollector(ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal) *collector {
-	return &collector{ledger: ledger, viewer: viewer, historiesByStudy: map[string]*history{}}
+	return &collector{
+		ledger: ledger, viewer: viewer,
+		historiesByStudy: map[string]*history{}, leaseTimesByAggregator: map[string]time.Time{},
+	}
 }
 
 // getSnapshot returns a snapshot that nothing modifies.
@@ -78,21 +93,19 @@ func (collector *collector) getSnapshot(ctx context.Context) *snapshot {
 }
 
 func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
-	result := &snapshot{Viewer: collector.viewer.String(), TimeUnixMs: time.Now().UnixMilli(), Warnings: []string{}}
-	stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	result := &snapshot{
+		Viewer: collector.viewer.String(), TimeUnixMs: time.Now().UnixMilli(), Problems: []string{}, Warnings: []string{},
+	}
+	stepCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var status *pomonav1.GetStatusResponse
-	var statusErr error
 	var running sync.WaitGroup
-	running.Go(func() { status, statusErr = collector.ledger.GetStatus(stepCtx, &pomonav1.GetStatusRequest{}) })
+	running.Go(func() {
+		if err := collector.readHealth(stepCtx, result); err != nil {
+			result.Problems = append(result.Problems, fmt.Sprintf("the ledger did not report its health: %v", err))
+		}
+	})
 	listed, err := collector.ledger.ListStudies(stepCtx, &pomonav1.ListStudiesRequest{})
 	running.Wait()
-
-	if statusErr == nil {
-		result.Health = health.NewReport(status)
-	} else if connect.CodeOf(statusErr) != connect.CodePermissionDenied {
-		result.addWarning("The cluster's health is unavailable: %v", statusErr)
-	}
 	if err != nil {
 		result.addWarning("Studies are unavailable: %v", err)
 		return result
@@ -111,14 +124,47 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	// The roles that may read the cluster's health are those that may read timings and budgets.
 	if result.Health != nil {
 		result.Overhead = computeOverhead(histories)
-		if time.Since(collector.allowance.time) >= allowanceLifetime {
+		if collector.allowance.isExpired() {
 			collector.allowance = collector.scanAllowance(ctx, histories, result.Health)
 		}
+		result.AllowanceTimeUnixMs = collector.allowance.time.UnixMilli()
 		if result.Allowance = collector.allowance.policies; collector.allowance.warning != "" {
 			result.addWarning("%s", collector.allowance.warning)
 		}
 	}
+	if len(listed.GetUnavailableDecisionGroups()) == 0 {
+		result.NextStep = collector.findNextStep(histories)
+	}
 	return result
+}
+
+// readHealth sets the problems of result, and for an operator or auditor its health and failed servers.
+func (collector *collector) readHealth(ctx context.Context, result *snapshot) error {
+	if role := collector.viewer.Role; role != identity.RoleOperator && role != identity.RoleAuditor {
+		readiness, err := collector.ledger.GetReadiness(ctx, &pomonav1.GetReadinessRequest{})
+		result.Problems = append(result.Problems, readiness.GetProblems()...)
+		return err
+	}
+	status, err := collector.ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{ProbeAggregators: true})
+	if err != nil {
+		return err
+	}
+	result.Health = health.NewReport(status)
+	result.Problems = append(result.Problems, result.Health.Problems...)
+	result.Warnings = append(result.Warnings, result.Health.Warnings...)
+
+	// The ledger keeps no record of an aggregator whose leases have ended.
+	now := time.Now()
+	for _, aggregator := range result.Health.Aggregators {
+		collector.leaseTimesByAggregator[aggregator.Name] = now
+	}
+	for _, name := range slices.Sorted(maps.Keys(collector.leaseTimesByAggregator)) {
+		if leaseTime := collector.leaseTimesByAggregator[name]; leaseTime.Before(now) {
+			result.addWarning("Aggregator %s no longer holds a lease, and may be down. It was last seen at %s.",
+				name, leaseTime.Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 func (result *snapshot) addWarning(format string, arguments ...any) {
@@ -130,16 +176,16 @@ func (collector *collector) updateHistories(ctx context.Context, studies []*pomo
 	histories := make([]*history, len(studies))
 	for index, study := range studies {
 		if collector.historiesByStudy[study.GetName()] == nil {
-			// A malformed specification leaves only round_count and period at zero.
-			spec := &pomonav1.StudySpec{}
-			_ = proto.Unmarshal(study.GetSpec(), spec)
-			collector.historiesByStudy[study.GetName()] = &history{roundCount: spec.GetRoundCount(), period: spec.GetPeriod().AsDuration()}
+			collector.historiesByStudy[study.GetName()] = newHistory(study)
 		}
 		histories[index] = collector.historiesByStudy[study.GetName()]
 		histories[index].study = study
 	}
 	if errs := callInParallel(ctx, len(histories), func(ctx context.Context, index int) error {
-		return histories[index].fetchAttempts(ctx, collector.ledger)
+		if err := histories[index].fetchAttempts(ctx, collector.ledger); err != nil {
+			return err
+		}
+		return histories[index].fetchLatestRelease(ctx, collector.ledger)
 	}); len(errs) > 0 {
 		result.addWarning("The latest attempts of %d of %d studies are unavailable: %v", len(errs), len(histories), errs[0])
 	}

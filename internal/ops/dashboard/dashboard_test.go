@@ -72,27 +72,53 @@ func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
 	collector := newCollector(ledger, operator)
 	first := collector.collectSnapshot(t.Context())
 	// The latest 60 attempts are rounds 17 to 70, and 6 refusals.
-	checkEqual(t, "round, refusal and call counts", []int{first.Overhead.RoundCount, len(first.Refusals), int(ledger.attemptCallCount.Load())}, []int{54, 6, 1})
+	checkEqual(t, "round, refusal and call counts", []int{first.Overhead.RoundCount, first.Studies[0].RefusalCount, int(ledger.attemptCallCount.Load())}, []int{54, 6, 1})
 	checkEqual(t, "median and 99th percentile", []uint32{first.Overhead.MedianMs, first.Overhead.P99Ms}, []uint32{53, 80})
-	checkEqual(t, "newest refusal", first.Refusals[0], refusalRow{70 * 30_000, "study-000", 70, 1, "aborted", "study", "study"})
+	checkEqual(t, "refusals", first.Refusals, []refusalRow{{
+		Study: "study-000", State: "aborted", Reason: "study", Count: 6,
+		TimeUnixMs: 70 * 30_000, Round: 70, Attempt: 1, Detail: "study",
+	}})
 
 	collector.collectSnapshot(t.Context())
 	checkEqual(t, "calls while no attempt has ended", ledger.attemptCallCount.Load(), 1)
 	ledger.extraRoundCount.Store(1)
 	next := collector.collectSnapshot(t.Context())
 	checkEqual(t, "calls after a release", ledger.attemptCallCount.Load(), 2)
-	checkEqual(t, "study", next.Studies[0], studyRow{"study-000", "study", "upload", "study", 72, 1000, 1, "study", fakeChargedCount, new(uint32(81))})
-	checkEqual(t, "refusal count", len(next.Refusals), 6)
+	checkEqual(t, "study", next.Studies[0], studyRow{
+		Name: "study-000", Owner: "study", Stage: "upload", Reason: "study", Aggregator: "study",
+		ChargedRoundCount: 71, RoundCount: 1000, Attempt: 1, RefusalCount: 6, ChargedCount: fakeChargedCount,
+		ModelTimeUnixMs: 71*30_000 + 3081, DurationMs: new(uint32(3081)), OverheadMs: new(uint32(81)),
+	})
 }
 
-func TestForecastAndMissingShard(t *testing.T) {
+func TestLastModelOutlastsTheRetainedAttempts(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "study", studyCount: 1, extraRefusalCount: 3 * retainedAttemptCount}
+	row := newCollector(ledger, operator).collectSnapshot(t.Context()).Studies[0]
+	checkEqual(t, "refusal count", row.RefusalCount, retainedAttemptCount)
+	checkEqual(t, "model time", row.ModelTimeUnixMs, 70*30_000+3080)
+}
+
+func TestSnapshotNamesFailedServers(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "refused", studyCount: 1}
+	collector := newCollector(ledger, operator)
+	ledger.hasAggregator.Store(true)
+	checkEqual(t, "problems without a quorum", collector.collectSnapshot(t.Context()).Problems,
+		[]string{"fewer than the required 3 trustees are available to first (failed: north)"})
+	ledger.hasAggregator.Store(false)
+	warnings := collector.collectSnapshot(t.Context()).Warnings
+	if len(warnings) != 1 || !strings.HasPrefix(warnings[0], "Aggregator first no longer holds a lease") {
+		t.Errorf("warnings are %q, expected one that names the aggregator", warnings)
+	}
+	ledger.isUnavailable.Store(true)
+	checkEqual(t, "problems without a ledger", collector.collectSnapshot(t.Context()).Problems,
+		[]string{"the ledger did not report its health: context deadline exceeded"})
+}
+
+func TestAllowanceWarnsOfMissingShard(t *testing.T) {
 	t.Parallel()
 	ledger := &fakeLedger{text: "standard", studyCount: 3}
-	policy := newCollector(ledger, operator).collectSnapshot(t.Context()).Allowance[0]
-	checkEqual(t, "patient and exhausted counts", []uint64{policy.PatientCount, policy.ExhaustedCount}, []uint64{14_000_000, fakeShardCount * fakeCostUnits})
-	// Three studies spend 10 units a second of a patient in all of them, and charge a quarter of the patients.
-	checkEqual(t, "forecast", policy.Forecast, []forecastRow{{10, 36e6, 9e6}, {50, 196e6, 49e6}, {90, 356e6, 89e6}})
-
 	ledger.isShardDown.Store(true)
 	collector := newCollector(ledger, operator)
 	for range 2 {
@@ -151,6 +177,14 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 			}
 		}
 		checkEqual(t, "what "+principal+" sees", visible, expected)
-		checkEqual(t, "warnings of "+principal, result.Warnings, []string{})
+		// The test's aggregator holds a lease, but serves nothing.
+		if len(result.Problems) != 1 || !strings.Contains(result.Problems[0], "aggregator") {
+			t.Errorf("problems of %s are %q, expected one about the aggregator", principal, result.Problems)
+		}
+		expectedWarnings := []string{}
+		if result.Health != nil {
+			expectedWarnings = result.Health.Warnings
+		}
+		checkEqual(t, "warnings of "+principal, result.Warnings, expectedWarnings)
 	}
 }

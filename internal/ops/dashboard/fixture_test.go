@@ -37,11 +37,20 @@ type fakeLedger struct {
 	text       string
 	studyCount int
 	// extraRoundCount is added to every study's fakeReleasedCount.
-	extraRoundCount, attemptCallCount atomic.Uint64
-	isShardDown                       atomic.Bool
+	extraRoundCount, attemptCallCount         atomic.Uint64
+	isShardDown, isUnavailable, hasAggregator atomic.Bool
+	// extraRefusalCount is the aborted attempts of the current round.
+	extraRefusalCount uint32
+	// statusMutex blocks GetStatus, past any deadline, while a test holds it.
+	statusMutex sync.Mutex
 }
 
 func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
+	ledger.statusMutex.Lock()
+	defer ledger.statusMutex.Unlock()
+	if ledger.isUnavailable.Load() {
+		return nil, context.DeadlineExceeded
+	}
 	status := &pomonav1.GetStatusResponse{Ready: !ledger.isShardDown.Load(), Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true}}}
 	for shard := range uint32(fakeShardCount) {
 		status.Groups = append(status.Groups, &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Index: shard, LeaderNodeId: 1, Replicas: []*pomonav1.ReplicaStatus{
@@ -51,6 +60,11 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 	if !status.Ready {
 		status.Groups[1].LeaderNodeId = 0
 	}
+	if ledger.hasAggregator.Load() {
+		status.Aggregators = []*pomonav1.AggregatorStatus{{Name: "first", Health: &pomonav1.GetAggregatorHealthResponse{
+			TrusteeQuorum: 3, TrusteeProcesses: []*pomonav1.TrusteeProcessHealth{{Trustee: "north", Error: ledger.text}},
+		}}}
+	}
 	return status, nil
 }
 
@@ -59,30 +73,36 @@ func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequ
 	for index := range ledger.studyCount {
 		response.Studies = append(response.Studies, &pomonav1.Study{
 			Name: fmt.Sprintf("%s-%03d", ledger.text, index), Spec: spec, Owner: ledger.text, State: pomonav1.StudyState_STUDY_STATE_RUNNING, StateReason: ledger.text,
-			CurrentRound: fakeReleasedCount + ledger.extraRoundCount.Load() + 1, LatestAttempt: 1, UndecidedState: stateReserved, AggregatorName: ledger.text,
+			CurrentRound: fakeReleasedCount + ledger.extraRoundCount.Load() + 1, LatestAttempt: 1 + ledger.extraRefusalCount,
+			LatestVersion:  fakeReleasedCount + ledger.extraRoundCount.Load(),
+			UndecidedState: stateReserved, AggregatorName: ledger.text,
 		})
 	}
 	return response, nil
 }
 
-// ListAttempts gives round r an overhead of r + 10 ms.
+// ListAttempts gives round r an overhead of r + 10 ms. Uploads take a second for each unit of the name's last digit.
 func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.ListAttemptsRequest) (*pomonav1.ListAttemptsResponse, error) {
 	ledger.attemptCallCount.Add(1)
 	response := &pomonav1.ListAttemptsResponse{}
 	addOutcome := func(id attemptID, outcome *pomonav1.Outcome) {
-		if !id.isBefore(attemptID{request.FirstRound, request.FirstAttempt}) {
+		isFull := len(response.Attempts) == int(request.Limit)
+		if !isFull && !id.isBefore(attemptID{request.FirstRound, request.FirstAttempt}) {
 			outcome.Subject = &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: request.Study, Round: id.round, Attempt: id.attempt}}
 			outcome.OpenTimeUnixMs = int64(id.round) * fakePeriod.Milliseconds()
 			response.Attempts = append(response.Attempts, outcome)
 		}
 	}
-	id := attemptID{1, 1}
+	id, uploadMs := attemptID{1, 1}, 1000*uint32(request.Study[len(request.Study)-1]-'0')
 	for ; id.round <= fakeReleasedCount+ledger.extraRoundCount.Load(); id = (attemptID{id.round + 1, 1}) {
 		if id.round%fakeRoundsPerRefusal == 0 {
 			addOutcome(id, &pomonav1.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, Reason: ledger.text, Detail: ledger.text})
 			id.attempt++
 		}
-		addOutcome(id, &pomonav1.Outcome{State: stateReleased, ChargedCount: fakeChargedCount, CostUnits: []uint64{fakeCostUnits}, Timings: &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: 9000, CommitMs: 10}})
+		addOutcome(id, &pomonav1.Outcome{State: stateReleased, ChargedCount: fakeChargedCount, CostUnits: []uint64{fakeCostUnits}, Timings: &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: uploadMs, CommitMs: 10}})
+	}
+	for ; id.attempt <= ledger.extraRefusalCount; id.attempt++ {
+		addOutcome(id, &pomonav1.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED})
 	}
 	addOutcome(id, &pomonav1.Outcome{State: stateReserved})
 	return response, nil

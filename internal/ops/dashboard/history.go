@@ -4,19 +4,19 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 const (
 	// retainedAttemptCount is kept for each study: half an hour of 30 s rounds.
 	retainedAttemptCount = 60
-	maxRefusalCount      = 100
 	maxOverheadPoints    = 60
 	// minRoundsPerPoint keeps a point's median and 99th percentile apart.
 	minRoundsPerPoint = 5
@@ -39,14 +39,28 @@ func (id attemptID) isBefore(other attemptID) bool {
 
 // history is one study and its latest ended attempts.
 type history struct {
-	study      *pomonav1.Study
-	roundCount uint64
-	period     time.Duration
+	study *pomonav1.Study
+	spec  *studyspec.Spec
 	// outcomes are oldest first. Every attempt before next has ended, and was read or skipped.
 	outcomes []*pomonav1.Outcome
 	next     attemptID
 	// isHidden is true once the ledger has denied the viewer this study's attempts.
 	isHidden bool
+	// latestRelease is the latest attempt that released a model, or nil. It may be older than all of outcomes.
+	latestRelease        *pomonav1.Outcome
+	reservedCostsByOrder map[uint32]uint64
+	cohort               cohortScan
+}
+
+func newHistory(study *pomonav1.Study) *history {
+	// The ledger has validated the specification. A malformed one leaves its fields at zero.
+	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{}}
+	_ = proto.Unmarshal(study.GetSpec(), spec.StudySpec)
+	return &history{spec: spec, reservedCostsByOrder: map[uint32]uint64{}}
+}
+
+func (history *history) isRunning() bool {
+	return history.study.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING
 }
 
 // fetchAttempts calls the ledger only if an attempt has ended since its previous call.
@@ -77,7 +91,9 @@ func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connec
 		if state := outcome.GetState(); state == stateOpen || state == stateReserved || state == stateCharged {
 			break
 		}
-		outcome.Certificate = nil
+		if outcome.Certificate = nil; outcome.GetState() == stateReleased {
+			history.latestRelease = outcome
+		}
 		history.outcomes = append(history.outcomes, outcome)
 		history.next = attemptID{outcome.GetAttempt().GetRound(), outcome.GetAttempt().GetAttempt() + 1}
 	}
@@ -88,6 +104,29 @@ func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connec
 	return nil
 }
 
+// fetchLatestRelease finds the attempt of the latest version, if so many refusals have followed it that
+// fetchAttempts skipped it.
+func (history *history) fetchLatestRelease(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
+	version := history.study.GetLatestVersion()
+	for firstAttempt := uint32(1); !history.isHidden && history.latestRelease.GetAttempt().GetRound() < version; {
+		response, err := ledger.ListAttempts(ctx, &pomonav1.ListAttemptsRequest{
+			Study: history.study.GetName(), FirstRound: version, FirstAttempt: firstAttempt, Limit: retainedAttemptCount,
+		})
+		if err != nil || len(response.GetAttempts()) == 0 {
+			return err
+		}
+		for _, outcome := range response.GetAttempts() {
+			if outcome.GetAttempt().GetRound() != version {
+				return nil
+			}
+			if firstAttempt = outcome.GetAttempt().GetAttempt() + 1; outcome.GetState() == stateReleased {
+				history.latestRelease = outcome
+			}
+		}
+	}
+	return nil
+}
+
 func (history *history) listReleased() []*pomonav1.Outcome {
 	return slices.DeleteFunc(slices.Clone(history.outcomes), func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased })
 }
@@ -95,13 +134,16 @@ func (history *history) listReleased() []*pomonav1.Outcome {
 func (history *history) buildRow() studyRow {
 	study := history.study
 	row := studyRow{
-		Name: study.GetName(), Owner: study.GetOwner(), Stage: getStage(study), Reason: study.GetStateReason(), Aggregator: study.GetAggregatorName(),
-		Round: min(study.GetCurrentRound(), history.roundCount), RoundCount: history.roundCount, Attempt: study.GetLatestAttempt(),
+		Name: study.GetName(), Owner: study.GetOwner(), Aggregator: study.GetAggregatorName(),
+		Stage: getStage(study), Reason: study.GetStateReason(), Attempt: study.GetLatestAttempt(),
+		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: history.spec.GetRoundCount(),
+		RefusalCount: len(history.outcomes) - len(history.listReleased()),
 	}
-	if released := history.listReleased(); len(released) > 0 {
-		latest := released[len(released)-1]
-		if row.ChargedCount = latest.GetChargedCount(); latest.GetTimings() != nil {
-			row.OverheadMs = new(sumOverheadMs(latest.GetTimings()))
+	if latest := history.latestRelease; latest != nil {
+		durationMs := sumDurationMs(latest.GetTimings())
+		row.ChargedCount, row.ModelTimeUnixMs = latest.GetChargedCount(), latest.GetOpenTimeUnixMs()+int64(durationMs)
+		if latest.GetTimings() != nil {
+			row.DurationMs, row.OverheadMs = &durationMs, new(sumOverheadMs(latest.GetTimings()))
 		}
 	}
 	return row
@@ -126,14 +168,16 @@ func getStage(study *pomonav1.Study) string {
 	}
 }
 
-// refusalRow is an attempt that ended without a model.
+// refusalRow counts a study's retained attempts that ended without a model, in one state and for one reason.
 type refusalRow struct {
+	Study  string `json:"study"`
+	State  string `json:"state"`
+	Reason string `json:"reason"`
+	Count  int    `json:"count"`
+	// These are of the latest of those attempts.
 	TimeUnixMs int64  `json:"time_unix_ms"`
-	Study      string `json:"study"`
 	Round      uint64 `json:"round"`
 	Attempt    uint32 `json:"attempt"`
-	State      string `json:"state"`
-	Reason     string `json:"reason"`
 	Detail     string `json:"detail,omitempty"`
 }
 
@@ -141,14 +185,30 @@ type refusalRow struct {
 func listRefusals(histories []*history) []refusalRow {
 	rows := []refusalRow{}
 	for _, history := range histories {
-		for _, outcome := range history.outcomes {
-			if id := outcome.GetAttempt(); outcome.GetState() != stateReleased {
-				rows = append(rows, refusalRow{outcome.GetOpenTimeUnixMs(), id.GetStudy(), id.GetRound(), id.GetAttempt(), health.FormatEnum(outcome.GetState(), "OUTCOME_STATE_"), outcome.GetReason(), outcome.GetDetail()})
-			}
-		}
+		rows = append(rows, history.groupRefusals()...)
 	}
 	slices.SortStableFunc(rows, func(a, b refusalRow) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
-	return rows[:min(len(rows), maxRefusalCount)]
+	return rows
+}
+
+func (history *history) groupRefusals() (rows []refusalRow) {
+	for _, outcome := range slices.Backward(history.outcomes) {
+		if outcome.GetState() == stateReleased {
+			continue
+		}
+		id, reason := outcome.GetAttempt(), outcome.GetReason()
+		state := health.FormatEnum(outcome.GetState(), "OUTCOME_STATE_")
+		index := slices.IndexFunc(rows, func(row refusalRow) bool { return row.State == state && row.Reason == reason })
+		if index >= 0 {
+			rows[index].Count++
+			continue
+		}
+		rows = append(rows, refusalRow{
+			Study: id.GetStudy(), State: state, Reason: reason, Count: 1, TimeUnixMs: outcome.GetOpenTimeUnixMs(),
+			Round: id.GetRound(), Attempt: id.GetAttempt(), Detail: outcome.GetDetail(),
+		})
+	}
+	return rows
 }
 
 // overhead describes the retained rounds that have timings.
@@ -188,6 +248,11 @@ func sumOverheadMs(timings *pomonav1.StageTimings) (totalMs uint32) {
 		totalMs += stage.getMs(timings)
 	}
 	return totalMs
+}
+
+// sumDurationMs returns the time from an attempt's opening until its model was computed.
+func sumDurationMs(timings *pomonav1.StageTimings) uint32 {
+	return sumOverheadMs(timings) + timings.GetJoinMs() + timings.GetUploadMs()
 }
 
 func computeOverhead(histories []*history) *overhead {

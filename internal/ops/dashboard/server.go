@@ -4,8 +4,9 @@
 //
 //	server.go     the listener and its guards
 //	collector.go  one snapshot of everything on the page
-//	history.go    recent attempts: refusals and overhead
-//	allowance.go  the histogram and the forecast
+//	history.go    recent attempts: progress, refusals and overhead
+//	allowance.go  the histogram and the counts of patients
+//	forecast.go   the time until patients are exhausted
 //	assets/       the page, which needs no build step
 package dashboard
 

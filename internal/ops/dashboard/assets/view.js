@@ -1,6 +1,6 @@
 // Elements, charts and number formats. A string is only ever appended as a text node.
 
-const chart = { width: 640, height: 150, left: 58, right: 620, top: 12, bottom: 124 };
+const chart = { height: 150, left: 58, rightMargin: 20, top: 12, bottom: 124 };
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -14,13 +14,18 @@ export const createText = (className, text) => createElement("span", { class: cl
 export const createBadge = (className, text) => createText(`badge ${className}`, text);
 export const createNotice = (text) => createElement("p", { class: "empty" }, text);
 
-// Each column is [heading, function from a row to the cell's content, optional class].
-export function createTable(rows, columns) {
-  const createRow = (tag, getContent) => createElement("tr", {}, ...columns.map((column) => createElement(tag, { class: column[2] ?? "" }, ...[getContent(column)].flat())));
+// Each column is [heading, function from a row to the cell's content, optional class]. A narrow screen shows each
+// cell under its data-label.
+export function createTable(rows, columns, createHeading = createPlainHeading) {
+  const createCell = (row, [heading, getContent, className = ""]) =>
+    createElement("td", { class: className, "data-label": heading }, ...[getContent(row)].flat());
+  const createRow = (row) => createElement("tr", {}, ...columns.map((column) => createCell(row, column)));
   return createElement("table", {},
-    createElement("thead", {}, createRow("th", (column) => column[0])),
-    createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column[1](row)))));
+    createElement("thead", {}, createElement("tr", {}, ...columns.map(createHeading))),
+    createElement("tbody", {}, ...rows.map(createRow)));
 }
+
+const createPlainHeading = ([heading, , className = ""]) => createElement("th", { class: className }, heading);
 
 const countFormat = new Intl.NumberFormat("en");
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -42,24 +47,26 @@ export function formatDuration(seconds) {
 }
 
 // createChart draws the axes. drawMarks gets the functions from a fraction of the width to x, and from a value to y.
-function createChart(description, maxValue, formatValue, xLabels, drawMarks) {
+function createChart(width, description, maxValue, formatValue, xLabels, drawMarks) {
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(maxValue, 2)));
   const topValue = [2, 4, 6, 8, 10].map((factor) => factor * magnitude).find((value) => value >= maxValue);
-  const getX = (fraction) => chart.left + fraction * (chart.right - chart.left);
+  const getX = (fraction) => chart.left + fraction * (width - chart.rightMargin - chart.left);
   const getY = (value) => chart.bottom - value / topValue * (chart.bottom - chart.top);
   const getAnchor = (index) => index === 0 ? "start" : index === xLabels.length - 1 ? "end" : "middle";
-  return createShape("svg", { viewBox: `0 0 ${chart.width} ${chart.height}`, role: "img", "aria-label": description },
+  return createShape("svg", { viewBox: `0 0 ${width} ${chart.height}`, role: "img", "aria-label": description },
     ...[0, topValue / 2, topValue].flatMap((value) => [
-      createShape("line", { x1: chart.left, x2: chart.right, y1: getY(value), y2: getY(value) }),
+      createShape("line", { x1: chart.left, x2: getX(1), y1: getY(value), y2: getY(value) }),
       createShape("text", { x: chart.left - 8, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value))]),
     ...xLabels.map((label, index) => createShape("text", { x: getX(index / (xLabels.length - 1)), y: chart.bottom + 17, "text-anchor": getAnchor(index) }, label)),
     ...drawMarks(getX, getY));
 }
 
-export function createOverheadChart(points) {
+export function createOverheadChart(points, width) {
   const startMs = points[0].time_unix_ms, spanMs = Math.max(points.at(-1).time_unix_ms - startMs, 1);
-  const xLabels = [0, 0.25, 0.5, 0.75, 1].map((fraction) => formatTime(startMs + fraction * spanMs));
-  return createChart("Overhead over time", Math.max(...points.map((point) => point.p99_ms)), formatMs, xLabels, (getX, getY) =>
+  const fractions = width < 560 ? [0, 0.5, 1] : [0, 0.25, 0.5, 0.75, 1];
+  const xLabels = fractions.map((fraction) => formatTime(startMs + fraction * spanMs));
+  const maxMs = Math.max(...points.map((point) => point.p99_ms));
+  return createChart(width, "Overhead over time", maxMs, formatMs, xLabels, (getX, getY) =>
     [["p99_ms", "active"], ["median_ms", "good"]].flatMap(([key, className]) => {
       const coordinates = points.map((point) => [getX((point.time_unix_ms - startMs) / spanMs), getY(point[key])]);
       const [cx, cy] = coordinates.at(-1);
@@ -68,13 +75,14 @@ export function createOverheadChart(points) {
 }
 
 // createHistogram draws two bins in each bar.
-export function createHistogram(binCounts) {
+export function createHistogram(binCounts, width) {
   const counts = Array.from({ length: binCounts.length / 2 }, (_, index) => binCounts[2 * index] + binCounts[2 * index + 1]);
   const barPercent = 100 / counts.length;
-  return createChart("Patients by remaining allowance", Math.max(...counts), formatCompact, ["0% left", "25%", "50%", "75%", "100% left"], (getX, getY) =>
+  const maxCount = Math.max(...counts), xLabels = ["0% left", "25%", "50%", "75%", "100%"];
+  return createChart(width, "Patients by remaining allowance", maxCount, formatCompact, xLabels, (getX, getY) =>
     counts.map((count, index) => {
       const height = count && Math.max(chart.bottom - getY(count), 1.5);
-      return createShape("rect", { class: index === 0 ? "warning" : "good", x: getX(index / counts.length), width: getX(1 / counts.length) - getX(0) - 2, y: chart.bottom - height, height },
+      return createShape("rect", { class: index * barPercent < 10 ? "warning" : "good", x: getX(index / counts.length), width: getX(1 / counts.length) - getX(0) - 2, y: chart.bottom - height, height },
         createShape("title", {}, `${formatCount(count)} patients have ${index * barPercent}% to ${(index + 1) * barPercent}% left`));
     }));
 }

@@ -1,0 +1,124 @@
+package dashboard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+)
+
+// maxCohortScanCount bounds the cohorts that one scan counts. Each costs a shard one pass over that cohort.
+const maxCohortScanCount = 50
+
+var forecastPercents = []uint64{10, 50, 90}
+
+// forecastRow is the time until Percent of the patients who have not withdrawn are exhausted.
+type forecastRow struct {
+	Percent uint64 `json:"percent"`
+	// AverageSeconds spreads the policy's charges evenly over its patients who can still be charged.
+	AverageSeconds float64 `json:"average_seconds"`
+	// EarliestSeconds puts every patient in every round.
+	EarliestSeconds float64 `json:"earliest_seconds"`
+}
+
+// cohortScan divides a study's latest cohort among the policies, which its outcomes do not.
+type cohortScan struct {
+	time time.Time
+	// sharesByPolicy sum to 1. The map is nil until a scan has found a settled round.
+	sharesByPolicy map[uint32]float64
+}
+
+// updateCohorts scans the cohorts of the running studies, least recently scanned first, within stepTimeout.
+func (collector *collector) updateCohorts(ctx context.Context, shards []uint32, histories []*history) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	running := slices.DeleteFunc(slices.Clone(histories), func(history *history) bool {
+		return !history.isRunning() || history.latestRelease == nil
+	})
+	slices.SortStableFunc(running, func(a, b *history) int { return a.cohort.time.Compare(b.cohort.time) })
+	for _, history := range running[:min(len(running), maxCohortScanCount)] {
+		totalsByPolicy, errs := collector.sumHistograms(ctx, shards, nil, history.study.GetName())
+		if len(errs) > 0 {
+			return
+		}
+		var cohortSize uint64
+		for _, total := range totalsByPolicy {
+			cohortSize += total.PatientCount
+		}
+		if history.cohort.time = time.Now(); cohortSize > 0 {
+			history.cohort.sharesByPolicy = map[uint32]float64{}
+			for policyID, total := range totalsByPolicy {
+				history.cohort.sharesByPolicy[policyID] = float64(total.PatientCount) / float64(cohortSize)
+			}
+		}
+	}
+}
+
+// getShare returns 1 for a cohort that is not scanned yet, which can only make a forecast early.
+func (cohort *cohortScan) getShare(policyID uint32) float64 {
+	if cohort.sharesByPolicy == nil {
+		return 1
+	}
+	return cohort.sharesByPolicy[policyID]
+}
+
+// getRoundInterval returns the study's period. Without one, it returns the median time between its retained
+// rounds, which a pause does not lengthen, or else the duration of its only round.
+func (history *history) getRoundInterval() time.Duration {
+	if period := history.spec.GetPeriod().AsDuration(); period > 0 {
+		return period
+	}
+	released := history.listReleased()
+	var intervalsMs []int64
+	for index := 1; index < len(released); index++ {
+		intervalsMs = append(intervalsMs, released[index].GetOpenTimeUnixMs()-released[index-1].GetOpenTimeUnixMs())
+	}
+	if len(intervalsMs) == 0 {
+		return time.Duration(sumDurationMs(history.latestRelease.GetTimings())) * time.Millisecond
+	}
+	slices.Sort(intervalsMs)
+	return time.Duration(intervalsMs[(len(intervalsMs)-1)/2]) * time.Millisecond
+}
+
+// computeForecast supposes that every running study repeats its latest round.
+func computeForecast(
+	histories []*history, policy *pomonav1.Policy, total *policyAllowance, thresholdUnits uint64,
+) []forecastRow {
+	rows := []forecastRow{}
+	eligibleCount := float64(total.PatientCount - total.WithdrawnCount - total.ExhaustedCount)
+	if eligibleCount == 0 {
+		return rows
+	}
+	// Both rates are in units a second for one patient.
+	var averageRate, maxRate float64
+	for _, history := range histories {
+		costUnits, interval := history.latestRelease.GetCostUnits(), history.getRoundInterval()
+		if !history.isCharging(policy) || int(policy.GetId()) >= len(costUnits) || interval <= 0 {
+			continue
+		}
+		rate := float64(costUnits[policy.GetId()]) / interval.Seconds()
+		chargedCount := float64(history.latestRelease.GetChargedCount()) * history.cohort.getShare(policy.GetId())
+		maxRate += rate
+		averageRate += rate * min(1, chargedCount/eligibleCount)
+	}
+	if averageRate == 0 {
+		return rows
+	}
+	for _, percent := range forecastPercents {
+		remainingUnits := total.findRemainingFraction(percent) * float64(policy.GetCapacityUnits())
+		spendableUnits := max(0, remainingUnits-float64(thresholdUnits))
+		rows = append(rows, forecastRow{percent, spendableUnits / averageRate, spendableUnits / maxRate})
+	}
+	return rows
+}
+
+// findRemainingFraction returns the lower edge of the bin that holds a percentile, so that no forecast is late.
+func (total *policyAllowance) findRemainingFraction(percent uint64) float64 {
+	bin, patientCount := 0, sumCounts(total.Histogram[:])
+	for count := total.Histogram[0]; 100*count < percent*patientCount; count += total.Histogram[bin] {
+		bin++
+	}
+	return float64(bin) / budget.HistogramBinCount
+}

@@ -49,6 +49,9 @@ func runWithFixture(t *testing.T, handler http.HandlerFunc, test func(*testing.T
 		server := &Server{Draining: draining, IdleTimeout: time.Hour, WriteTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
 		fixture := &fixture{startDraining: startDraining}
 		fixture.transport = &Transport{FailureTimeout: testFailureTimeout, IdleTimeout: time.Minute, MaxResponseBytes: 1 << 20, Dial: func(string) (net.Conn, error) {
+			if fixture.isSilent.Load() {
+				return nil, errors.New("a silent server completes no handshake")
+			}
 			fixture.dialCount.Add(1)
 			clientSide, serverSide := net.Pipe()
 			go server.ServeConn(t.Context(), silenceableConn{serverSide, &fixture.isSilent}, handler)

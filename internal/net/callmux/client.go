@@ -10,7 +10,12 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/pomona-consortium/pomona/internal/net/liveness"
 )
+
+// maxTrustedSilence is how long after its last frame a connection is used without a probe.
+const maxTrustedSilence = time.Second
 
 var errIdle = errors.New("connection was idle")
 
@@ -19,8 +24,12 @@ var errIdle = errors.New("connection was idle")
 type Transport struct {
 	// Dial must bound its own duration. The calls that arrive meanwhile share its result.
 	Dial func(address string) (net.Conn, error)
+	// CountReads is optional. It returns a number that changes whenever bytes arrive on a connection from Dial,
+	// so that a frame that arrives slowly does not count as silence.
+	CountReads func(net.Conn) uint64
 	// FailureTimeout is how long a server may be silent while a call awaits it. It is pinged after a
-	// third of that. A connection without calls sends no pings, and is closed after IdleTimeout.
+	// third of that. A connection without calls sends no pings, and is closed after IdleTimeout. If the
+	// network drops it meanwhile, its next calls fail after a [liveness.ProbeDelay], and it is replaced.
 	FailureTimeout, IdleTimeout time.Duration
 	MaxResponseBytes            int
 
@@ -29,7 +38,9 @@ type Transport struct {
 }
 
 type clientConn struct {
-	transport *Transport
+	transport  *Transport
+	address    string
+	probeDelay liveness.ProbeDelay
 	// dialed is closed once writer.conn or err is set.
 	dialed chan struct{}
 	writer frameWriter
@@ -46,6 +57,10 @@ type clientConn struct {
 	silenceStart time.Time
 	// isAnswerDue means that no frame has arrived since the last call began.
 	isAnswerDue bool
+	// readCount is the result of CountReads at the last run of checkLiveness.
+	readCount uint64
+	// probeTimer runs probeServer. It is set from the first call after maxTrustedSilence until the next frame.
+	probeTimer *time.Timer
 }
 
 type livenessState int
@@ -115,6 +130,9 @@ func (transport *Transport) startCall(ctx context.Context, address string) (*cli
 		case <-ctx.Done():
 			continue
 		}
+		if conn.scheduleProbe() {
+			conn.writer.queuePing()
+		}
 		if callID, call, err := conn.addCall(); !errors.Is(err, errIdle) {
 			return conn, callID, call, err
 		}
@@ -132,9 +150,15 @@ func (transport *Transport) getConn(address string) *clientConn {
 	if transport.connsByAddress == nil {
 		transport.connsByAddress = map[string]*clientConn{}
 	}
-	conn := &clientConn{transport: transport, dialed: make(chan struct{}), callsByID: map[uint64]*pendingCall{}}
+	return transport.addConnLocked(address, transport.Dial)
+}
+
+func (transport *Transport) addConnLocked(address string, dial func(string) (net.Conn, error)) *clientConn {
+	conn := &clientConn{
+		transport: transport, address: address, dialed: make(chan struct{}), callsByID: map[uint64]*pendingCall{},
+	}
 	transport.connsByAddress[address] = conn
-	go conn.runConnection(address)
+	go conn.runConnection(dial)
 	return conn
 }
 
@@ -155,6 +179,57 @@ func (conn *clientConn) hasFailed() bool {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	return conn.err != nil
+}
+
+// scheduleProbe reports whether it has set probeTimer. The caller must then send a ping.
+func (conn *clientConn) scheduleProbe() bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.err != nil || conn.probeTimer != nil || time.Since(conn.silenceStart) < maxTrustedSilence {
+		return false
+	}
+	conn.probeTimer = time.AfterFunc(conn.probeDelay.GetDelay(), conn.probeServer)
+	return true
+}
+
+// probeServer replaces the connection if the server completes a new handshake before any byte arrives on it.
+func (conn *clientConn) probeServer() {
+	transport := conn.transport
+	conn.mutex.Lock()
+	probeTimer, readCount := conn.probeTimer, conn.countReads()
+	conn.mutex.Unlock()
+	if probeTimer == nil {
+		return
+	}
+	socket, err := transport.Dial(conn.address)
+	if err != nil {
+		return
+	}
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.probeTimer != probeTimer || conn.countReads() != readCount {
+		go socket.Close()
+		return
+	}
+	conn.failLocked(liveness.ErrConnectionDropped)
+	transport.addConnLocked(conn.address, func(string) (net.Conn, error) { return socket, nil })
+}
+
+func (conn *clientConn) countReads() uint64 {
+	if conn.transport.CountReads == nil {
+		return 0
+	}
+	return conn.transport.CountReads(conn.writer.conn)
+}
+
+// stopProbeLocked follows a frame or a failure.
+func (conn *clientConn) stopProbeLocked() {
+	if conn.probeTimer != nil {
+		conn.probeDelay.RecordAnswer(!conn.probeTimer.Stop())
+		conn.probeTimer = nil
+	}
 }
 
 func (conn *clientConn) addCall() (callID uint64, call *pendingCall, err error) {
@@ -183,8 +258,8 @@ func (conn *clientConn) cancelCall(callID uint64) {
 }
 
 // runConnection dials, and then reads until the connection fails.
-func (conn *clientConn) runConnection(address string) {
-	socket, err := conn.transport.Dial(address)
+func (conn *clientConn) runConnection(dial func(string) (net.Conn, error)) {
+	socket, err := dial(conn.address)
 	conn.mutex.Lock()
 	if err == nil {
 		defer socket.Close()
@@ -208,7 +283,7 @@ func (conn *clientConn) runConnection(address string) {
 			err = conn.handleFrameLocked(received)
 		}
 		if err != nil {
-			conn.failLocked(fmt.Errorf("connection to %s: %w", address, err))
+			conn.failLocked(fmt.Errorf("connection to %s: %w", conn.address, err))
 		}
 		conn.mutex.Unlock()
 	}
@@ -216,6 +291,7 @@ func (conn *clientConn) runConnection(address string) {
 
 func (conn *clientConn) handleFrameLocked(received frame) error {
 	conn.silenceStart, conn.isAnswerDue = time.Now(), false
+	conn.stopProbeLocked()
 	if conn.liveness == statePinged {
 		conn.liveness = stateWatching
 		conn.timer.Reset(conn.transport.FailureTimeout / 3)
@@ -267,8 +343,14 @@ func (conn *clientConn) checkLiveness() {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	transport, silence := conn.transport, time.Since(conn.silenceStart)
+	previousReadCount := conn.readCount
+	conn.readCount = conn.countReads()
 	switch {
 	case conn.err != nil:
+	case conn.liveness == statePinged && conn.readCount != previousReadCount:
+		// The pong is behind a frame that is still arriving.
+		conn.silenceStart = time.Now()
+		conn.timer.Reset(transport.FailureTimeout)
 	case conn.liveness == statePinged && silence >= transport.FailureTimeout:
 		conn.failLocked(fmt.Errorf("server has been silent for %s", silence.Round(time.Millisecond)))
 	case conn.liveness == statePinged:
@@ -298,6 +380,7 @@ func (conn *clientConn) failLocked(err error) {
 		close(call.done)
 	}
 	clear(conn.callsByID)
+	conn.stopProbeLocked()
 	if conn.writer.conn != nil {
 		conn.timer.Stop()
 		// Closing a TLS connection can block, so the reader does it.

@@ -100,23 +100,12 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // writeFrame sends a frame whose payload is the concatenated parts. A write that fails or exceeds the
 // timeout closes the connection, so the reader reports it.
 func (writer *frameWriter) writeFrame(kind frameKind, callID uint64, parts ...[]byte) {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
 	writer.waiterCount.Add(1)
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if writer.unsent == nil {
-		writer.unsent = bufferPool.Get().(*[]byte)
-	}
-	unsent := binary.LittleEndian.AppendUint32(*writer.unsent, uint32(length))
-	unsent = binary.LittleEndian.AppendUint64(append(unsent, byte(kind)), callID)
-	for _, part := range parts {
-		unsent = append(unsent, part...)
-	}
+	writer.appendFrameLocked(kind, callID, parts...)
+	unsent := *writer.unsent
 	if writer.waiterCount.Add(-1) > 0 && len(unsent) < MaxRequestBytes {
-		*writer.unsent = unsent
 		return
 	}
 	// SetWriteDeadline fails only on a closed connection, and so does the write.
@@ -127,6 +116,29 @@ func (writer *frameWriter) writeFrame(kind frameKind, callID uint64, parts ...[]
 	*writer.unsent = unsent[:0]
 	bufferPool.Put(writer.unsent)
 	writer.unsent = nil
+}
+
+// queuePing adds a ping to the next write. The caller must then call writeFrame.
+func (writer *frameWriter) queuePing() {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.appendFrameLocked(kindPing, 0)
+}
+
+func (writer *frameWriter) appendFrameLocked(kind frameKind, callID uint64, parts ...[]byte) {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if writer.unsent == nil {
+		writer.unsent = bufferPool.Get().(*[]byte)
+	}
+	unsent := binary.LittleEndian.AppendUint32(*writer.unsent, uint32(length))
+	unsent = binary.LittleEndian.AppendUint64(append(unsent, byte(kind)), callID)
+	for _, part := range parts {
+		unsent = append(unsent, part...)
+	}
+	*writer.unsent = unsent
 }
 
 func appendString(encoded []byte, value string) []byte {

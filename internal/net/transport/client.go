@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -84,6 +85,7 @@ func (dialer *Dialer) NewControlClient(expected Peer, overrides ...ControlOption
 		Dial: func(address string) (net.Conn, error) {
 			return dialer.dialProtocol(context.Background(), address, expected, callmux.Protocol, options.failureTimeout)
 		},
+		CountReads:       func(conn net.Conn) uint64 { return conn.(*tls.Conn).NetConn().(*peerConn).readCount.Load() },
 		FailureTimeout:   options.failureTimeout,
 		IdleTimeout:      clientIdleTimeout,
 		MaxResponseBytes: MaxMessageBytes + 1024,
@@ -111,8 +113,10 @@ func (transport controlTransport) CloseIdleConnections() {
 }
 
 // NewVectorClient returns an HTTP/1.1 client for large bodies, with one connection for each
-// concurrent request, dialed one at a time. It sends no pings, so every request needs a deadline. It has
-// finished with a request's body by the time it returns. Call CloseIdleConnections when done.
+// concurrent request, dialed one at a time. A request fails once its server has been silent for 4 s. A slow
+// link or handler does not trigger that, so requests need their own deadlines. They must be idempotent, because
+// one is sent again if the network has dropped its idle connection. The client has finished with a request's
+// body by the time it returns. Call CloseIdleConnections when done.
 func (dialer *Dialer) NewVectorClient(expected Peer) *http.Client {
 	return newHTTPClient(&vectorTransport{dialer: dialer, expected: expected})
 }

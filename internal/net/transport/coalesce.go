@@ -123,6 +123,9 @@ func (conn *peerConn) Read(buffer []byte) (byteCount int, err error) {
 		byteCount, err = conn.Conn.Read(buffer[:min(len(buffer), int(cursor.remainingBytes))])
 		cursor.remainingBytes -= uint16(byteCount)
 	}
+	if byteCount > 0 {
+		conn.readCount.Add(1)
+	}
 	if *cursor == (recordCursor{recordHeaderSize, 0}) {
 		cursor.headerByteCount = 0
 	}

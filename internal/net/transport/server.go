@@ -68,11 +68,13 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		return nil, err
 	}
 	logger := cmp.Or(options.Logger, slog.Default())
+	maxBodyBytes := cmp.Or(options.MaxBodyBytes, MaxMessageBytes+1024)
+	handler := newAuthorizer(options.Permissions, options.Hospital, maxBodyBytes, options.Handler)
 	server := &Server{
 		listener:        tlsListener{listener, options.Identity},
 		shutdownTimeout: cmp.Or(options.ShutdownTimeout, defaultShutdownTimeout),
 		httpServer: &http.Server{
-			Handler:           newAuthorizer(options.Permissions, options.Hospital, cmp.Or(options.MaxBodyBytes, MaxMessageBytes+1024), options.Handler),
+			Handler:           heartbeatHandler{handler},
 			ReadHeaderTimeout: handshakeTimeout,
 			ReadTimeout:       requestTimeout,
 			WriteTimeout:      requestTimeout,
@@ -164,5 +166,6 @@ func (listener tlsListener) Accept() (net.Conn, error) {
 		return conn.verifyPeer(listener.local.ManifestStore, state)
 	})
 	tlsConfig.GetConfigForClient = conn.recordVersion
-	return tls.Server(conn, tlsConfig), nil
+	conn.session = tls.Server(conn, tlsConfig)
+	return conn.session, nil
 }

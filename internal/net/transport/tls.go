@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -36,6 +37,10 @@ type peerConn struct {
 	version uint32
 	pending recordBuffer
 	cursor  recordCursor
+	// readCount counts the reads that returned bytes, and so shows progress within a TLS record.
+	readCount atomic.Uint64
+	// session is the TLS connection above this one. Only a server sets it.
+	session *tls.Conn
 
 	mutex       sync.Mutex // guards the fields below
 	expiryTimer *time.Timer

@@ -7,11 +7,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/pomona-consortium/pomona/internal/net/liveness"
 )
 
 const (
@@ -25,8 +29,8 @@ const (
 
 // vectorTransport is an HTTP/1.1 client that writes the request and reads the response on the caller's
 // goroutine. http.Transport hands both to goroutines of the connection, which costs wake-ups and
-// moves the body to another CPU's cache. Here an idle connection has no goroutine and no buffer. In
-// return, a response is noticed only once the server has read the request or closed the connection.
+// moves the body to another CPU's cache. Here an idle connection has no goroutine and no buffer. Only
+// a request that is slow to send gets a second goroutine, from its watchdog.
 type vectorTransport struct {
 	dialer   *Dialer
 	expected Peer
@@ -40,47 +44,82 @@ type vectorTransport struct {
 }
 
 // connQueue is where requests to one address wait for an idle connection, or for their turn to dial.
-type connQueue struct{ dialSlots, connsReleased chan struct{} }
+type connQueue struct {
+	dialSlots, connsReleased chan struct{}
+	// generation increases when a connection has gone silent. Those that were idle then are not reused.
+	generation atomic.Uint64
+	probeDelay liveness.ProbeDelay
+	// lacksHeartbeats means that the latest response came from a server of version 1.
+	lacksHeartbeats atomic.Bool
+}
 
 func (transport *vectorTransport) getQueue(address string) *connQueue {
 	queue, found := transport.queues.Load(address)
 	if !found {
-		queue, _ = transport.queues.LoadOrStore(address, &connQueue{make(chan struct{}, maxDialCount), make(chan struct{}, maxIdleVectorConnections)})
+		queue, _ = transport.queues.LoadOrStore(address, &connQueue{
+			dialSlots: make(chan struct{}, maxDialCount), connsReleased: make(chan struct{}, maxIdleVectorConnections),
+		})
 	}
 	return queue.(*connQueue)
 }
 
 type vectorConn struct {
 	*tls.Conn
-	socket    *peerConn
-	address   string
+	socket  *peerConn
+	address string
+	queue   *connQueue
+	// generation is the queue's when the connection was dialed, or last became idle.
+	generation uint64
+	// idleTimer is nil until the connection has been idle.
 	idleTimer *time.Timer
 }
 
 // closeSocket never blocks, unlike tls.Conn.Close, whose alert can wait behind an unsent body.
 func (conn *vectorConn) closeSocket() { _ = conn.socket.Close() }
 
-func (transport *vectorTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (transport *vectorTransport) RoundTrip(original *http.Request) (*http.Response, error) {
+	request := *original
+	request.Header = http.Header{heartbeatHeader: heartbeatHeaderValue}
+	maps.Copy(request.Header, original.Header)
+	isRepeatable := request.Body == nil || request.Body == http.NoBody || request.GetBody != nil
+	response, err := transport.sendRequest(&request, isRepeatable)
+	if !errors.Is(err, liveness.ErrConnectionDropped) {
+		return response, err
+	}
+	if request.GetBody != nil {
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+	return transport.sendRequest(&request, false)
+}
+
+// sendRequest can fail with liveness.ErrConnectionDropped only if mayProbe is set.
+func (transport *vectorTransport) sendRequest(request *http.Request, mayProbe bool) (*http.Response, error) {
 	ctx := request.Context()
 	conn, err := transport.acquireConn(ctx, request.URL.Host)
 	if err != nil {
 		closeRequestBody(request)
 		return nil, err
 	}
-	exchange := &vectorExchange{transport: transport, conn: conn, ctx: ctx, stopWatching: context.AfterFunc(ctx, conn.closeSocket)}
+	exchange := &vectorExchange{transport: transport, conn: conn, request: request}
+	exchange.stopWatching = context.AfterFunc(ctx, conn.closeSocket)
+	exchange.startWatchdog(mayProbe && conn.idleTimer != nil)
 	writeErr := writeRequest(conn.Conn, request)
 	if writeErr != nil {
 		// This fails only on a closed connection, and so does the read.
 		_ = conn.SetReadDeadline(time.Now().Add(earlyResponseTimeout))
 	}
-	response, err := exchange.readResponse(request)
+	response, err := exchange.awaitResponse()
 	if err != nil {
-		exchange.releaseConn(false)
-		return nil, cmp.Or(ctx.Err(), writeErr, err)
+		return nil, cmp.Or(ctx.Err(), exchange.releaseConn(false), writeErr, err)
 	}
-	exchange.isKeepAlive = writeErr == nil && !request.Close && !response.Close && response.StatusCode >= http.StatusOK
+	conn.queue.lacksHeartbeats.Store(response.Header[heartbeatHeader] == nil)
+	exchange.isKeepAlive = writeErr == nil && !exchange.watchdog.isWriteInterrupted &&
+		!request.Close && !response.Close && response.StatusCode >= http.StatusOK
 	if response.Body == http.NoBody {
-		exchange.releaseConn(true)
+		// The response is complete, so a failure of the connection no longer matters.
+		_ = exchange.releaseConn(true)
 	} else {
 		exchange.body, response.Body = response.Body, exchange
 	}
@@ -94,7 +133,7 @@ func (transport *vectorTransport) acquireConn(ctx context.Context, address strin
 	queue := transport.getQueue(address)
 	for {
 		if conn := transport.removeIdleConn(func(idle *vectorConn) bool { return idle.address == address }); conn != nil {
-			if isSocketIdle(conn.socket.Conn) {
+			if conn.generation == queue.generation.Load() && isSocketIdle(conn.socket.Conn) {
 				return conn, nil
 			}
 			conn.closeSocket()
@@ -117,8 +156,11 @@ func (transport *vectorTransport) dialConn(ctx context.Context, address string) 
 	if err != nil {
 		return nil, err
 	}
-	tlsConn := dialed.(*tls.Conn)
-	return &vectorConn{Conn: tlsConn, socket: tlsConn.NetConn().(*peerConn), address: address}, nil
+	tlsConn, queue := dialed.(*tls.Conn), transport.getQueue(address)
+	return &vectorConn{
+		Conn: tlsConn, socket: tlsConn.NetConn().(*peerConn),
+		address: address, queue: queue, generation: queue.generation.Load(),
+	}, nil
 }
 
 // removeIdleConn returns the matching connection that was used last, or nil.
@@ -142,9 +184,10 @@ func (transport *vectorTransport) addIdleConn(conn *vectorConn) {
 		conn.closeSocket()
 		return
 	}
+	conn.generation = conn.queue.generation.Load()
 	transport.idleConns = append(transport.idleConns, conn)
 	select {
-	case transport.getQueue(conn.address).connsReleased <- struct{}{}:
+	case conn.queue.connsReleased <- struct{}{}:
 	default:
 	}
 	if conn.idleTimer != nil {
@@ -175,8 +218,9 @@ var responseReaderPool = sync.Pool{New: func() any { return bufio.NewReader(nil)
 type vectorExchange struct {
 	transport *vectorTransport
 	conn      *vectorConn
-	ctx       context.Context
-	// stopWatching keeps the end of ctx from closing conn.
+	request   *http.Request
+	watchdog  watchdog
+	// stopWatching keeps the end of the request's context from closing conn.
 	stopWatching func() bool
 	isKeepAlive  bool
 
@@ -188,24 +232,46 @@ type vectorExchange struct {
 	err error
 }
 
-func (exchange *vectorExchange) readResponse(request *http.Request) (*http.Response, error) {
-	exchange.source = io.LimitedReader{R: exchange.conn, N: maxHeaderBytes}
+// awaitResponse returns the final response, once the request has been written.
+func (exchange *vectorExchange) awaitResponse() (*http.Response, error) {
+	watchdog := &exchange.watchdog
+	watchdog.setPhase(phaseAwaitingHeader)
+	var result responseResult
+	if watchdog.earlyResult == nil {
+		result = exchange.readResponse()
+	} else {
+		result = <-watchdog.earlyResult
+	}
+	watchdog.isCallerBusy.Store(true)
+	watchdog.setPhase(phaseReadingBody)
+	return result.response, result.err
+}
+
+// readResponse skips heartbeats.
+func (exchange *vectorExchange) readResponse() responseResult {
 	exchange.reader = responseReaderPool.Get().(*bufio.Reader)
 	exchange.reader.Reset(&exchange.source)
-	response, err := http.ReadResponse(exchange.reader, request)
-	exchange.source.N = math.MaxInt64
-	return response, err
+	for {
+		exchange.source = io.LimitedReader{R: exchange.conn, N: maxHeaderBytes}
+		response, err := http.ReadResponse(exchange.reader, exchange.request) //nolint:bodyclose // A heartbeat has none.
+		if err != nil || response.StatusCode != http.StatusProcessing {
+			exchange.source.N = math.MaxInt64
+			return responseResult{response, err}
+		}
+	}
 }
 
 func (exchange *vectorExchange) Read(buffer []byte) (byteCount int, err error) {
 	if exchange.err != nil {
 		return 0, exchange.err
 	}
-	if byteCount, exchange.err = exchange.body.Read(buffer); errors.Is(exchange.err, io.EOF) {
-		exchange.releaseConn(true)
+	exchange.watchdog.isCallerBusy.Store(false)
+	byteCount, exchange.err = exchange.body.Read(buffer)
+	exchange.watchdog.isCallerBusy.Store(true)
+	if errors.Is(exchange.err, io.EOF) {
+		_ = exchange.releaseConn(true)
 	} else if exchange.err != nil {
-		exchange.err = cmp.Or(exchange.ctx.Err(), exchange.err)
-		exchange.releaseConn(false)
+		exchange.err = cmp.Or(exchange.request.Context().Err(), exchange.releaseConn(false), exchange.err)
 	}
 	return byteCount, exchange.err
 }
@@ -213,19 +279,23 @@ func (exchange *vectorExchange) Read(buffer []byte) (byteCount int, err error) {
 func (exchange *vectorExchange) Close() error {
 	if exchange.err == nil {
 		exchange.err = http.ErrBodyReadAfterClose
-		exchange.releaseConn(false)
+		_ = exchange.releaseConn(false)
 	}
 	return nil
 }
 
-func (exchange *vectorExchange) releaseConn(isResponseComplete bool) {
-	if exchange.stopWatching() && isResponseComplete && exchange.isKeepAlive && exchange.reader.Buffered() == 0 {
+// releaseConn returns why the watchdog has closed the connection, or nil.
+func (exchange *vectorExchange) releaseConn(isResponseComplete bool) error {
+	watchdogErr := exchange.stopWatchdog()
+	isIntact := exchange.stopWatching() && watchdogErr == nil
+	if isIntact && isResponseComplete && exchange.isKeepAlive && exchange.reader.Buffered() == 0 {
 		exchange.transport.addIdleConn(exchange.conn)
 	} else {
 		exchange.conn.closeSocket()
 	}
 	exchange.reader.Reset(nil)
 	responseReaderPool.Put(exchange.reader)
+	return watchdogErr
 }
 
 func closeRequestBody(request *http.Request) {

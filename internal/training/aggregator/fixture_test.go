@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -42,6 +43,8 @@ type testCluster struct {
 	*localcluster.Cluster
 	admin  *ledgerclient.Client
 	policy *pomonav1.Policy
+	// owner creates the studies. The default is admin.
+	owner *ledgerclient.Client
 }
 
 func startCluster(t *testing.T) *testCluster {
@@ -143,7 +146,7 @@ func (cluster *testCluster) createStudy(t *testing.T, name string, hospitalIndex
 	if modify != nil {
 		modify(spec)
 	}
-	created := requireValue(cluster.admin.CreateStudy(t.Context(), &pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
+	created := requireValue(cmp.Or(cluster.owner, cluster.admin).CreateStudy(t.Context(), &pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
 	study := &testStudy{t: t, cluster: cluster, spec: requireValue(studyspec.Parse(created.GetStudy().GetSpec()))(t)}
 	for index, hospitalIndex := range hospitalIndexes {
 		client := newTestClient(study, hospitalIndex, index)

@@ -19,13 +19,14 @@ const (
 )
 
 var resultsByReason = map[string]string{
-	reasonSlotMissed:      "slot_missed",
-	reasonRosterRefused:   "roster_refused",
-	reasonNoTrusteeQuorum: "no_trustee_quorum",
-	reasonNoAdmission:     "no_admission",
-	reasonCohortTooLarge:  "cohort_too_large",
-	reasonTooManyDropouts: "too_many_dropouts",
-	reasonInterrupted:     "interrupted",
+	reasonSlotMissed:        "slot_missed",
+	reasonRosterRefused:     "roster_refused",
+	reasonAwaitingApprovals: "roster_refused",
+	reasonNoTrusteeQuorum:   "no_trustee_quorum",
+	reasonNoAdmission:       "no_admission",
+	reasonCohortTooLarge:    "cohort_too_large",
+	reasonTooManyDropouts:   "too_many_dropouts",
+	reasonInterrupted:       "interrupted",
 }
 
 var (

@@ -237,7 +237,7 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 		checkError(t, err, apierror.Stale, expectedReason)
 		checkAborted(study, announced, expectedReason)
 	}
-	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonRosterRefused)
+	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonAwaitingApprovals)
 	checkJoinsRefused(cluster.createStudy(t, "large-cohort", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 }), reasonCohortTooLarge)
 	// One round at this noise costs more than the whole allowance.
 	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonNoAdmission)

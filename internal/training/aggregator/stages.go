@@ -29,6 +29,8 @@ const (
 	reasonCohortTooLarge  = "the cohort exceeds max_cohort_size"
 	reasonTooManyDropouts = "too many clients dropped out"
 	reasonInterrupted     = "the attempt was interrupted"
+
+	reasonAwaitingApprovals = reasonRosterRefused + "; the study waits for hospitals to approve it and start training"
 )
 
 // refusal is an error that has one of the reasons above. Its cause may hold counts and names.
@@ -130,7 +132,7 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 	}
 	roster, err := secagg.NewRoster(entries)
 	if err != nil {
-		return nil, refusal{reasonRosterRefused, err}
+		return nil, runner.refuseRoster(attempt, joined, err)
 	}
 	members := make([]*member, len(joined))
 	for _, member := range joined {
@@ -151,8 +153,9 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 		TrusteeNonces: trusteeNonces,
 	}, roster)
 	if err != nil {
-		return nil, refusal{reasonRosterRefused, err}
+		return nil, runner.refuseRoster(attempt, joined, err)
 	}
+	runner.rosterCounts = countMembersByHospital(members)
 	attempt.log.logStage("join", "client_count", len(members), "trustee_count", len(round.GetContext().ListTrustees()))
 	return &admission{roster: roster, members: members, round: round, allUploaded: make(chan struct{})}, nil
 }
@@ -205,7 +208,7 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 		if hasTrainingTime {
 			runner.backoff.recordAbort(attempt.plan.slot)
 		}
-		return nil, refusal{reasonTooManyDropouts, err}
+		return nil, admission.refuseSurvivors(err)
 	}
 	attempt.log.logStage("upload", "honest_survivor_count", closed.HonestSurvivorCount)
 	return closed, nil
@@ -292,7 +295,7 @@ func (runner *studyRunner) abortAttempt(ctx context.Context, attempt *attempt, c
 }
 
 // formatDetail bounds an error's text, which the ledger keeps for good.
-func formatDetail(err error) string { return fmt.Sprintf("%.500s", err) }
+func formatDetail(err error) string { return fmt.Sprintf("%.4000s", err) }
 
 // waitUntil returns when event is closed or deadline passes, or with an error when ctx ends.
 func waitUntil(ctx context.Context, event <-chan struct{}, deadline time.Time) error {

@@ -45,6 +45,8 @@ type studyRunner struct {
 	excludedClients map[identity.Principal]bool
 	retryDelay      time.Duration
 	backoff         *slotBackoff
+	// rosterCounts has each hospital's number of clients in the last accepted roster.
+	rosterCounts map[string]int
 	// committedLog belongs to the latest attempt that this runner committed.
 	committedLog *stageLog
 }

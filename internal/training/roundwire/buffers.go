@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,6 +23,8 @@ const (
 // one, TCP flow control holds its sender back.
 type BufferPool struct {
 	availableBytes *semaphore.Weighted
+	// waiterCount counts the uploads that wait for availableBytes.
+	waiterCount atomic.Int64
 	// freeBuffers[k] holds *[]uint32 of capacity 2^k, so that studies of similar sizes share them.
 	freeBuffers [bits.UintSize]sync.Pool
 }
@@ -37,6 +40,8 @@ func getSizeClass(wordCount int) int { return bits.Len(uint(wordCount - 1)) }
 func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]uint32, error) {
 	sizeClass := getSizeClass(wordCount)
 	if !pool.availableBytes.TryAcquire(WordSize << sizeClass) {
+		pool.waiterCount.Add(1)
+		defer pool.waiterCount.Add(-1)
 		ctx, cancel := context.WithTimeout(ctx, bufferWaitTimeout)
 		defer cancel()
 		if pool.availableBytes.Acquire(ctx, WordSize<<sizeClass) != nil {

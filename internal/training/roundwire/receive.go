@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,10 +23,15 @@ const (
 	// MaxRelayHeaderBytes bounds the header of a relay's upload. It holds the sealed shares of about
 	// 4,000 clients with 32 neighbors and seven trustees.
 	MaxRelayHeaderBytes = 16 << 20
-	// A sender must deliver progressBytes in every progressTimeout, which bounds how long one that
-	// has stalled keeps its buffer.
+	// A sender must deliver some bytes in every progressTimeout, which bounds how long one that has stalled
+	// keeps its buffer. While other uploads wait for a buffer, it must deliver progressBytes.
 	progressBytes   = 64 << 10
 	progressTimeout = 3 * time.Second
+	// minRenewalInterval spares a fast upload all but its first change of the read deadline.
+	minRenewalInterval = 50 * time.Millisecond
+	// A receiver must accept responsePartBytes in every responsePartTimeout, or it loses its connection.
+	responsePartBytes   = 256 << 10
+	responsePartTimeout = 2 * time.Minute
 )
 
 // UploadTarget is the sum that an authorized upload goes to.
@@ -43,7 +49,7 @@ type UploadAuthorizer func(sender identity.Principal, header *pomonav1.UploadHea
 
 // ServeUpload handles a request for UploadPattern that a transport.Server has authenticated.
 func ServeUpload(writer http.ResponseWriter, request *http.Request, buffers *BufferPool, authorizeUpload UploadAuthorizer) {
-	body := &uploadBody{body: request.Body, controller: http.NewResponseController(writer)}
+	body := &uploadBody{body: request.Body, controller: http.NewResponseController(writer), buffers: buffers}
 	response, err := receiveUpload(request, body, buffers, authorizeUpload)
 	var encoded []byte
 	if err == nil {
@@ -106,15 +112,22 @@ func receiveUpload(request *http.Request, body *uploadBody, buffers *BufferPool,
 func WriteBody(writer http.ResponseWriter, body []byte) {
 	writer.Header().Set("Content-Type", ContentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	// A failed write means that the client is gone.
-	_, _ = writer.Write(body)
+	controller := http.NewResponseController(writer)
+	for part := range slices.Chunk(body, responsePartBytes) {
+		// Either call fails only if the client is gone.
+		_ = controller.SetWriteDeadline(time.Now().Add(responsePartTimeout))
+		_, _ = writer.Write(part)
+	}
 }
 
 // uploadBody reads a request's body, and fails if the sender stops making progress.
 type uploadBody struct {
 	body       io.Reader
 	controller *http.ResponseController
-	// bytesUntilRenewal is the progress that earns the next read deadline.
+	buffers    *BufferPool
+	// renewalTime is when the read deadline was set, or zero while there is none.
+	renewalTime time.Time
+	// bytesUntilRenewal is the progress that earns the next read deadline while buffers is contended.
 	bytesUntilRenewal int
 	// err is the last read's error.
 	err error
@@ -124,10 +137,11 @@ func (body *uploadBody) Read(buffer []byte) (byteCount int, err error) {
 	if body.err != nil {
 		return 0, body.err
 	}
-	if body.bytesUntilRenewal <= 0 {
-		body.bytesUntilRenewal = progressBytes
+	hasProgressed := body.bytesUntilRenewal <= 0 || body.buffers.waiterCount.Load() == 0
+	if hasProgressed && time.Since(body.renewalTime) >= minRenewalInterval {
+		body.bytesUntilRenewal, body.renewalTime = progressBytes, time.Now()
 		// This fails only on a closed connection, and so does the read.
-		_ = body.controller.SetReadDeadline(time.Now().Add(progressTimeout))
+		_ = body.controller.SetReadDeadline(body.renewalTime.Add(progressTimeout + minRenewalInterval))
 	}
 	byteCount, body.err = body.body.Read(buffer)
 	body.bytesUntilRenewal -= byteCount
@@ -136,7 +150,7 @@ func (body *uploadBody) Read(buffer []byte) (byteCount int, err error) {
 
 // suspendDeadline keeps the time until the next read from counting against the sender.
 func (body *uploadBody) suspendDeadline() {
-	body.bytesUntilRenewal = 0
+	body.bytesUntilRenewal, body.renewalTime = 0, time.Time{}
 	_ = body.controller.SetReadDeadline(time.Time{})
 }
 

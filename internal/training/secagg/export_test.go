@@ -29,7 +29,7 @@ func (client *Client) AddPublicPairSecrets(neighbors []KeyID) {
 
 // CloseUnchecked is Close without the checks on the survivors.
 func (round *Round) CloseUnchecked() *ClosedRound {
-	return round.buildClosedRound(round.fixSurvivors(), 0)
+	return round.buildClosedRound(round.FixSurvivors(), 0)
 }
 
 // EditContext changes the context before any assignment is taken.

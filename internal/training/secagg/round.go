@@ -177,7 +177,7 @@ type ClosedRound struct {
 // Close refuses all further uploads and fixes the survivors. It fails with
 // ErrUnsafeSurvivors if the trustees would refuse them; the attempt must then abort.
 func (round *Round) Close() (*ClosedRound, error) {
-	survived := round.fixSurvivors()
+	survived := round.FixSurvivors()
 	honestCount, err := checkSurvivors(round.roster, round.neighbors, survived, round.context.Parameters.MinHonestSurvivors)
 	if err != nil {
 		return nil, err
@@ -185,7 +185,8 @@ func (round *Round) Close() (*ClosedRound, error) {
 	return round.buildClosedRound(survived, honestCount), nil
 }
 
-func (round *Round) fixSurvivors() (survived []bool) {
+// FixSurvivors refuses all further uploads, and returns for each client whether its vector is in the sum.
+func (round *Round) FixSurvivors() (survived []bool) {
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
 	round.isClosed = true

@@ -46,6 +46,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }}, or its CA's, expires within 14 days"}
 
+      - alert: PomonaOverloaded
+        expr: sum by (instance, method, resource) (increase(pomona_admission_refusals_total[3m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps shedding {{ $labels.method }}; the bottleneck is {{ $labels.resource }}"}
+
       - alert: PomonaNoAggregator
         expr: max by (group) (pomona_aggregator_leases) == 0
         for: 1m

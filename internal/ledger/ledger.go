@@ -5,6 +5,7 @@
 //
 //	callerversion refuses ledger nodes and aggregators of too low a version
 //	service      authorizes, validates and redacts each public call
+//	admission    decides which calls start while the node is overloaded
 //	coordinator  runs the operations that span groups
 //	policycache  keeps the policies, so that no round waits for the catalog
 //	manifestexchange publishes manifests, and passes them between the nodes
@@ -35,6 +36,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
@@ -50,6 +52,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -125,6 +128,9 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
 	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
+	controller := admission.NewController()
+	monitoring.Register(ctx, controller)
+	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Dialer:     dialer,
@@ -132,6 +138,7 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 		Layout:     getLayout(configuration.Ledger),
 		Placements: placements,
 		Callers:    callers,
+		Admission:  controller,
 		Logger:     logger,
 	})
 	policies := policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
@@ -141,7 +148,8 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
 	mux := http.NewServeMux()
-	mux.Handle(service.NewHandler(backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests))
+	mux.Handle(service.NewHandler(
+		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests}, transport.NewHandlerOptions())
 	mux.Handle(router.PeerPathPrefix+peerPath, http.StripPrefix(router.PeerPathPrefix, peerHandler))
 	mux.Handle(replication.PeerPath, host)

@@ -245,6 +245,79 @@ func (x *Error) GetResource() Resource {
 	return Resource_RESOURCE_UNSPECIFIED
 }
 
+// ShedWork is one kind of work that a server has refused within the last minute
+// because of overload.
+type ShedWork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The refused method. Each refusal of "OpenAttempt" is one shed round.
+	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// The hospital or other principal that called, or the study of a round.
+	Tenant   string   `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Resource Resource `protobuf:"varint,3,opt,name=resource,proto3,enum=pomona.v1.Resource" json:"resource,omitempty"`
+	// Counted since the last minute without such a refusal.
+	RefusalCount  uint64 `protobuf:"varint,4,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShedWork) Reset() {
+	*x = ShedWork{}
+	mi := &file_pomona_v1_error_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShedWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShedWork) ProtoMessage() {}
+
+func (x *ShedWork) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_error_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShedWork.ProtoReflect.Descriptor instead.
+func (*ShedWork) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_error_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShedWork) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *ShedWork) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ShedWork) GetResource() Resource {
+	if x != nil {
+		return x.Resource
+	}
+	return Resource_RESOURCE_UNSPECIFIED
+}
+
+func (x *ShedWork) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
 var File_pomona_v1_error_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_error_proto_rawDesc = "" +
@@ -254,7 +327,12 @@ const file_pomona_v1_error_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.pomona.v1.ErrorReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12/\n" +
-	"\bresource\x18\x04 \x01(\x0e2\x13.pomona.v1.ResourceR\bresource*\x88\x01\n" +
+	"\bresource\x18\x04 \x01(\x0e2\x13.pomona.v1.ResourceR\bresource\"\x90\x01\n" +
+	"\bShedWork\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12/\n" +
+	"\bresource\x18\x03 \x01(\x0e2\x13.pomona.v1.ResourceR\bresource\x12#\n" +
+	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount*\x88\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
@@ -289,20 +367,22 @@ func file_pomona_v1_error_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pomona_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_pomona_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_pomona_v1_error_proto_goTypes = []any{
 	(Resource)(0),    // 0: pomona.v1.Resource
 	(ErrorReason)(0), // 1: pomona.v1.ErrorReason
 	(*Error)(nil),    // 2: pomona.v1.Error
+	(*ShedWork)(nil), // 3: pomona.v1.ShedWork
 }
 var file_pomona_v1_error_proto_depIdxs = []int32{
 	1, // 0: pomona.v1.Error.reason:type_name -> pomona.v1.ErrorReason
 	0, // 1: pomona.v1.Error.resource:type_name -> pomona.v1.Resource
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: pomona.v1.ShedWork.resource:type_name -> pomona.v1.Resource
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_error_proto_init() }
@@ -316,7 +396,7 @@ func file_pomona_v1_error_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_error_proto_rawDesc), len(file_pomona_v1_error_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

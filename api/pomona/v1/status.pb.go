@@ -393,6 +393,8 @@ type NodeStatus struct {
 	Zone      string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Reachable bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	State     NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
+	// The most frequent first.
+	ShedWork []*ShedWork `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	// The version of the node's binary. Zero means 1 if the node is reachable.
 	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -462,6 +464,13 @@ func (x *NodeStatus) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *NodeStatus) GetShedWork() []*ShedWork {
+	if x != nil {
+		return x.ShedWork
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetVersion() uint32 {
@@ -695,7 +704,7 @@ var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
+	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
 	"\x10GetLayoutRequest\"\x8f\x01\n" +
 	"\x11GetLayoutResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -717,14 +726,15 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xae\x01\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xe0\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x12\x18\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x120\n" +
+	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\"\x92\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
@@ -779,6 +789,7 @@ var file_pomona_v1_status_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),     // 8: pomona.v1.ReplicaStatus
 	(*AggregatorStatus)(nil),  // 9: pomona.v1.AggregatorStatus
 	(NodeState)(0),            // 10: pomona.v1.NodeState
+	(*ShedWork)(nil),          // 11: pomona.v1.ShedWork
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
 	6,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
@@ -786,13 +797,14 @@ var file_pomona_v1_status_proto_depIdxs = []int32{
 	5,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
 	9,  // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
 	10, // 4: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	0,  // 5: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	8,  // 6: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 5: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
+	0,  // 6: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	8,  // 7: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -800,6 +812,7 @@ func file_pomona_v1_status_proto_init() {
 	if File_pomona_v1_status_proto != nil {
 		return
 	}
+	file_pomona_v1_error_proto_init()
 	file_pomona_v1_health_proto_init()
 	file_pomona_v1_node_proto_init()
 	type x struct{}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"flag"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -107,13 +106,13 @@ func TestOverloadIsRefusedWithRetryableError(t *testing.T) {
 				return
 			}
 			defer response.Body.Close()
-			if text, _ := io.ReadAll(response.Body); bytes.Contains(text, []byte("resource_exhausted")) && bytes.Contains(text, fmt.Append(nil, limitBytes)) {
+			if text, _ := io.ReadAll(response.Body); bytes.Contains(text, []byte("resource_exhausted")) && bytes.Contains(text, []byte("retry after")) {
 				refusedCount.Add(1)
 			}
 		})
 	}
-	testutil.WaitUntil(t, "the calls beyond the limit are refused, and the others have sent their bytes", func() bool {
-		return refusedCount.Load() >= callCount-limitBytes/callBytes && stalledCount.Load() >= limitBytes/callBytes-1
+	testutil.WaitUntil(t, "all calls but one are refused, and that one has sent its bytes", func() bool {
+		return refusedCount.Load() >= callCount-1 && stalledCount.Load() >= 1
 	})
 	peakBytes := node.GetUsage().PeakMemoryBytes
 	t.Logf("%d of %d calls were refused, and peak memory is %d MiB", refusedCount.Load(), callCount, peakBytes>>20)

@@ -21,6 +21,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -39,6 +40,7 @@ type Options struct {
 	Layout     sharding.Layout
 	Placements *placementcache.Cache
 	Callers    *callerversion.Gate
+	Admission  *admission.Controller
 	Logger     *slog.Logger
 }
 

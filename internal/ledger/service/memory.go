@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"path"
 	"sync/atomic"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
@@ -26,6 +29,7 @@ const (
 // hold too many bytes. Refusing instead of queueing bounds the waiting calls too.
 type memoryLimiter struct {
 	next                 http.Handler
+	admission            *admission.Controller
 	roundPool, otherPool memoryPool
 }
 
@@ -37,13 +41,19 @@ type memoryPool struct {
 // memoryAccount is one call's share of a pool.
 type memoryAccount struct {
 	pool      *memoryPool
+	isRefused atomic.Bool
 	usedBytes atomic.Int64
 }
 
 type memoryAccountKey struct{}
 
-func newMemoryLimiter(next http.Handler, roundLimitBytes, otherLimitBytes int64) *memoryLimiter {
-	return &memoryLimiter{next: next, roundPool: memoryPool{limitBytes: roundLimitBytes}, otherPool: memoryPool{limitBytes: otherLimitBytes}}
+func newMemoryLimiter(
+	next http.Handler, controller *admission.Controller, roundLimitBytes, otherLimitBytes int64,
+) *memoryLimiter {
+	return &memoryLimiter{
+		next: next, admission: controller,
+		roundPool: memoryPool{limitBytes: roundLimitBytes}, otherPool: memoryPool{limitBytes: otherLimitBytes},
+	}
 }
 
 func (limiter *memoryLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -56,7 +66,13 @@ func (limiter *memoryLimiter) ServeHTTP(writer http.ResponseWriter, request *htt
 	if hasRole(request.Context(), aggregator, trustee) {
 		account.pool = &limiter.roundPool
 	}
-	defer func() { account.pool.usedBytes.Add(-account.usedBytes.Load()) }()
+	defer func() {
+		account.pool.usedBytes.Add(-account.usedBytes.Load())
+		if account.isRefused.Load() {
+			method, tenant := path.Base(request.URL.Path), getTenant(request.Context())
+			limiter.admission.RecordRefusal(method, tenant, pomonav1.Resource_RESOURCE_MEMORY)
+		}
+	}()
 	if err := account.acquireBytes(callOverheadBytes + max(request.ContentLength, 0)); err != nil {
 		transport.WriteError(writer, request, err)
 		return
@@ -72,7 +88,8 @@ func (account *memoryAccount) acquireBytes(byteCount int64) error {
 	pool := account.pool
 	if usedBytes := pool.usedBytes.Add(byteCount); usedBytes > pool.limitBytes {
 		pool.usedBytes.Add(-byteCount)
-		return apierror.New(apierror.Overloaded, "the node's calls in progress would hold %d bytes, expected at most %d", usedBytes, pool.limitBytes)
+		return apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_MEMORY, admission.RetryDelay,
+			"the node's calls in progress would hold %d bytes, expected at most %d", usedBytes, pool.limitBytes))
 	}
 	account.usedBytes.Add(byteCount)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
 )
@@ -23,7 +24,7 @@ func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {
 			duringCall = nil
 			run()
 		}
-	}), limitBytes, limitBytes)
+	}), admission.NewController(), limitBytes, limitBytes)
 	checkStatus := func(principal, procedure string, body io.Reader, expectedCode int) {
 		t.Helper()
 		recorder := httptest.NewRecorder()

@@ -99,7 +99,7 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 	for shard := range uint32(service.layout.ShardCount) {
 		open.Shards = append(open.Shards, shard)
 	}
-	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: open}})
+	result, err := service.openOrShedAttempt(ctx, study, open)
 	study.redactModel(ctx, result.OpenedAttempt.GetModel())
 	return result.OpenedAttempt, err
 }

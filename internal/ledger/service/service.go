@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
@@ -41,6 +43,7 @@ type Service struct {
 	members     *membership.Manager
 	manifests   *manifestexchange.Exchange
 	coordinator *coordinator.Coordinator
+	admission   *admission.Controller
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
 	// hasSaltKey is indexed by decision group, and is true once the group is known to have its key.
@@ -52,15 +55,21 @@ type Service struct {
 
 // NewHandler returns the service and its path. The server must enforce
 // [GetPermissions]. Background work ends with ctx.
-func NewHandler(ctx context.Context, nodeIdentity *identity.Identity, dialer *transport.Dialer, router *router.Router, policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange) (string, http.Handler) {
+func NewHandler(
+	ctx context.Context, nodeIdentity *identity.Identity, dialer *transport.Dialer, router *router.Router,
+	policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange,
+	controller *admission.Controller,
+) (string, http.Handler) {
 	service := &Service{identity: nodeIdentity, router: router, layout: router.GetLayout(), policies: policies, members: members, manifests: manifests, coordinator: coordinator.New(ctx, router)}
 	service.aggregatorClient = dialer.NewControlClient(transport.Peer{Role: aggregator})
 	context.AfterFunc(ctx, service.aggregatorClient.CloseIdleConnections)
-	path, handler := pomonav1connect.NewLedgerServiceHandler(service, transport.NewHandlerOptions(), connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)))
-	return path, newMemoryLimiter(handler, roundMemoryBytes, otherMemoryBytes)
+	service.admission = controller
+	servicePath, handler := pomonav1connect.NewLedgerServiceHandler(service, transport.NewHandlerOptions(), connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)))
+	limiter := newMemoryLimiter(handler, service.admission, roundMemoryBytes, otherMemoryBytes)
+	return servicePath, service.admitBeforeReading(limiter)
 }
 
-// interceptCall bounds a call's time, and names the leader that would have saved a hop.
+// interceptCall bounds a call's time, admits it, and names the leader that would have saved a hop.
 func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if err := checkKnownFields(ctx, request.Any()); err != nil {
@@ -68,7 +77,11 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		response, err := next(ctx, request)
+		var response connect.AnyResponse
+		cost, err := service.admitDecodedCall(ctx, path.Base(request.Spec().Procedure), request.Any())
+		if err == nil {
+			response, err = next(ctx, request)
+		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			return nil, apierror.New(apierror.Unavailable, "%s did not finish in time", request.Spec().Procedure)
 		}
@@ -79,6 +92,7 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 			}
 			return nil, err
 		}
+		service.recordRoundCost(request.Any(), cost)
 		if leader, found := service.router.FindLeader(group); found {
 			ledgerclient.Hint{Layout: service.layout, LeaderAddress: leader.Address}.WriteHeader(response.Header())
 		}

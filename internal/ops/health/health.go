@@ -114,6 +114,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 	}
 	for _, node := range status.GetNodes() {
 		report.Nodes = append(report.Nodes, Node{node.GetId(), node.GetAddress(), node.GetZone(), node.GetReachable(), FormatEnum(node.GetState(), "NODE_STATE_"), replicaCounts[node.GetId()], leaderCounts[node.GetId()]})
+		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
 		if !node.GetReachable() && replicaCounts[node.GetId()] > 0 {
 			report.addWarning("Ledger node %d at %s is unreachable: start it, or see 'pomona node replace'.",
 				node.GetId(), node.GetAddress())

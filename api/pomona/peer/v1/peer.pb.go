@@ -354,6 +354,7 @@ type ListReplicasResponse struct {
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The other servers that have called the node recently.
 	Callers       []*v1.ServerVersion `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
+	ShedWork      []*v1.ShedWork      `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *ListReplicasResponse) GetVersion() uint32 {
 func (x *ListReplicasResponse) GetCallers() []*v1.ServerVersion {
 	if x != nil {
 		return x.Callers
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetShedWork() []*v1.ShedWork {
+	if x != nil {
+		return x.ShedWork
 	}
 	return nil
 }
@@ -885,14 +893,15 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\"\x15\n" +
-	"\x13ListReplicasRequest\"\xec\x01\n" +
+	"\x13ListReplicasRequest\"\x9e\x02\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x03 \x01(\rR\x12decisionGroupCount\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
-	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\"V\n" +
+	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
+	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\"V\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\"H\n" +
@@ -964,9 +973,10 @@ var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(*ExchangeManifestResponse)(nil), // 15: pomona.peer.v1.ExchangeManifestResponse
 	(*v1.Error)(nil),                 // 16: pomona.v1.Error
 	(*v1.ServerVersion)(nil),         // 17: pomona.v1.ServerVersion
-	(*v1.ReplicaStatus)(nil),         // 18: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 19: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 20: pomona.state.v1.Placement
+	(*v1.ShedWork)(nil),              // 18: pomona.v1.ShedWork
+	(*v1.ReplicaStatus)(nil),         // 19: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 20: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 21: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: pomona.peer.v1.ExecuteCallsRequest.calls:type_name -> pomona.peer.v1.Call
@@ -975,28 +985,29 @@ var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	16, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
 	7,  // 4: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
 	17, // 5: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
-	18, // 6: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	19, // 7: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	19, // 8: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	20, // 9: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	19, // 10: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 11: pomona.peer.v1.PeerService.ExecuteCalls:input_type -> pomona.peer.v1.ExecuteCallsRequest
-	5,  // 12: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	8,  // 13: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	14, // 14: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	10, // 15: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	12, // 16: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 17: pomona.peer.v1.PeerService.ExecuteCalls:output_type -> pomona.peer.v1.ExecuteCallsResponse
-	6,  // 18: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	9,  // 19: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	15, // 20: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	11, // 21: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	13, // 22: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 6: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
+	19, // 7: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	20, // 8: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	20, // 9: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	21, // 10: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	20, // 11: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 12: pomona.peer.v1.PeerService.ExecuteCalls:input_type -> pomona.peer.v1.ExecuteCallsRequest
+	5,  // 13: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	8,  // 14: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	14, // 15: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	10, // 16: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	12, // 17: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 18: pomona.peer.v1.PeerService.ExecuteCalls:output_type -> pomona.peer.v1.ExecuteCallsResponse
+	6,  // 19: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	9,  // 20: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	15, // 21: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	11, // 22: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	13, // 23: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }

@@ -1,0 +1,172 @@
+// Package admission decides which calls a ledger node starts, so that it finishes as much work under any
+// overload as it does at its capacity.
+//
+// It knows no capacity in advance. It measures how long work waits for each resource (backlog.go), and moves a
+// limit on the cost of the calls in progress until those delays meet their targets. Calls beyond the limit wait
+// in fair queues (pool.go), where they use no resource, and are refused if that takes long. A round that has
+// opened is never refused; when its calls wait, new rounds are shed (rounds.go). journal/overload.md has the
+// measurements and the alternatives.
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// Priority is a kind of work. Leases, the clock, settlement and Raft's own messages have none, because they
+// never pass admission.
+type Priority int
+
+// The priorities, from the lowest.
+const (
+	// PriorityBulk is for enrollment, downloads and scans.
+	PriorityBulk Priority = iota
+	// PriorityNew is for new transactions, and for small reads.
+	PriorityNew
+	// PriorityFinishing is for calls that end a reservation.
+	PriorityFinishing
+	// PriorityRound is for the calls that carry the data of an open round.
+	PriorityRound
+)
+
+// Request describes one call.
+type Request struct {
+	// Method names the call in the status and the metrics.
+	Method string
+	// Tenant is the hospital or other principal whose share the call uses.
+	Tenant   string
+	Priority Priority
+	// Cost is the call's work, in multiples of the smallest call's. Only its ratio to other costs matters.
+	Cost float64
+	// UnreadBytes is the length of the call's body, if that has not been read.
+	UnreadBytes int64
+}
+
+const (
+	// UpdateInterval is the time between two calls of [Controller.UpdateLimit].
+	UpdateInterval = 100 * time.Millisecond
+
+	// maxSmallCost separates the small pool from the large one.
+	maxSmallCost = minCostLimit / 2
+
+	// maxQueueDelay bounds the wait of a call below PriorityFinishing.
+	maxQueueDelay = time.Second
+	// responseMargin lets a refusal reach its caller before the deadline does.
+	responseMargin = 100 * time.Millisecond
+	// RetryDelay is the retry delay of a refused call.
+	RetryDelay = 250 * time.Millisecond
+)
+
+// Controller admits the calls of one node. It is safe for concurrent use.
+//
+// Small calls, large calls and rounds have a pool each, so that a call of a second never delays one of a
+// millisecond, and no other work delays a round.
+type Controller struct {
+	mutex                           sync.Mutex // guards the fields below, and all tickets
+	smallPool, largePool, roundPool pool
+	// bottleneck is the resource that last exceeded its target.
+	bottleneck pomonav1.Resource
+	backlog    Backlog
+	rounds     roundGate
+	refusals   refusalLog
+}
+
+// NewController returns a controller whose limits stay fixed until [Controller.UpdateLimit] is called.
+func NewController() *Controller {
+	return newControllerForCores(runtime.GOMAXPROCS(0))
+}
+
+func newControllerForCores(coreCount int) *Controller {
+	return &Controller{
+		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
+		largePool:  newPool(newCostLimit(coreCount, 1), 1),
+		roundPool:  newPool(newCostLimit(coreCount, 4), 2),
+		bottleneck: pomonav1.Resource_RESOURCE_CPU,
+	}
+}
+
+// AdmitCall waits until request may start. The caller must call finishCall once, when it has sent its response.
+// The error is a refusal, or that of ctx.
+func (controller *Controller) AdmitCall(ctx context.Context, request Request) (finishCall func(), err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	pool, ticket := controller.selectPool(request), &ticket{Request: request, arrivalTime: time.Now()}
+	finishCall = func() {
+		controller.mutex.Lock()
+		defer controller.mutex.Unlock()
+		pool.finishTicket(ticket)
+	}
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	if !pool.addTicket(ticket) {
+		return nil, controller.refuseCall(request)
+	}
+	if !ticket.isStarted() {
+		controller.mutex.Unlock()
+		waitForStart(ctx, ticket)
+		controller.mutex.Lock()
+	}
+	if ticket.isStarted() {
+		return finishCall, nil
+	}
+	pool.removeTicket(ticket)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return nil, controller.refuseCall(request)
+}
+
+// waitForStart lets a call that ends a reservation or belongs to a round wait until its deadline. Any other
+// keeps half of its time, because a call that starts later could expire after it has used its resources.
+func waitForStart(ctx context.Context, ticket *ticket) {
+	timeout := maxQueueDelay
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ticket.Priority >= PriorityFinishing {
+		timeout = time.Until(deadline) - responseMargin
+	} else if hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	select {
+	case <-ticket.started:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+func (controller *Controller) selectPool(request Request) *pool {
+	switch {
+	case request.Priority == PriorityRound:
+		return &controller.roundPool
+	case request.Cost > maxSmallCost:
+		return &controller.largePool
+	default:
+		return &controller.smallPool
+	}
+}
+
+// refuseCall records and returns a refusal. The caller holds the mutex.
+func (controller *Controller) refuseCall(request Request) error {
+	controller.refusals.addRefusal(refusalKey{request.Method, request.Tenant, controller.bottleneck})
+	return apierror.FromDetail(apierror.NewOverloadDetail(controller.bottleneck, RetryDelay,
+		"the ledger node is overloaded, and the calls of %s exceed their share", request.Tenant))
+}
+
+// UpdateLimit adapts the limits to a new measurement.
+func (controller *Controller) UpdateLimit(backlog Backlog) {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	controller.backlog = backlog
+	resource, pressure := backlog.findBottleneck()
+	if pressure > 1 {
+		controller.bottleneck = resource
+	}
+	for _, pool := range []*pool{&controller.smallPool, &controller.largePool, &controller.roundPool} {
+		pool.updateLimit(pressure)
+	}
+	controller.rounds.updateRate(controller.roundPool.getLongestWait(), controller.roundPool.finishedCost)
+}

@@ -1,0 +1,130 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/replication"
+)
+
+// The targets are delays that callers can afford, and so hold for any hardware and data path.
+var (
+	// targetSchedulingDelay applies to each of the few dozen goroutine wake-ups of a transaction.
+	targetSchedulingDelay = 4 * time.Millisecond
+	// targetLogDelay is far below a lease's 5 s and a reservation's 3 s wait for a shard.
+	targetLogDelay = 500 * time.Millisecond
+)
+
+// Backlog is how long work currently waits on one node.
+type Backlog struct {
+	// SchedulingDelay is the mean time for which a runnable goroutine waits for a core.
+	SchedulingDelay time.Duration
+	// CommitDelay and ApplyDelay are the longest that an entry has been uncommitted, and committed but not
+	// applied, in the groups that the node leads.
+	CommitDelay, ApplyDelay time.Duration
+	// SyncDelay is the duration of a sync of the node's own disk.
+	SyncDelay time.Duration
+}
+
+// findBottleneck returns the resource whose delay is highest in relation to its target, and that ratio.
+func (backlog Backlog) findBottleneck() (resource pomonav1.Resource, pressure float64) {
+	cpuPressure := backlog.SchedulingDelay.Seconds() / targetSchedulingDelay.Seconds()
+	logPressure := (backlog.CommitDelay + backlog.ApplyDelay).Seconds() / targetLogDelay.Seconds()
+	switch {
+	case cpuPressure >= logPressure:
+		return pomonav1.Resource_RESOURCE_CPU, cpuPressure
+	case backlog.ApplyDelay > backlog.CommitDelay:
+		return pomonav1.Resource_RESOURCE_APPLY, logPressure
+	case 8*backlog.SyncDelay >= backlog.CommitDelay:
+		// An entry waits for several syncs in sequence: those in progress, the leader's and a follower's.
+		return pomonav1.Resource_RESOURCE_DISK, logPressure
+	default:
+		return pomonav1.Resource_RESOURCE_NETWORK, logPressure
+	}
+}
+
+// ReplicaHost is the part of a [replication.Host] that shows its backlog.
+type ReplicaHost interface {
+	ListStatuses() []replication.Status
+	GetSyncLatency() time.Duration
+}
+
+// FollowBacklog measures the backlog of host and of this process, and updates the limit, until ctx ends.
+func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHost) {
+	var scheduler schedulerMeter
+	var logs logMeter
+	for transport.Sleep(ctx, UpdateInterval) == nil {
+		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency()}
+		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(host.ListStatuses(), time.Now())
+		controller.UpdateLimit(backlog)
+	}
+}
+
+// schedulerMeter reads the Go runtime's histogram of scheduling latencies, which includes the time for which
+// the operating system runs other processes.
+type schedulerMeter struct {
+	sampleCount, totalSeconds float64
+	recentDelays              [3]time.Duration
+}
+
+// measureDelay returns the median of the last three intervals' means, so that a single pause has no effect.
+func (meter *schedulerMeter) measureDelay() time.Duration {
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(samples)
+	histogram := samples[0].Value.Float64Histogram()
+	var sampleCount, totalSeconds float64
+	for index, count := range histogram.Counts {
+		if lowerBound := histogram.Buckets[index]; !math.IsInf(lowerBound, 0) {
+			sampleCount, totalSeconds = sampleCount+float64(count), totalSeconds+float64(count)*lowerBound
+		}
+	}
+	meanSeconds := (totalSeconds - meter.totalSeconds) / max(sampleCount-meter.sampleCount, 1)
+	meter.sampleCount, meter.totalSeconds = sampleCount, totalSeconds
+	delays := [...]time.Duration{time.Duration(meanSeconds * 1e9), meter.recentDelays[0], meter.recentDelays[1]}
+	meter.recentDelays = delays
+	slices.Sort(delays[:])
+	return delays[1]
+}
+
+// logMeter derives the age of the oldest pending entries from successive samples of each log's indexes.
+type logMeter struct{ lagsByGroup map[uint32]logLag }
+
+type logLag struct{ commit, apply indexLag }
+
+// indexLag holds the samples of a leading index that a trailing index has not reached, oldest first.
+type indexLag []indexSample
+
+type indexSample struct {
+	index      uint64
+	sampleTime time.Time
+}
+
+func (meter *logMeter) measureDelays(statuses []replication.Status, now time.Time) (commit, apply time.Duration) {
+	lagsByGroup := map[uint32]logLag{}
+	for _, status := range statuses {
+		if status.IsLeader {
+			lag := meter.lagsByGroup[status.GroupID]
+			commit = max(commit, lag.commit.measureDelay(status.LastIndex, status.CommitIndex, now))
+			apply = max(apply, lag.apply.measureDelay(status.CommitIndex, status.AppliedIndex, now))
+			lagsByGroup[status.GroupID] = lag
+		}
+	}
+	meter.lagsByGroup = lagsByGroup
+	return commit, apply
+}
+
+func (lag *indexLag) measureDelay(leadingIndex, trailingIndex uint64, now time.Time) time.Duration {
+	if len(*lag) == 0 || (*lag)[len(*lag)-1].index < leadingIndex {
+		*lag = append(*lag, indexSample{leadingIndex, now})
+	}
+	*lag = slices.DeleteFunc(*lag, func(sample indexSample) bool { return sample.index <= trailingIndex })
+	if len(*lag) == 0 {
+		return 0
+	}
+	return now.Sub((*lag)[0].sampleTime)
+}

@@ -1,0 +1,205 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A flow below PriorityFinishing refuses new calls at once while its oldest has waited for maxStandingDelay.
+	maxStandingDelay = 250 * time.Millisecond
+	// maxFlowLength bounds the waiting calls of one flow.
+	maxFlowLength = 2048
+	// maxUnreadBytes keeps the unread bodies of a flow's waiting calls from filling the flow-control window of
+	// their HTTP/2 connection, which would block the bodies of the calls that have started.
+	maxUnreadBytes = 16 << 20
+)
+
+// weightsByPriority are the shares of the flows that have waiting calls. With a strict order, one hospital's
+// transactions could keep another from ever enrolling a patient.
+var weightsByPriority = [...]float64{PriorityBulk: 1, PriorityNew: 8, PriorityFinishing: 64, PriorityRound: 64}
+
+// ticket is one call in a pool.
+type ticket struct {
+	Request
+	arrivalTime time.Time
+	// startTime is zero while the call waits.
+	startTime time.Time
+	// started is nil unless the call has had to wait. It is closed when the call starts.
+	started chan struct{}
+}
+
+func (ticket *ticket) isStarted() bool { return !ticket.startTime.IsZero() }
+
+type flowKey struct {
+	tenant   string
+	priority Priority
+}
+
+// flow is the calls of one tenant and priority.
+type flow struct {
+	// waiting is in order of arrival.
+	waiting []*ticket
+	// virtualTime grows by the cost of each call that has waited and started, divided by the flow's weight.
+	virtualTime float64
+}
+
+// pool bounds the cost of its calls in progress, and orders the others by start-time fair queueing (Goyal, Vin
+// and Cheng, 1996): the next call is from the flow with the lowest virtual time, and a flow that was idle resumes
+// at the pool's. So a tenant that uses less than its share waits only for the next call to finish.
+//
+// The controller's mutex guards it.
+type pool struct {
+	limit costLimit
+	// minRunningCount calls may run whatever they cost.
+	minRunningCount int
+
+	runningCount, waitingCount int
+	runningCost, finishedCost  float64
+	runningCountsByTenant      map[string]int
+	// hasSpareCapacity is set by each update that finds no backlog, and cleared by a start beyond the limit.
+	hasSpareCapacity bool
+	// hasDelayedCall is set if a call has waited since the last update of the limit.
+	hasDelayedCall bool
+	// virtualTime is that of the flow of the latest call to start, before it started.
+	virtualTime float64
+	// flows is empty while the pool is idle.
+	flows map[flowKey]*flow
+}
+
+func newPool(limit costLimit, minRunningCount int) pool {
+	return pool{limit: limit, minRunningCount: minRunningCount, runningCountsByTenant: map[string]int{}}
+}
+
+func (pool *pool) hasCapacity(ticket *ticket) bool {
+	return pool.runningCount < pool.minRunningCount || pool.runningCost+ticket.Cost <= pool.limit.value
+}
+
+// canExceedLimit reports whether a tenant without a call in progress may start one beyond the limit.
+// Otherwise one slow upload that fills the limit would block every other tenant.
+func (pool *pool) canExceedLimit() bool { return pool.runningCount == 1 || pool.hasSpareCapacity }
+
+func (pool *pool) canStart(ticket *ticket) bool {
+	return pool.hasCapacity(ticket) || (pool.runningCountsByTenant[ticket.Tenant] == 0 && pool.canExceedLimit())
+}
+
+func (pool *pool) updateLimit(pressure float64) {
+	pool.limit.updateValue(pressure, pool.hasDelayedCall)
+	pool.hasSpareCapacity = pressure < 1
+	pool.startTickets()
+	pool.hasDelayedCall = pool.waitingCount > 0
+}
+
+// addTicket starts or queues added, unless its flow is full.
+func (pool *pool) addTicket(added *ticket) (isAdded bool) {
+	if pool.waitingCount == 0 && pool.canStart(added) {
+		pool.startTicket(added)
+		return true
+	}
+	key := flowKey{added.Tenant, added.Priority}
+	if pool.flows == nil {
+		pool.flows = map[flowKey]*flow{}
+	}
+	if pool.flows[key] == nil {
+		pool.flows[key] = &flow{}
+	}
+	flow := pool.flows[key]
+	if flow.isFull(added) {
+		return false
+	}
+	added.started = make(chan struct{})
+	flow.waiting, flow.virtualTime = append(flow.waiting, added), max(flow.virtualTime, pool.virtualTime)
+	pool.waitingCount++
+	pool.hasDelayedCall = true
+	pool.startTickets()
+	return true
+}
+
+func (flow *flow) isFull(added *ticket) bool {
+	if len(flow.waiting) == 0 {
+		return false
+	}
+	if unreadBytes := added.UnreadBytes; unreadBytes > 0 {
+		for _, ticket := range flow.waiting {
+			unreadBytes += ticket.UnreadBytes
+		}
+		if unreadBytes > maxUnreadBytes {
+			return true
+		}
+	}
+	isStanding := added.arrivalTime.Sub(flow.waiting[0].arrivalTime) > maxStandingDelay
+	return len(flow.waiting) == maxFlowLength || (isStanding && added.Priority < PriorityFinishing)
+}
+
+func (pool *pool) startTicket(ticket *ticket) {
+	if !pool.hasCapacity(ticket) {
+		pool.hasSpareCapacity = false
+	}
+	ticket.startTime = time.Now()
+	pool.runningCountsByTenant[ticket.Tenant]++
+	pool.runningCount++
+	pool.runningCost += ticket.Cost
+}
+
+// startTickets starts waiting calls until the next one does not fit.
+func (pool *pool) startTickets() {
+	for pool.waitingCount > 0 {
+		flow := pool.findNextFlow(false)
+		if !pool.canStart(flow.waiting[0]) {
+			if flow = pool.findNextFlow(true); flow == nil || !pool.canExceedLimit() {
+				return
+			}
+			pool.hasSpareCapacity = false
+		}
+		ticket := flow.waiting[0]
+		flow.waiting = flow.waiting[1:]
+		pool.waitingCount--
+		pool.virtualTime = flow.virtualTime
+		flow.virtualTime += ticket.Cost / weightsByPriority[ticket.Priority]
+		pool.startTicket(ticket)
+		close(ticket.started)
+	}
+}
+
+// findNextFlow needs no heap, because a consortium has a few hundred flows at most.
+func (pool *pool) findNextFlow(requiresIdleTenant bool) (next *flow) {
+	for key, flow := range pool.flows {
+		if len(flow.waiting) == 0 || (requiresIdleTenant && pool.runningCountsByTenant[key.tenant] > 0) {
+			continue
+		}
+		if next == nil || flow.virtualTime < next.virtualTime ||
+			(flow.virtualTime == next.virtualTime && flow.waiting[0].arrivalTime.Before(next.waiting[0].arrivalTime)) {
+			next = flow
+		}
+	}
+	return next
+}
+
+// removeTicket removes a waiting call.
+func (pool *pool) removeTicket(removed *ticket) {
+	flow := pool.flows[flowKey{removed.Tenant, removed.Priority}]
+	flow.waiting = slices.DeleteFunc(flow.waiting, func(waiting *ticket) bool { return waiting == removed })
+	pool.waitingCount--
+	pool.startTickets()
+}
+
+// finishTicket removes a call that has started.
+func (pool *pool) finishTicket(ticket *ticket) {
+	pool.limit.recordCall(ticket.Cost, time.Since(ticket.startTime))
+	pool.runningCountsByTenant[ticket.Tenant]--
+	pool.runningCount--
+	pool.runningCost -= ticket.Cost
+	pool.finishedCost += ticket.Cost
+	if pool.startTickets(); pool.runningCount == 0 {
+		pool.runningCost, pool.virtualTime, pool.flows = 0, 0, nil
+	}
+}
+
+func (pool *pool) getLongestWait() (longestWait time.Duration) {
+	for _, flow := range pool.flows {
+		if len(flow.waiting) > 0 {
+			longestWait = max(longestWait, time.Since(flow.waiting[0].arrivalTime))
+		}
+	}
+	return longestWait
+}

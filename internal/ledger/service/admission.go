@@ -1,0 +1,168 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+const (
+	// maxSmallBodyBytes is the longest body that is read before its call is admitted. It covers a full batch of
+	// small transactions, whose priority and cost are known only once it is decoded.
+	maxSmallBodyBytes = 1<<20 + 16<<10
+
+	// A call costs 1, and 1 more for each of these lengths.
+	requestBytesPerCost  = 8 << 10
+	responseBytesPerCost = 32 << 10
+	// scanCost is the cost of a page of a scan.
+	scanCost = 64
+	// roundCallCost is the cost of a round's call, apart from its bytes.
+	roundCallCost = 8
+)
+
+// methodClass is how a method is admitted. An unlisted one has PriorityNew.
+type methodClass struct {
+	priority  admission.Priority
+	extraCost float64
+	// isExempt is set for the calls with which clients and operators detect and repair an overload.
+	isExempt bool
+}
+
+var classesByMethod = map[string]methodClass{
+	"GetLayout":   {isExempt: true},
+	"GetStatus":   {isExempt: true},
+	"UpdateNodes": {isExempt: true},
+	"ExcuseNode":  {isExempt: true},
+
+	"ReserveAttempt": {priority: admission.PriorityRound, extraCost: roundCallCost},
+	"CommitAttempt":  {priority: admission.PriorityRound, extraCost: roundCallCost},
+	"ReleaseModel":   {priority: admission.PriorityRound, extraCost: roundCallCost},
+
+	"CommitBudget":    {priority: admission.PriorityFinishing},
+	"ReleaseBudget":   {priority: admission.PriorityFinishing},
+	"WithdrawConsent": {priority: admission.PriorityFinishing},
+	"SetStudyState":   {priority: admission.PriorityFinishing},
+	"PublishManifest": {priority: admission.PriorityFinishing},
+
+	"EnrollPatients":        {priority: admission.PriorityBulk},
+	"ListBudgets":           {priority: admission.PriorityBulk, extraCost: scanCost},
+	"GetAllowanceHistogram": {priority: admission.PriorityBulk, extraCost: scanCost},
+	"ListAuditRecords":      {priority: admission.PriorityBulk, extraCost: scanCost},
+}
+
+// findMethodClass exempts the other calls of aggregators and trustees, such as lease renewals. The number of
+// open rounds bounds them.
+func findMethodClass(ctx context.Context, method string) methodClass {
+	if class, found := classesByMethod[method]; found {
+		return class
+	}
+	return methodClass{priority: admission.PriorityNew, isExempt: hasRole(ctx, aggregator, trustee)}
+}
+
+// getTenant returns the name under which the caller shares the ledger. All principals of a hospital have one share.
+func getTenant(ctx context.Context) string {
+	principal := transport.GetPrincipal(ctx)
+	if principal.Role == aggregator {
+		// The calls of open rounds start in order of arrival.
+		return "aggregators"
+	}
+	return cmp.Or(principal.Hospital, principal.String())
+}
+
+func (class methodClass) newRequest(ctx context.Context, method string, bodyBytes int64) admission.Request {
+	cost := 1 + class.extraCost + float64(bodyBytes)/requestBytesPerCost
+	return admission.Request{Method: method, Tenant: getTenant(ctx), Priority: class.priority, Cost: cost}
+}
+
+// admissionState is the admission of one HTTP request, which lasts until its response is written.
+type admissionState struct {
+	// bodyBytes is negative if the request does not declare its length.
+	bodyBytes int64
+	// finishCall is nil until the call is admitted.
+	finishCall func()
+}
+
+type admissionStateKey struct{}
+
+// admitBeforeReading admits a call with a large body before next reads it, and leaves the others to
+// [Service.admitDecodedCall]. A round's body is always read, because its call may wait for long and unread
+// bodies block their connection.
+func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, method := request.Context(), path.Base(request.URL.Path)
+		state := &admissionState{bodyBytes: request.ContentLength}
+		class := findMethodClass(ctx, method)
+		if state.bodyBytes > maxSmallBodyBytes && class.priority != admission.PriorityRound {
+			call := class.newRequest(ctx, method, state.bodyBytes)
+			call.UnreadBytes = state.bodyBytes
+			var err error
+			if state.finishCall, err = service.admission.AdmitCall(ctx, call); err != nil {
+				transport.WriteError(writer, request, err)
+				return
+			}
+		}
+		defer func() {
+			if state.finishCall != nil {
+				state.finishCall()
+			}
+		}()
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, admissionStateKey{}, state)))
+	}
+}
+
+// admitDecodedCall waits until the call may start. It returns the call's cost, or zero if it needs no admission here.
+func (service *Service) admitDecodedCall(ctx context.Context, method string, message any) (cost float64, err error) {
+	state, class := ctx.Value(admissionStateKey{}).(*admissionState), findMethodClass(ctx, method)
+	if class.isExempt || state.finishCall != nil {
+		return 0, nil
+	}
+	if state.bodyBytes < 0 {
+		state.bodyBytes = int64(proto.Size(message.(proto.Message)))
+	}
+	call := class.newRequest(ctx, method, state.bodyBytes)
+	switch message := message.(type) {
+	case *pomonav1.BatchTransactionsRequest:
+		call.Method, call.Priority = "CommitBudget", admission.PriorityFinishing
+		for _, batched := range message.Calls {
+			if call.Cost++; batched.GetCommit() == nil {
+				call.Method, call.Priority = "ReserveBudget", admission.PriorityNew
+			}
+		}
+	case *pomonav1.BatchReadsRequest:
+		for _, batched := range message.Calls {
+			call.Cost++
+			service.addDownloadCost(&call, batched.GetGetModel())
+		}
+	case *pomonav1.GetModelRequest:
+		service.addDownloadCost(&call, message)
+	}
+	state.finishCall, err = service.admission.AdmitCall(ctx, call)
+	return call.Cost, err
+}
+
+// addDownloadCost adds the cost of request, which may be nil. A model's size is known from the second call
+// for its study on.
+func (service *Service) addDownloadCost(call *admission.Request, request *pomonav1.GetModelRequest) {
+	if request == nil || request.MetadataOnly {
+		return
+	}
+	call.Priority = admission.PriorityBulk
+	if study, found := service.definitionsByStudy.Load(request.Study); found {
+		call.Cost += float64(study.(*studyDefinition).countWeightBytes()) / responseBytesPerCost
+	}
+}
+
+// recordRoundCost adds the cost of a successful call to its round, if it belongs to one.
+func (service *Service) recordRoundCost(message any, cost float64) {
+	if call, isOfRound := message.(interface{ GetAttempt() *pomonav1.AttemptID }); isOfRound && cost > 0 {
+		_, isRelease := message.(*pomonav1.ReleaseModelRequest)
+		service.admission.AddRoundCost(call.GetAttempt().GetStudy(), cost, isRelease)
+	}
+}

@@ -1,0 +1,44 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// openOrShedAttempt proposes open, unless the round is shed. A shed round is recorded as an attempt that is
+// aborted before any client hears of it, which is how its researcher learns the reason.
+func (service *Service) openOrShedAttempt(
+	ctx context.Context, study *studyDefinition, open *statev1.OpenAttempt,
+) (*statev1.DecisionResult, error) {
+	slot, period := open.Request.Slot, study.GetPeriod().AsDuration()
+	refusal, isFirstRefusal := service.admission.AdmitRound(admission.Round{
+		Study:         open.Request.Study,
+		Slot:          slot,
+		Period:        period,
+		NextSlotDelay: min(time.Until(study.GetStartTime().AsTime().Add(time.Duration(slot)*period)), period),
+		// A round carries a sum and a model.
+		EstimatedCost: 3*roundCallCost + 2*float64(study.countWeightBytes())/requestBytesPerCost,
+	})
+	if refusal != nil && !isFirstRefusal {
+		return &statev1.DecisionResult{}, apierror.FromDetail(refusal)
+	}
+	command := &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: open}}
+	opened, err := service.router.ProposeDecision(ctx, study.group, command)
+	if refusal == nil || err != nil {
+		return opened, err
+	}
+	command = &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: &statev1.Abort{
+		Subject: decision.MakeAttemptSubject(opened.OpenedAttempt.GetAttempt()),
+		Reason: fmt.Sprintf("the ledger is overloaded and shed the round; the bottleneck is %s",
+			apierror.FormatResource(refusal.Resource)),
+	}}}
+	// If this fails, the attempt holds nothing, and the next attempt or its deadline ends it.
+	_, _ = service.router.ProposeDecision(ctx, study.group, command)
+	return &statev1.DecisionResult{}, apierror.FromDetail(refusal)
+}

@@ -78,7 +78,8 @@ func (app *application) newAgentApproveCommand() *cobra.Command {
 		Use:   "approve STUDY --hash HASH",
 		Short: "Let this agent join a study",
 		Long: `Let this agent join the study whose specification has the given hash. Take the hash from what you
-reviewed: 'pomona study hash FILE' or 'pomona study show STUDY'.
+reviewed: 'pomona study hash FILE' or 'pomona study show STUDY'. The command prints what the approved
+rounds cost a patient under each policy.
 
 Repeat the command to change the limit. Rounds that the agent has already joined still count.`,
 		Example: `  pomona agent approve heart --hash "$(pomona study hash heart.toml)" --rounds 20`,
@@ -110,12 +111,21 @@ Repeat the command to change the limit. Rounds that the agent has already joined
 		if roundLimit < 1 || roundLimit > spec.GetRoundCount() {
 			return newUsageError("--rounds is %d, expected 1 to the study's round_count %d", roundLimit, spec.GetRoundCount())
 		}
+		costs, err := session.fetchStudyCosts(ctx, response.GetStudy(), spec, roundLimit)
+		if err != nil {
+			return err
+		}
 		record, err := approvals.ApproveStudy(spec.GetName(), hash, roundLimit)
 		if err != nil {
 			return err
 		}
-		return app.printResult(record, func(writer io.Writer) {
+		result := struct {
+			approval.Record
+			Costs []policyCost `json:"costs"`
+		}{record, costs}
+		return app.printResult(result, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Approved %s for %s, of which the agent has used %d.\n", record.Study, formatCount(record.RoundLimit, "round"), record.UsedRoundCount)
+			printCosts(writer, costs)
 		})
 	})
 	command.Flags().StringVar(&hashText, "hash", "", "`HASH` of the reviewed study")

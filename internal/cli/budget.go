@@ -37,6 +37,9 @@ type budgetResult struct {
 	EpsilonSpent     float64    `json:"epsilon_spent"`
 	IsProvisional    bool       `json:"provisional"`
 	ConsentWithdrawn bool       `json:"consent_withdrawn"`
+	// ExcessPriorSpend was stated after the allowance for it was spent or held. It is not part of Committed.
+	ExcessPriorSpend      renyiValue `json:"excess_prior_spend,omitempty"`
+	IsPriorSpendUnbounded bool       `json:"prior_spend_unbounded,omitempty"`
 	// These three add up to Committed.
 	PriorSpend         renyiValue         `json:"prior_spend"`
 	DirectTransactions renyiValue         `json:"direct_transactions"`
@@ -102,6 +105,8 @@ func newBudgetResult(budget *pomonav1.GetBudgetResponse) (budgetResult, error) {
 			return studySpendResult{spend.GetStudy(), spend.GetRoundCount(), renyiValue(spend.GetCommittedUnits()), computeEpsilon(spend.GetCommittedUnits())}
 		}),
 	}
+	result.ExcessPriorSpend = renyiValue(budget.GetExcessPriorSpendUnits())
+	result.IsPriorSpendUnbounded = budget.GetPriorSpendUnbounded()
 	return result, conversionError
 }
 
@@ -127,6 +132,14 @@ func (result budgetResult) printText(writer io.Writer) {
 	if result.ConsentWithdrawn {
 		fmt.Fprintln(writer, "Consent:\twithdrawn")
 	}
+	if result.ExcessPriorSpend > 0 {
+		fmt.Fprintf(writer, "A further prior spend of %s was stated after the allowance for it was spent or reserved.\n",
+			result.ExcessPriorSpend.formatAsSpend())
+	}
+	if result.IsPriorSpendUnbounded {
+		fmt.Fprintf(writer, "A hospital stated prior spend at a lower Rényi order. "+
+			"Nothing remains until it states that spend under policy %s.\n", result.Policy)
+	}
 	if result.IsProvisional {
 		fmt.Fprintln(writer, "A decision group is unreachable: part of the reserved amount may already be committed or released.")
 	}
@@ -140,17 +153,21 @@ type transactionResult struct {
 	DeniedCount       uint64   `json:"denied_count"`
 	ChargedCount      uint64   `json:"charged_count"`
 	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
+	// Costs is set for a reservation.
+	Costs []policyCost `json:"costs,omitempty"`
 }
 
 func formatOutcomeState(state pomonav1.OutcomeState) string {
 	return health.FormatEnum(state, "OUTCOME_STATE_")
 }
 
-func (app *application) printTransaction(outcome *pomonav1.Outcome, unavailableShards []uint32) error {
+func (app *application) printTransaction(
+	outcome *pomonav1.Outcome, unavailableShards []uint32, costs ...policyCost,
+) error {
 	result := transactionResult{
 		Key: outcome.GetTransaction().GetKey(), State: formatOutcomeState(outcome.GetState()), Reason: outcome.GetReason(),
 		AdmittedCount: outcome.GetAdmittedCount(), DeniedCount: outcome.GetNamedCount() - outcome.GetAdmittedCount(),
-		ChargedCount: outcome.GetChargedCount(), UnavailableShards: unavailableShards,
+		ChargedCount: outcome.GetChargedCount(), UnavailableShards: unavailableShards, Costs: costs,
 	}
 	return app.printResult(result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Transaction:\t%s\nState:\t%s\n", result.Key, result.State)
@@ -161,6 +178,7 @@ func (app *application) printTransaction(outcome *pomonav1.Outcome, unavailableS
 		if len(unavailableShards) > 0 {
 			fmt.Fprintf(writer, "Shards %v were unavailable, and their patients are denied.\n", unavailableShards)
 		}
+		printCosts(writer, costs)
 	})
 }
 
@@ -175,7 +193,8 @@ func (app *application) newBudgetReserveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reserve KEY --tokens FILE --noise-multiplier Z",
 		Short: "Hold the cost of one analysis on each patient who has room for it",
-		Long: `Hold the cost of one Gaussian release on each patient of a token file who has room for it.
+		Long: `Hold the cost of one Gaussian release on each patient of a token file who has room for it, and print
+it for each policy. A policy's patients are denied if the cost exceeds its max_allowance_share.
 
 Use only the admitted patients' data, and publish nothing before "budget commit KEY" succeeds. Without
 a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
@@ -227,6 +246,10 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 	if err != nil {
 		return err
 	}
+	policies, err := session.fetchPolicies(ctx)
+	if err != nil {
+		return err
+	}
 
 	response, err := session.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{
 		Key: key, Patients: selectPatientSet(patients), Mechanism: mechanism, Timeout: durationpb.New(options.timeout),
@@ -240,7 +263,11 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 			return err
 		}
 	}
-	return app.printTransaction(outcome, response.GetUnavailableShards())
+	costs, err := computeTransactionCosts(policies, mechanism, outcome)
+	if err != nil {
+		return err
+	}
+	return app.printTransaction(outcome, response.GetUnavailableShards(), costs...)
 }
 
 func (session *session) writeAdmittedTokens(output *outputFile, tokens []resolvedToken, encodedSet []byte) error {

@@ -42,6 +42,9 @@ type importResult struct {
 	RepeatedCount int  `json:"repeated_count"`
 	HasPriorSpend bool `json:"has_prior_spend"`
 	ConflictCount int  `json:"conflict_count"`
+	// RaisedPriorSpendCount is part of ExistingCount, and UnboundedCount of ConflictCount.
+	RaisedPriorSpendCount int `json:"raised_prior_spend_count"`
+	UnboundedCount        int `json:"unbounded_count"`
 	// ConflictLines has the first maxListedConflictCount.
 	ConflictLines []int `json:"conflict_lines"`
 }
@@ -56,8 +59,9 @@ func (app *application) newPatientsImportCommand() *cobra.Command {
 An optional "prior_spend" column gives what each patient has already spent, as a Rényi value at the
 policy's order. The whole file is checked before anyone is enrolled, and the command is safe to repeat.
 
-A patient's first enrollment fixes the policy and the prior spend. A row that differs from them is a
-conflict: it only adds the hospital, and the command lists its line and exits with code 1.`,
+Prior spend also counts for a patient who is already enrolled: once if all hospitals state the same value,
+and otherwise as their sum. A patient keeps the policy of the first enrollment, and each hospital's highest
+prior spend. A row that differs from those is a conflict: the command lists its line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard
   pomona patients import export.tsv --policy standard --hospital hospital-2 --column "Patient Token"`,
 		Args: requireArguments("FILE"),
@@ -108,6 +112,9 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	}
 	if err := app.printResult(result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Rows:\t%d\nNewly enrolled:\t%d\nAlready enrolled:\t%d\nRepeated rows:\t%d\n", result.RowCount, result.EnrolledCount, result.ExistingCount, result.RepeatedCount)
+		if result.RaisedPriorSpendCount > 0 {
+			fmt.Fprintf(writer, "Prior spend raised:\t%d\n", result.RaisedPriorSpendCount)
+		}
 	}); err != nil || result.ConflictCount == 0 {
 		return err
 	}
@@ -115,8 +122,15 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	if result.ConflictCount > len(lines) {
 		lines = append(lines, "...")
 	}
-	return fmt.Errorf("%s: conflict in %s (line %s): the patient was first enrolled with another policy or prior spend, and keeps it; the rest of the file is imported",
+	err = fmt.Errorf("%s: conflict in %s (line %s): the patient has another policy, or a higher prior spend from this "+
+		"hospital, and keeps it; the rest of the file is imported",
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
+	if result.UnboundedCount > 0 {
+		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+
+			"the patient has no allowance until you import it at that order, under the policy that 'pomona budget show' names",
+			err, formatCount(result.UnboundedCount, "such row"))
+	}
+	return err
 }
 
 func (session *session) enrollRows(ctx context.Context, input *tokenInput, options importOptions, progress *progressPrinter) (*importResult, error) {
@@ -138,6 +152,8 @@ func (session *session) enrollRows(ctx context.Context, input *tokenInput, optio
 		patients.AddMany(enrolled.Patients)
 		result.RowCount += len(rows)
 		result.EnrolledCount += enrolled.EnrolledCount
+		result.RaisedPriorSpendCount += enrolled.RaisedPriorSpendCount
+		result.UnboundedCount += len(enrolled.UnboundedPositions)
 		for _, position := range enrolled.ConflictPositions {
 			if result.ConflictCount++; result.ConflictCount <= maxListedConflictCount {
 				result.ConflictLines = append(result.ConflictLines, rows[position].Line)

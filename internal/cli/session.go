@@ -62,6 +62,12 @@ func (app *application) runWithSession(run func(ctx context.Context, session *se
 
 func (session *session) fetchPolicies(ctx context.Context) ([]*pomonav1.Policy, error) {
 	response, err := session.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
+	for _, policy := range response.GetPolicies() {
+		// A ledger that reports no ceiling predates them, and enforces none.
+		if policy.MaxAllowanceShare == 0 {
+			policy.MaxAllowanceShare = 1
+		}
+	}
 	return response.GetPolicies(), err
 }
 

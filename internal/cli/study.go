@@ -35,7 +35,9 @@ type studyResult struct {
 	LatestVersion     uint64 `json:"latest_version"`
 	Aggregator        string `json:"aggregator,omitempty"`
 	AllowNoisyRounds  bool   `json:"allow_noisy_rounds"`
-	spec              *studyspec.Spec
+	// Costs is set by describeStudyWithCosts.
+	Costs []policyCost `json:"costs,omitempty"`
+	spec  *studyspec.Spec
 }
 
 func newStudyResult(study *pomonav1.Study) (studyResult, error) {
@@ -49,6 +51,14 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: spec.GetRoundCount(),
 		LatestVersion: study.GetLatestVersion(), Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
 	}, nil
+}
+
+func (session *session) describeStudyWithCosts(ctx context.Context, study *pomonav1.Study) (studyResult, error) {
+	result, err := newStudyResult(study)
+	if err == nil {
+		result.Costs, err = session.fetchStudyCosts(ctx, study, result.spec, result.RoundCount)
+	}
+	return result, err
 }
 
 func (result studyResult) formatState() string {
@@ -113,7 +123,14 @@ A study cannot be changed. Repeating the command with the same file succeeds. Th
 			if err != nil {
 				return err
 			}
-			return app.printStudy(response.GetStudy())
+			study, err := session.describeStudyWithCosts(ctx, response.GetStudy())
+			if err != nil {
+				return err
+			}
+			return app.printResult(study, func(writer io.Writer) {
+				study.printText(writer)
+				printCosts(writer, study.Costs)
+			})
 		}),
 	}
 }
@@ -186,7 +203,7 @@ func (app *application) newStudyShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			study, err := newStudyResult(response.GetStudy())
+			study, err := session.describeStudyWithCosts(ctx, response.GetStudy())
 			if err != nil {
 				return err
 			}
@@ -214,7 +231,9 @@ func (app *application) printStudyDetails(study studyResult) error {
 	}
 	return app.printResult(result, func(writer io.Writer) {
 		study.printText(writer)
-		fmt.Fprintf(writer, "Parameters:\t%d\nInitial weights:\t%s\n\nSETTING\tVALUE\n", result.ParameterCount, result.InitialWeightsSHA256)
+		fmt.Fprintf(writer, "Parameters:\t%d\nInitial weights:\t%s\n", result.ParameterCount, result.InitialWeightsSHA256)
+		printCosts(writer, study.Costs)
+		fmt.Fprintln(writer, "\nSETTING\tVALUE")
 		for _, setting := range settings {
 			fmt.Fprintf(writer, "%s\t%v\n", setting.Key, setting.Value)
 		}

@@ -46,6 +46,7 @@ type policyPlanResult struct {
 	RoundCost         renyiValue `json:"round_cost"`
 	Epsilon           float64    `json:"epsilon"`
 	AllowanceShare    float64    `json:"allowance_share,omitempty"`
+	MaxAllowanceShare float64    `json:"max_allowance_share"`
 	AllowedRoundCount uint64     `json:"allowed_round_count"`
 	CanFinish         bool       `json:"can_finish"`
 	// AllowanceShare and MinNoiseMultiplier are absent for a policy without capacity.
@@ -62,7 +63,8 @@ func (app *application) newStudyPlanCommand() *cobra.Command {
 		Long: `Print the epsilon that a study would spend, or the noise multiplier for --target-epsilon, and the
 expected noise relative to the clip norm. This needs no cluster, and creates nothing.
 
-With a configuration, it also shows for each policy whether max_allowance_share lets the study finish.
+With a configuration, it also shows for each policy whether the study can finish within its limit: the
+lower of its own max_allowance_share and the policy's.
 The operator and auditors also get a forecast of how many enrolled patients would be denied.`,
 		Example: `  pomona study plan heart.toml
   pomona study plan heart.toml --target-epsilon 1 --delta 1e-4 --cohort-size 900`,
@@ -156,7 +158,7 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 		entry := &policyPlanResult{
 			Policy: policy.GetName(), RoundCost: renyiValue(plan.RoundCostUnits), Epsilon: plan.Epsilon, AllowanceShare: plan.AllowanceShare,
 			AllowedRoundCount: plan.AllowedRoundCount, CanFinish: plan.AllowedRoundCount == result.RoundCount,
-			MinNoiseMultiplier: plan.MinNoiseMultiplier, plan: plan,
+			MinNoiseMultiplier: plan.MinNoiseMultiplier, MaxAllowanceShare: plan.AllowedShare, plan: plan,
 		}
 		if canReadBudgets {
 			entry.Forecast = &studyplan.Forecast{}
@@ -208,7 +210,7 @@ func (result *planResult) printText(writer io.Writer) {
 		return
 	}
 
-	fmt.Fprintf(writer, "\nPOLICY\tEPSILON AT ITS ORDER\tALLOWANCE SHARE\tUNDER max_allowance_share %v\n", spec.GetMaxAllowanceShare())
+	fmt.Fprintln(writer, "\nPOLICY\tEPSILON AT ITS ORDER\tALLOWANCE SHARE\tLIMIT\tUNDER THE LIMIT")
 	for _, policy := range result.Policies {
 		verdict := fmt.Sprintf("%d of %d rounds fit", policy.AllowedRoundCount, result.RoundCount)
 		if policy.CanFinish {
@@ -216,11 +218,8 @@ func (result *planResult) printText(writer io.Writer) {
 		} else if policy.MinNoiseMultiplier > 0 {
 			verdict += fmt.Sprintf("; all fit at noise_multiplier %v", policy.MinNoiseMultiplier)
 		}
-		share := "-"
-		if policy.AllowanceShare > 0 {
-			share = formatUpperBound(policy.AllowanceShare)
-		}
-		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", policy.Policy, formatUpperBound(policy.Epsilon), share, verdict)
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%v\t%s\n", policy.Policy, formatUpperBound(policy.Epsilon),
+			formatAllowanceShare(policy.AllowanceShare), policy.MaxAllowanceShare, verdict)
 	}
 	if result.Policies[0].Forecast != nil {
 		fmt.Fprintln(writer, "\nPOLICY\tPATIENTS\tDENIED IN THE FIRST ROUND\tDENIED IN THE LAST ROUND")

@@ -6,7 +6,7 @@ reasoning; none was timed.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| A study asks for more than a ceiling | Refuse it. A study names no policy, so one strict policy would block every study, and a study that asks for 1 and spends 5% would break. | The lower of the two shares, for each policy. `study create` prints how many rounds fit. |
+| A study asks for more than a ceiling | Refuse it. A study names no policy, so one strict policy would block every study, and a study that asks for 1 and spends 5% would break. | The lower of the two shares, for each policy. `study create` prints how many rounds fit, and is refused only if no ceiling admits one: its trainers would wait indefinitely. |
 | Where the ceiling is stored | In the shards' copies of the policy. A change would be a command to every shard. | In the catalog. The node that opens an attempt already computes its limits, so no decision of a state machine changes. |
 | How a study keeps its share | A running maximum in the decision group. It cannot tell a study from before ceilings from one that has not yet met a policy. | The study stores the ceilings at its creation. For a later policy it uses that policy's initial ceiling, which is 1 for a policy from before ceilings. |
 | The operator raises a ceiling | Apply it to new studies only. A study that paused one round short would have spent its share for nothing. | It applies to existing studies too, up to the share that hospitals approved. |

@@ -59,6 +59,12 @@ func TestCeilingLimitsStudies(t *testing.T) {
 	f.setCeiling("standard", 0.9)
 	checkEqual(t, "rounds under a higher ceiling", f.runUntilPaused("later", f.indexes[1]), []uint64{1, 1})
 	f.checkBudget(0, 2*costUnits, 0)
+
+	// A study that could run no round is refused, unless the request repeats an existing one.
+	f.setCeiling("standard", 0.25)
+	refusal := getError(f.researcher.CreateStudy(f.ctx, newStudyRequest("costly", 4)))
+	checkError(t, refusal, apierror.InvalidArgument, "max_allowance_share of every policy")
+	testutil.Must(f.researcher.CreateStudy(f.ctx, newStudyRequest("later", 4)))
 }
 
 func TestCeilingLimitsTransactions(t *testing.T) {

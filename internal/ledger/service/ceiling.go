@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // This file applies each policy's ceiling, max_allowance_share, to studies and direct transactions.
@@ -30,13 +31,29 @@ func (service *Service) UpdatePolicy(
 	return &pomonav1.UpdatePolicyResponse{Policy: policy}, err
 }
 
-// listCeilingShares returns the ceilings that a new study keeps, by policy ID.
-func (service *Service) listCeilingShares(ctx context.Context) (shares []float64, err error) {
-	response, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
-	for _, policy := range response.GetPolicies() {
+// listCeilingShares returns the ceilings that a new study keeps, by policy ID. It refuses a new study if they admit no
+// round of it.
+func (service *Service) listCeilingShares(ctx context.Context, spec *studyspec.Spec) (shares []float64, err error) {
+	// The study keeps these ceilings for good, so the cache is refreshed first.
+	if _, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{}); err != nil {
+		return nil, err
+	}
+	mechanism := &pomonav1.Mechanism{NoiseMultiplier: spec.GetNoiseMultiplier(), SamplingRate: spec.GetSamplingRate()}
+	costUnits, policies, err := service.computeCosts(ctx, mechanism)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := applyCeilings(costUnits, policies); refusal != nil {
+		if _, err := service.readStudy(ctx, spec.GetName()); apierror.GetReason(err) == apierror.NotFound {
+			return nil, refusal
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	for _, policy := range policies {
 		shares = append(shares, policy.MaxAllowanceShare)
 	}
-	return shares, err
+	return shares, nil
 }
 
 // computeSpendLimits returns the study's limit under each policy, or nil if it may spend every allowance in full.
@@ -53,7 +70,7 @@ func (definition *studyDefinition) computeSpendLimits(policies []*pomonav1.Polic
 	return limitUnits
 }
 
-// applyCeilings zeroes a direct transaction's cost, which denies the patients, under each policy whose ceiling it
+// applyCeilings zeroes the cost of one release, which denies the patients, under each policy whose ceiling it
 // exceeds. It returns an error if that is every policy.
 func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 	exceededCount := 0
@@ -64,7 +81,7 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 		}
 		costUnits[id] = 0
 		if exceededCount++; exceededCount == len(policies) {
-			return apierror.New(apierror.InvalidArgument, "mechanism exceeds the max_allowance_share of every policy: "+
+			return apierror.New(apierror.InvalidArgument, "one release exceeds the max_allowance_share of every policy: "+
 				"it costs %.6g under policy %q, whose max_allowance_share %v allows %.6g; "+
 				"raise noise_multiplier, or ask the operator to raise the ceiling",
 				accounting.RoundUpToRDP(units), policy.Name, policy.MaxAllowanceShare, accounting.RoundDownToRDP(limitUnits))

@@ -97,7 +97,7 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
 	}
-	if create.CeilingShares, err = service.listCeilingShares(ctx); err != nil {
+	if create.CeilingShares, err = service.listCeilingShares(ctx, spec); err != nil {
 		return nil, err
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})

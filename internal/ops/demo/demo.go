@@ -26,7 +26,9 @@ const (
 
 	policyEpsilon = 10
 	policyDelta   = 1e-5
-	// noiseMultiplier lets maxRoundCount rounds fit under the policy's default ceiling: they cost 21% of the allowance.
+	// policyOrder gives the study a lower epsilon than the default order, which suits the whole allowance.
+	policyOrder = 5
+	// noiseMultiplier lets maxRoundCount rounds fit under the policy's default ceiling: they cost 24% of the allowance.
 	noiseMultiplier = 3.7
 	maxRoundCount   = 10
 
@@ -154,6 +156,7 @@ func (demo *demo) enrollPatients(ctx context.Context) error {
 		Name:      "standard",
 		Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: policyEpsilon},
 		Delta:     policyDelta,
+		Order:     policyOrder,
 	})
 	if err != nil {
 		return fmt.Errorf("create the policy: %w", err)

@@ -20,7 +20,7 @@ const (
 	// priorSpendProbability is the chance that earlier studies have used between
 	// minPriorSpendShare and all of a patient's allowance.
 	priorSpendProbability = 0.25
-	minPriorSpendShare    = 0.86
+	minPriorSpendShare    = 0.85
 
 	heldOutRecordCount = 1000
 )

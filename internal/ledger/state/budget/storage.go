@@ -20,8 +20,8 @@ import (
 //	"p" page:8           per slot: digest:16, policy ID:1, prior spend:8
 //	"b" page:8           per slot: remaining units:8
 //	"o" hospital name    HospitalRecord
-//	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared
-//	"q" slot:8           PriorSpendRecord
+//	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster version 2)
+//	"q" slot:8           PriorSpendRecord (cluster version 2)
 //	"h" hold key:8       Reserve, with the admitted patients as its set
 //	"c" decision group:8 DecisionCursorRecord
 //	"s" study name       ChargingStudyRecord

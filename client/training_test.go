@@ -51,11 +51,14 @@ func (study researcherStudy) runParticipants(run func(context.Context, participa
 }
 
 func (study researcherStudy) getLatestModel() *pomonav1.GetModelResponse {
-	return testutil.Must(study.researcher.GetModel(study.t.Context(), &pomonav1.GetModelRequest{Study: study.approval.Study}))
+	request := &pomonav1.GetModelRequest{Study: study.approval.Study}
+	return testutil.Must(study.researcher.GetModel(study.t.Context(), request))
 }
 
 func TestTrainingResults(t *testing.T) {
-	topology := localcluster.Topology{HospitalCount: hospitalCount, LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1}
+	topology := localcluster.Topology{
+		HospitalCount: hospitalCount, LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1,
+	}
 	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{Topology: topology})}
 	cluster.operator = cluster.openLedger(t, "admin")
 	testutil.Must(cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
@@ -109,7 +112,8 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 		t.Fatalf("study is %v with reason %q and noise_check %v, expected paused with %q and none",
 			record.GetState(), record.GetStateReason(), record.GetNoiseCheck(), expectedReason)
 	}
-	if !slices.Equal(testutil.Must(client.DecodeModel(study.getLatestModel().GetWeights())).GetWeights(), <-goodWeights) {
+	latest := testutil.Must(client.DecodeModel(study.getLatestModel().GetWeights()))
+	if !slices.Equal(latest.GetWeights(), <-goodWeights) {
 		t.Error("the latest weights differ from those of version 1")
 	}
 
@@ -144,10 +148,12 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 		models := testutil.Must(study.researcher.ListModels(t.Context(), &pomonav1.ListModelsRequest{Study: name}))
 		page := testutil.Must(study.researcher.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: name}))
 		for _, metrics := range []*pomonav1.Evaluation{
-			study.getLatestModel().Model.Evaluation, models.Models[0].Evaluation, page.Attempts[len(page.Attempts)-1].Evaluation,
+			study.getLatestModel().Model.Evaluation, models.Models[0].Evaluation,
+			page.Attempts[len(page.Attempts)-1].Evaluation,
 		} {
 			deviations = append(deviations, metrics.Noise*metrics.PatientCount)
-			if math.Abs(metrics.Loss-1.5) > 0.1 || math.Abs(metrics.GetAccuracy()-0.5) > 0.03 || metrics.GetAuroc() < 0.8 {
+			if math.Abs(metrics.Loss-1.5) > 0.1 || math.Abs(metrics.GetAccuracy()-0.5) > 0.03 ||
+				metrics.GetAuroc() < 0.8 {
 				t.Errorf("metrics are %v, expected loss 1.5, accuracy 0.5 and AUROC 1", metrics)
 			}
 		}

@@ -76,7 +76,8 @@ func (accumulator *Accumulator) AddGradientPrefix(gradient []float32) error {
 	accumulator.patientCount++
 	// The square of a finite float32 neither overflows nor underflows in float64.
 	if norm := kernel.ComputeNorm(gradient); norm <= math.MaxFloat64 {
-		kernel.AddTruncated(accumulator.gradientSum[:len(gradient)], gradient, fixedPointOne/max(norm, accumulator.clipNorm))
+		scale := fixedPointOne / max(norm, accumulator.clipNorm)
+		kernel.AddTruncated(accumulator.gradientSum[:len(gradient)], gradient, scale)
 	} else {
 		accumulator.nonFiniteCount++
 	}

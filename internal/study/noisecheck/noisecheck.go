@@ -83,7 +83,8 @@ func CheckRound(previous *pomonav1.NoiseCheck, round Round) (*pomonav1.NoiseChec
 	default:
 		return next, nil
 	}
-	rejection.Detail = fmt.Sprintf("the expected patient count is %.1f, the noised count %.0f ± %.0f, and the minimum %.1f",
+	rejection.Detail = fmt.Sprintf(
+		"the expected patient count is %.1f, the noised count %.0f ± %.0f, and the minimum %.1f",
 		round.ExpectedPatientCount, sum.NoisedCount, sum.CountStandardDeviation, max(minCount, minCountAfterPeak))
 	return &pomonav1.NoiseCheck{PeakPatientCount: peakCount}, rejection
 }

@@ -48,7 +48,8 @@ func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 func (update *Update) checkTrainingWindow() error {
 	timeLeft, trainingTime := time.Until(update.trainingDeadline), update.attempt.trainingTime
 	if update.isSampleSecret && timeLeft <= trainingTime {
-		return fmt.Errorf("%v is left for training, expected more than %v: %w", timeLeft, trainingTime, ErrTrainerTooSlow)
+		return fmt.Errorf("%v is left for training, expected more than %v: %w",
+			timeLeft, trainingTime, ErrTrainerTooSlow)
 	}
 	return nil
 }
@@ -84,7 +85,8 @@ func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehe
 	case err != nil:
 		return fmt.Errorf("rehearsal: %w", err)
 	case update.countFiniteGradients() < sampleSize:
-		return fmt.Errorf("the rehearsal added %d finite gradients, expected %d", update.countFiniteGradients(), sampleSize)
+		return fmt.Errorf("the rehearsal added %d finite gradients, expected %d",
+			update.countFiniteGradients(), sampleSize)
 	}
 	return study.SetTrainingTime(time.Since(startTime))
 }

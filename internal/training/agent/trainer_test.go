@@ -106,14 +106,16 @@ func TestRehearsedTrainerDropsOutOfShortWindow(t *testing.T) {
 			spec.JoinTimeout, spec.UploadTimeout = durationpb.New(time.Hour-time.Millisecond), durationpb.New(time.Hour)
 		})
 		study := testutil.Must(fixture.newAgent("a").OpenStudy(t.Context(), testStudyName, fixture.spec.Hash))
-		mustSucceed(t, study.RehearseTraining(t.Context(), 400, func(ctx context.Context, _ *model.Model, u *Update) error {
-			if count := len(u.GetSampledPatients()); count != 243 {
+		rehearsal := func(ctx context.Context, _ *model.Model, update *Update) error {
+			if count := len(update.GetSampledPatients()); count != 243 {
 				t.Errorf("the rehearsal has %d patients, expected 243", count)
 			}
 			time.Sleep(700 * time.Millisecond)
-			return newConstantTrainer(makeGradient(1), nil)(ctx, nil, u)
-		}))
-		if _, err := testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), nil); !errors.Is(err, expectedErr) {
+			return newConstantTrainer(makeGradient(1), nil)(ctx, nil, update)
+		}
+		mustSucceed(t, study.RehearseTraining(t.Context(), 400, rehearsal))
+		attempt := testutil.Must(study.AwaitAttempt(t.Context()))
+		if _, err := attempt.Join(t.Context(), nil); !errors.Is(err, expectedErr) {
 			t.Errorf("Join with upload window %v returned %v, expected %v", uploadWindow, err, expectedErr)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile"
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
@@ -16,8 +17,9 @@ import (
 
 // directory is an open data directory and its first failure.
 type directory struct {
-	path string
-	disk *pebbledisk.Disk
+	path   string
+	disk   *pebbledisk.Disk
+	engine *storage.Engine
 
 	failOnce sync.Once
 	// failed is closed after err is set.
@@ -60,7 +62,10 @@ func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error
 		}
 		if openErr = storage.ClaimDisk(directory.disk, config.DeploymentID, config.NodeID); openErr != nil {
 			openErr = errors.Join(openErr, directory.disk.Close())
+			return
 		}
+		files := blockfile.Open(config.FileSystem, directory.path)
+		directory.engine = storage.OpenEngine(directory.disk, files, storage.DefaultOptions)
 	}); err != nil {
 		return nil, err
 	}
@@ -109,7 +114,9 @@ func (directory *directory) close() error {
 	default:
 	}
 	var closeErr error
-	if err := directory.runUntilFailure(func() { closeErr = directory.disk.Close() }); err != nil {
+	if err := directory.runUntilFailure(func() {
+		closeErr = errors.Join(directory.engine.Close(), directory.disk.Close())
+	}); err != nil {
 		return err
 	}
 	return closeErr
@@ -131,7 +138,7 @@ func Init(config StorageConfig, votersByGroup map[uint32][]uint64) error {
 		return err
 	}
 	var initErr error
-	if err := directory.runUntilFailure(func() { initErr = storage.InitGroups(directory.disk, votersByGroup) }); err != nil {
+	if err := directory.runUntilFailure(func() { initErr = directory.engine.InitGroups(votersByGroup) }); err != nil {
 		return err
 	}
 	return errors.Join(initErr, directory.close())

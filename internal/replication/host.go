@@ -48,14 +48,7 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.New("GetOpenFunc, ResolveAddress, Dial and AuthenticatePeer must not be nil")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.Limits = Limits{
-		CheckpointBytes:      cmp.Or(config.Limits.CheckpointBytes, replica.DefaultLimits.CheckpointBytes),
-		CheckpointEntryCount: cmp.Or(config.Limits.CheckpointEntryCount, replica.DefaultLimits.CheckpointEntryCount),
-		PendingBytes:         cmp.Or(config.Limits.PendingBytes, replica.DefaultLimits.PendingBytes),
-		MessageBytes:         cmp.Or(config.Limits.MessageBytes, replica.DefaultLimits.MessageBytes),
-		HashInterval:         cmp.Or(config.Limits.HashInterval, replica.DefaultLimits.HashInterval),
-		HashTableBytes:       cmp.Or(config.Limits.HashTableBytes, replica.DefaultLimits.HashTableBytes),
-	}
+	config.Limits = config.Limits.ApplyDefaults()
 	directory, err := openDirectory(config.StorageConfig, config.Logger)
 	if err != nil {
 		return nil, err
@@ -108,7 +101,7 @@ func (host *Host) tickRunners() {
 
 func (host *Host) probeDisk() {
 	startTime := time.Now()
-	host.directory.disk.Write(nil, true)
+	host.directory.engine.WriteLog()
 	host.syncLatency.AddSample(time.Now(), time.Since(startTime))
 }
 
@@ -189,7 +182,7 @@ func (host *Host) GetFatalErrors() <-chan error { return host.directory.fatalErr
 // ListStoredGroups returns the groups that have a replica on disk.
 func (host *Host) ListStoredGroups() ([]uint32, error) {
 	var groupIDs []uint32
-	if err := host.runLifecycle(func() { groupIDs = storage.ListGroups(host.directory.disk) }); err != nil {
+	if err := host.runLifecycle(func() { groupIDs = host.directory.engine.ListGroups() }); err != nil {
 		return nil, err
 	}
 	return groupIDs, nil
@@ -219,9 +212,7 @@ func (host *Host) StartReplica(groupID uint32, seedPeers []uint64) error {
 func (host *Host) DeleteReplica(groupID uint32) error {
 	return host.runLifecycle(func() {
 		host.stopRunner(groupID)
-		var batch storage.Batch
-		storage.Group(groupID).Delete(&batch)
-		host.directory.disk.Write(batch, true)
+		host.directory.engine.DeleteGroup(storage.Group(groupID))
 	})
 }
 

@@ -221,21 +221,31 @@ func TestFailedDiskStopsNodeAndLosesNothing(t *testing.T) {
 }
 
 func TestCorruptDiskStopsNode(t *testing.T) {
+	t.Run("log", func(t *testing.T) { checkCorruptionStopsNode(t, "*.raftlog", replication.Limits{}) })
+	t.Run("values", func(t *testing.T) { checkCorruptionStopsNode(t, "values.dat", replication.Limits{}) })
+	// No command reads this checkpoint, so the comparison of replicas has to find the corruption.
+	t.Run("checkpoint", func(t *testing.T) {
+		checkCorruptionStopsNode(t, "*.sst", replication.Limits{CheckpointEntryCount: 5, HashInterval: time.Second})
+	})
+}
+
+func checkCorruptionStopsNode(t *testing.T, filePattern string, limits replication.Limits) {
 	t.Parallel()
-	cluster := newCluster(t, 1, replication.Limits{})
+	cluster := newCluster(t, 1, limits)
 	config := cluster.getConfig(1)
 	config.DataDirectory, config.FileSystem = t.TempDir(), nil
 	testutil.RequireNoError(t, replication.Init(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}))
-	// The second start moves the log from Pebble's write-ahead log into tables.
-	for range 2 {
+	// The second start moves the checkpoint from Pebble's write-ahead log into tables.
+	for _, keyCount := range []int{50, 1} {
 		host, err := replication.Open(config)
 		testutil.RequireNoError(t, err)
 		cluster.nodes[1].host.Store(host)
 		testutil.RequireNoError(t, host.StartReplica(testGroup, nil))
-		cluster.writeKeys(0, 50)
+		cluster.writeKeys(0, keyCount)
+		cluster.propose("large=" + strings.Repeat(formatValue(25), 200))
 		cluster.stop(1)
 	}
-	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*.sst"))
+	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, filePattern))
 	testutil.RequireNoError(t, err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
@@ -244,11 +254,10 @@ func TestCorruptDiskStopsNode(t *testing.T) {
 	}
 	host, err := replication.Open(config)
 	if err == nil {
-		if err = host.StartReplica(testGroup, nil); err != nil {
-			cluster.checkFatalError(host, "corrupt")
-		}
-	}
-	if err == nil || !strings.Contains(err.Error(), "corrupt") {
+		// An error here is also the fatal one.
+		_ = host.StartReplica(testGroup, nil)
+		cluster.checkFatalError(host, "corrupt")
+	} else if !strings.Contains(err.Error(), "corrupt") {
 		t.Errorf("starting returned %v, expected a corruption error", err)
 	}
 }

@@ -75,13 +75,13 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 	runner.core = replica.New(replica.Config{
 		GroupID:     groupID,
 		NodeID:      host.config.NodeID,
-		Disk:        host.directory.disk,
+		Storage:     host.directory.engine,
 		Environment: runner,
 		Open:        host.config.GetOpenFunc(groupID),
 		Limits:      host.config.Limits,
 		Logger:      host.config.Logger,
 
-		CheckpointJitterBytes: rand.Uint64N(host.config.Limits.CheckpointBytes),
+		CheckpointJitterPercent: rand.Uint64N(100),
 	})
 	runner.core.AddSeedPeers(seedPeers)
 	// A failure in any of these goroutines ends the thread, and with it the rest.

@@ -31,7 +31,7 @@ func writeCheckpoint(disk *Disk, group string, index int) {
 		{Key: makeKey("c", 0), Value: []byte{byte(index)}},
 		{Key: makeKey("s", index), Value: makeStateValue(index)},
 		{Kind: storage.OperationDelete, Key: makeKey("s", index-1)},
-		{Kind: storage.OperationDeleteRange, Key: makeKey("l", 0), Value: makeKey("l", index+1)},
+		{Kind: storage.OperationDelete, Key: makeKey("l", index)},
 	})
 }
 

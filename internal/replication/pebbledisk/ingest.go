@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A smaller batch delays the log for less time than an ingestion's own syncs.
+	// A smaller batch costs less in the write-ahead log than an ingestion's own files and syncs.
 	minIngestedBytes = 2 << 20
 	ingestFilePrefix = "ingest-"
 	// ingestTableFormat is the last with row blocks. The columnar writer allocates a copy of each large
@@ -25,39 +25,28 @@ const (
 	ingestTableFormat = sstable.TableFormatPebblev4
 )
 
-// WriteBulk implements [storage.BulkWriter]. It writes a large batch to table files
-// and has Pebble adopt them. In Pebble's write-ahead log, the batch would hold up
-// the next log entry of every group until all of it was on disk.
+// WriteBulk implements [storage.Disk]. It writes a large batch to table files and has
+// Pebble adopt them, which spares the write-ahead log, the memtable and a flush.
 //
-// A table whose range of keys overlaps the memtable makes Pebble replace that,
-// which also stalls writes. So each span of keys gets its own table, and
-// range deletions, which cover the log, go to the memtable.
+// A table whose range of keys overlaps the memtable makes Pebble flush that. So
+// each span of keys gets its own table.
 func (disk *Disk) WriteBulk(operations storage.Batch) {
 	if estimateBatchSize(operations) < minIngestedBytes {
 		disk.Write(operations, true)
 		return
 	}
-	var rangeDeletions, points storage.Batch
-	for _, operation := range operations {
-		if operation.Kind == storage.OperationDeleteRange {
-			rangeDeletions = append(rangeDeletions, operation)
-		} else {
-			points = append(points, operation)
-		}
-	}
-	slices.SortFunc(points, func(left, right storage.Operation) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortFunc(operations, func(left, right storage.Operation) int { return bytes.Compare(left.Key, right.Key) })
 	var paths []string
-	for len(points) > 0 {
-		prefix := storage.GetSpanPrefix(points[0].Key)
-		count := sort.Search(len(points), func(index int) bool { return !bytes.HasPrefix(points[index].Key, prefix) })
+	for len(operations) > 0 {
+		prefix := storage.GetSpanPrefix(operations[0].Key)
+		count := sort.Search(len(operations), func(index int) bool { return !bytes.HasPrefix(operations[index].Key, prefix) })
 		paths = append(paths, disk.options.FS.PathJoin(disk.directory, fmt.Sprint(ingestFilePrefix, disk.ingestCount.Add(1))))
-		checkError("write a table", disk.writeTable(paths[len(paths)-1], points[:count]))
-		points = points[count:]
+		checkError("write a table", disk.writeTable(paths[len(paths)-1], operations[:count]))
+		operations = operations[count:]
 	}
 	// The tables must not survive a crash that loses an earlier write.
 	disk.Write(nil, true)
 	checkError("ingest tables", disk.database.Ingest(context.Background(), paths))
-	disk.Write(rangeDeletions, true)
 }
 
 func (disk *Disk) writeTable(path string, operations storage.Batch) error {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -31,7 +30,7 @@ func TestBulkWriteSurvivesPowerLoss(t *testing.T) {
 		disk.Write(storage.Batch{set("a", nil), set("log1", nil), set("log2", nil), set("state1", nil), set("state2", nil)}, false)
 		disk.WriteBulk(storage.Batch{
 			set("state2", value),
-			{Kind: storage.OperationDeleteRange, Key: []byte("log1"), Value: []byte("log2")},
+			{Kind: storage.OperationDelete, Key: []byte("log1")},
 			{Kind: storage.OperationDelete, Key: []byte("state1")},
 			set("checkpoint", nil),
 		})
@@ -67,8 +66,8 @@ func TestTablesDoNotCrossSpans(t *testing.T) {
 	var ingested, flushed storage.Batch
 	storage.Group(1).SetPairs(&ingested, 0, pairs)
 	storage.Group(2).SetPairs(&flushed, 0, pairs)
-	for group := range storage.Group(2) {
-		group.SetEntries(&flushed, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1))}})
+	for group := range byte(2) {
+		flushed = append(flushed, storage.Operation{Key: []byte{'v', 0, 0, 0, group, 0, 'b'}})
 	}
 	disk.WriteBulk(ingested)
 	disk.Write(flushed, true)

@@ -15,7 +15,6 @@ const (
 	categoryIngest      vfs.DiskWriteCategory = "checkpoint"
 )
 
-// tableBuffer is large enough for the runtime to align it to a page, as direct I/O requires.
 type tableBuffer [512 << 10]byte
 
 var tableBuffers = sync.Pool{New: func() any { return new(tableBuffer) }}
@@ -33,8 +32,7 @@ func (fileSystem tableFileSystem) Create(name string, category vfs.DiskWriteCate
 	}
 	switch category {
 	case categoryFlush, categoryCompaction, categoryBlobRewrite, categoryIngest:
-		// A flush is nearly all log entries, which only a restart reads.
-		return &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer), isDirect: category == categoryFlush}, nil
+		return &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)}, nil
 	default:
 		return file, nil
 	}
@@ -45,8 +43,6 @@ type tableFile struct {
 	vfs.File
 	buffer        *tableBuffer
 	bufferedBytes int
-	// isDirect makes whole buffers bypass the page cache, where the file system allows it.
-	isDirect bool
 }
 
 func (file *tableFile) Write(data []byte) (writtenBytes int, err error) {
@@ -63,11 +59,6 @@ func (file *tableFile) Write(data []byte) (writtenBytes int, err error) {
 func (file *tableFile) flushBuffer() error {
 	if file.bufferedBytes == 0 {
 		return nil
-	}
-	// After a partial buffer, the file's offset is unaligned.
-	if file.isDirect = file.isDirect && file.bufferedBytes == len(file.buffer); file.isDirect {
-		setDirectIO(file, true)
-		defer setDirectIO(file, false)
 	}
 	_, err := file.File.Write(file.buffer[:file.bufferedBytes])
 	file.bufferedBytes = 0

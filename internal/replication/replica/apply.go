@@ -14,9 +14,9 @@ import (
 // applier owns the state machine. Only QueueApply changes it, under mutex;
 // any thread may read it under the read lock.
 type applier struct {
-	group storage.Group
-	disk  storage.Disk
-	open  statestore.OpenFunc
+	group   storage.Group
+	storage *storage.Engine
+	open    statestore.OpenFunc
 
 	mutex   sync.RWMutex
 	store   *storage.BufferedStore
@@ -53,15 +53,28 @@ func (applier *applier) runExclusively(function func()) {
 func (applier *applier) load(checkpoint storage.Checkpoint, installBatch storage.Batch) {
 	applier.runExclusively(func() {
 		if installBatch != nil {
-			applier.disk.Write(installBatch, true)
+			applier.storage.GetGroupDisk(applier.group).Write(installBatch, true)
 		}
-		store := storage.NewBufferedStore(applier.group.OpenKeySpace(applier.disk, checkpoint.Generation))
+		applier.closeStore()
+		store := storage.NewBufferedStore(applier.storage, applier.group, checkpoint.Generation)
 		machine, err := applier.open(store)
 		if err != nil {
 			storage.Fail("open the state machine of group %d at index %d: %w", applier.group, checkpoint.Position.Index, err)
 		}
 		applier.store, applier.machine, applier.applied = store, machine, checkpoint.Position
 	})
+}
+
+func (applier *applier) closeStore() {
+	if applier.store != nil {
+		applier.store.Close()
+		applier.store = nil
+	}
+}
+
+func (applier *applier) close() {
+	applier.releaseCaptured(len(applier.captured))
+	applier.closeStore()
 }
 
 // applyEntry returns the result of each command, and the state after a hash entry.
@@ -74,16 +87,33 @@ func (applier *applier) applyEntry(entry *raftpb.Entry) ([][]byte, *capturedStat
 		}
 	}
 	results := make([][]byte, len(payload.Commands))
+	commandOffsets := applier.findStoredCommands(entry)
 	applier.runExclusively(func() {
 		for index, command := range payload.Commands {
+			if commandOffsets != nil {
+				applier.store.SetCommand(command, commandOffsets[index])
+			}
 			results[index] = applier.machine.Apply(command)
 		}
+		applier.store.SetCommand(nil, 0)
 		applier.applied = wire.GetPosition(entry)
 	})
 	if payload.RequestsHash {
 		return results, applier.captureState(payload.HashStartKeys)
 	}
 	return results, nil
+}
+
+// findStoredCommands returns the offset in the value store of each of entry's commands, or nil if they are not there.
+func (applier *applier) findStoredCommands(entry *raftpb.Entry) (offsets []int64) {
+	if log := applier.storage.Log; log.IsSeparate(entry) {
+		if data, found := log.FindSeparateData(uint32(applier.group), entry.GetIndex()); found {
+			for _, offset := range wire.ListCommandOffsets(entry.GetData()) {
+				offsets = append(offsets, data.Offset+int64(offset))
+			}
+		}
+	}
+	return offsets
 }
 
 func (replica *Replica) submitApply(entry *raftpb.Entry) {

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -16,14 +13,6 @@ const (
 	// backlogFactor, a multiple of CheckpointBytes, bounds the committed log
 	// after the checkpoint when applying or checkpointing cannot keep up.
 	backlogFactor = 8
-	// The memory keeps entries before the checkpoint, up to a multiple of
-	// CheckpointBytes, so that a follower that restarts needs no snapshot, and
-	// one that receives a snapshot under load needs no second one.
-	inactiveRetentionFactor = 2
-	activeRetentionFactor   = 16
-	// tailDivisor sets the fraction of CheckpointBytes that every replica keeps,
-	// for the followers it would have as leader.
-	tailDivisor = 8
 )
 
 // checkpointer measures what has been applied since the last checkpoint began.
@@ -32,27 +21,41 @@ type checkpointer struct {
 	bufferedBytes uint64
 	// busyTickCount counts the ticks at which QueueApply had work.
 	busyTickCount int64
+	// segmentNumber is the segment that the node's log had reached, and isOld is set once it has gone too far beyond.
+	segmentNumber uint64
+	isOld         bool
 }
 
 func (replica *Replica) hasBacklog() bool {
-	return replica.log.countBytes(replica.checkpoint.Position.Index, replica.hardState.CommitIndex) >
-		backlogFactor*replica.limits.CheckpointBytes
+	return replica.countBytesSinceCheckpoint(replica.hardState.CommitIndex) > backlogFactor*replica.limits.CheckpointBytes
 }
 
 func (replica *Replica) tickCheckpointer() {
 	if replica.node != nil && replica.taskCounts[QueueApply] > 0 {
 		replica.checkpointer.busyTickCount++
 	}
-	if replica.tickCount%ticksPerSecond == 0 {
-		replica.trimMemoryLog()
+	if replica.tickCount%trimTicks == 0 {
+		segmentCount := replica.storage.Log.GetSegmentNumber() - replica.checkpointer.segmentNumber
+		replica.checkpointer.isOld = replica.hasReached(segmentCount, replica.limits.CheckpointSegmentCount)
+		replica.trimDiskLog(keptCheckpointCount)
+		replica.trimMemoryLog(replica.retention.nextTrimIndex)
+		replica.retention.nextTrimIndex = replica.applied.Index
 	}
 }
 
+// hasReached compares value with limit, after adding the replica's jitter to that.
+func (replica *Replica) hasReached(value, limit uint64) bool {
+	return value >= limit+limit*replica.jitterPercent/100
+}
+
 func (replica *Replica) isCheckpointDue() bool {
-	previousIndex, lastIndex := replica.checkpoint.Position.Index, replica.applied.Index
-	return lastIndex > previousIndex && (lastIndex-previousIndex >= replica.limits.CheckpointEntryCount ||
-		max(replica.log.countBytes(previousIndex, lastIndex), replica.checkpointer.bufferedBytes) >= replica.dueBytes ||
-		replica.checkpointer.busyTickCount >= maxBusyTicks)
+	checkpointer, lastIndex := &replica.checkpointer, replica.applied.Index
+	entryCount := lastIndex - replica.checkpoint.Position.Index
+	byteCount := max(replica.countBytesSinceCheckpoint(lastIndex), checkpointer.bufferedBytes)
+	return entryCount > 0 && (checkpointer.isOld ||
+		replica.hasReached(entryCount, replica.limits.CheckpointEntryCount) ||
+		replica.hasReached(byteCount, replica.limits.CheckpointBytes) ||
+		replica.hasReached(uint64(checkpointer.busyTickCount), uint64(maxBusyTicks)))
 }
 
 func (replica *Replica) flushCheckpoint() {
@@ -103,45 +106,22 @@ func (replica *Replica) writeCheckpoint(buffer []byte) {
 		})
 		store, position = applier.store, applier.applied
 	}, func() {
-		replica.checkpointer = checkpointer{isRunning: true}
+		mark, keptCount := logMark{position, replica.log.getOffset(position.Index)}, keptCheckpointCount
+		if replica.checkpointer.isOld {
+			keptCount = 1
+		}
+		replica.checkpointer = checkpointer{isRunning: true, segmentNumber: replica.storage.Log.GetSegmentNumber()}
 		checkpoint := storage.Checkpoint{
 			Position: position, Membership: replica.log.getMembership(position.Index), Generation: replica.checkpoint.Generation,
 		}
 		var batch storage.Batch
 		replica.group.SetCheckpoint(&batch, checkpoint)
-		// A crash may have lost the previous truncation, so this one starts at the beginning.
-		replica.group.DeleteEntries(&batch, 0, position.Index)
-		replica.submit(QueueCheckpoint, func() { store.WriteFrozen(replica.disk, batch) }, func() {
+		replica.submit(QueueCheckpoint, func() { store.WriteFrozen(batch) }, func() {
 			replica.checkpoint, replica.checkpointer.isRunning = checkpoint, false
 			replica.counters.Checkpoints++
-			replica.trimMemoryLog()
+			replica.retention.checkpoints = append(replica.retention.checkpoints, mark)
+			replica.trimDiskLog(keptCount)
+			replica.trimMemoryLog(0)
 		})
 	})
-}
-
-func (replica *Replica) trimMemoryLog() {
-	checkpointIndex, unitBytes := replica.checkpoint.Position.Index, replica.limits.CheckpointBytes
-	trimIndex := replica.log.findTail(checkpointIndex, unitBytes/tailDivisor)
-	retain := func(neededAfterIndex, factor uint64) {
-		if neededAfterIndex >= replica.log.findTail(checkpointIndex, factor*unitBytes) {
-			trimIndex = min(trimIndex, neededAfterIndex)
-		}
-	}
-	for _, peer := range replica.peers {
-		if peer.source != nil {
-			retain(peer.source.header.Last.Index, activeRetentionFactor)
-		}
-	}
-	if replica.isLeader() {
-		replica.node.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
-			switch {
-			case nodeID == replica.nodeID:
-			case replica.isActive(nodeID):
-				retain(progress.Match, activeRetentionFactor)
-			default:
-				retain(progress.Match, inactiveRetentionFactor)
-			}
-		})
-	}
-	replica.log.discardPrefix(trimIndex)
 }

@@ -57,7 +57,7 @@ func (replica *Replica) tickComparison() {
 func (applier *applier) captureState(startKeys [][]byte) (captured *capturedState) {
 	applier.runExclusively(func() {
 		applier.machine.Flush()
-		captured = &capturedState{applier.store.OpenSnapshot(applier.disk), hashScope{startKeys: startKeys}}
+		captured = &capturedState{applier.store.OpenSnapshot(), hashScope{startKeys: startKeys}}
 		if lister, isLister := applier.machine.(statestore.CriticalTableLister); isLister {
 			captured.scope.wholeTables = lister.ListCriticalTables()
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -57,14 +58,14 @@ type Environment interface {
 type Config struct {
 	GroupID     uint32
 	NodeID      uint64
-	Disk        storage.Disk
+	Storage     *storage.Engine
 	Environment Environment
 	Open        statestore.OpenFunc
 	Limits      Limits
 	Logger      *slog.Logger
-	// CheckpointJitterBytes is added to Limits.CheckpointBytes where that starts a checkpoint. The logs of
+	// CheckpointJitterPercent is added to each limit that starts a checkpoint. The logs of
 	// all shards grow in step, so without it every replica would write its checkpoint at the same time.
-	CheckpointJitterBytes uint64
+	CheckpointJitterPercent uint64
 }
 
 // Limits bounds the memory, disk use and restart time of one replica.
@@ -72,6 +73,8 @@ type Limits struct {
 	// A checkpoint starts when the log or the buffered writes since the last one
 	// reach CheckpointBytes, or the log reaches CheckpointEntryCount.
 	CheckpointBytes, CheckpointEntryCount uint64
+	// CheckpointSegmentCount bounds the segments of the node's log that a quiet group keeps in use.
+	CheckpointSegmentCount uint64
 	// PendingBytes bounds the commands that a leader has accepted and not applied.
 	PendingBytes uint64
 	// MessageBytes bounds an entry, an append message and a transfer's first chunk,
@@ -85,10 +88,24 @@ type Limits struct {
 
 // DefaultLimits suits a node with tens of groups.
 var DefaultLimits = Limits{
-	CheckpointBytes:      32 << 20,
-	CheckpointEntryCount: 20_000,
-	PendingBytes:         96 << 20,
-	MessageBytes:         1 << 20,
-	HashInterval:         3 * time.Minute,
-	HashTableBytes:       4 << 20,
+	CheckpointBytes:        32 << 20,
+	CheckpointEntryCount:   20_000,
+	CheckpointSegmentCount: 64,
+	PendingBytes:           96 << 20,
+	MessageBytes:           1 << 20,
+	HashInterval:           3 * time.Minute,
+	HashTableBytes:         4 << 20,
+}
+
+// ApplyDefaults returns limits with the value of [DefaultLimits] in each zero field.
+func (limits Limits) ApplyDefaults() Limits {
+	return Limits{
+		CheckpointBytes:        cmp.Or(limits.CheckpointBytes, DefaultLimits.CheckpointBytes),
+		CheckpointEntryCount:   cmp.Or(limits.CheckpointEntryCount, DefaultLimits.CheckpointEntryCount),
+		CheckpointSegmentCount: cmp.Or(limits.CheckpointSegmentCount, DefaultLimits.CheckpointSegmentCount),
+		PendingBytes:           cmp.Or(limits.PendingBytes, DefaultLimits.PendingBytes),
+		MessageBytes:           cmp.Or(limits.MessageBytes, DefaultLimits.MessageBytes),
+		HashInterval:           cmp.Or(limits.HashInterval, DefaultLimits.HashInterval),
+		HashTableBytes:         cmp.Or(limits.HashTableBytes, DefaultLimits.HashTableBytes),
+	}
 }

@@ -14,8 +14,9 @@ import (
 // entryOverheadBytes is roughly the memory of an entry without its data.
 const entryOverheadBytes = 160
 
-// memoryLog holds the whole retained log, so that the replica's thread never
-// reads the disk. It includes entries that are not yet durable; Raft tracks
+// memoryLog holds the end of the log, with every entry that is not applied, so that
+// the replica's thread never reads the disk.
+// It includes entries that are not yet durable; Raft tracks
 // those itself and does not read them from here.
 //
 // An element of entries is never overwritten, so a subslice or a copy of the
@@ -57,9 +58,11 @@ func (log *memoryLog) contains(position wire.Position) bool {
 	return found && actual == position
 }
 
+func (log *memoryLog) getOffset(index uint64) uint64 { return log.offsets[index-log.previous.Index] }
+
 // countBytes returns the size of the entries in (previousIndex, lastIndex].
 func (log *memoryLog) countBytes(previousIndex, lastIndex uint64) uint64 {
-	return log.offsets[lastIndex-log.previous.Index] - log.offsets[previousIndex-log.previous.Index]
+	return log.getOffset(lastIndex) - log.getOffset(previousIndex)
 }
 
 // getEntries returns the longest prefix of (previousIndex, lastIndex] that fits

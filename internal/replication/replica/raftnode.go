@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -28,9 +28,8 @@ const (
 // logWrite accumulates Raft's writes while the previous ones are being synced.
 type logWrite struct {
 	isNeeded bool
-	// entries are contiguous, and replace a log that ended at replacedLastIndex.
-	entries           []*raftpb.Entry
-	replacedLastIndex uint64
+	// entries are the last ones of the log.
+	entries []*raftpb.Entry
 	// responses may be delivered once this and all earlier writes are durable.
 	responses []*raftpb.Message
 }
@@ -176,7 +175,6 @@ func (replica *Replica) recordWrite(ready raft.Ready) {
 	write := &replica.pendingWrite
 	if len(ready.Entries) > 0 {
 		firstIndex := ready.Entries[0].GetIndex()
-		write.replacedLastIndex = max(write.replacedLastIndex, replica.log.getLast().Index)
 		replica.log.replaceSuffix(firstIndex-1, ready.Entries)
 		for len(write.entries) > 0 && write.entries[len(write.entries)-1].GetIndex() >= firstIndex {
 			write.entries = write.entries[:len(write.entries)-1]
@@ -188,7 +186,7 @@ func (replica *Replica) recordWrite(ready raft.Ready) {
 		return
 	}
 	previous := replica.hardState
-	replica.hardState = storage.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), CommitIndex: ready.GetCommit()}
+	replica.hardState = raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), CommitIndex: ready.GetCommit()}
 	if replica.hardState.Term != previous.Term || replica.hardState.Vote != previous.Vote {
 		replica.noteElection(replica.hardState.Term != previous.Term)
 		write.isNeeded = true
@@ -203,20 +201,17 @@ func (replica *Replica) recordWrite(ready raft.Ready) {
 // flushLogWrite starts the next write, unless one is in progress.
 func (replica *Replica) flushLogWrite() {
 	for replica.taskCounts[QueueLog] == 0 && (replica.pendingWrite.isNeeded || len(replica.pendingWrite.responses) > 0) {
-		write, state, node := replica.pendingWrite, replica.hardState, replica.node
+		write, node := replica.pendingWrite, replica.node
 		replica.pendingWrite = logWrite{}
 		if !write.isNeeded {
 			replica.deliverResponses(node, write.responses)
 			continue
 		}
-		lastIndex := replica.log.getLast().Index
-		replica.submit(QueueLog, func() {
-			var batch storage.Batch
-			replica.group.SetHardState(&batch, state)
-			replica.group.SetEntries(&batch, write.entries)
-			replica.group.DeleteEntries(&batch, lastIndex, write.replacedLastIndex)
-			replica.disk.Write(batch, true)
-		}, func() { replica.deliverResponses(node, write.responses) })
+		record := raftlog.Record{GroupID: uint32(replica.group), Entries: write.entries, State: raftlog.State{
+			HardState: replica.hardState, Previous: replica.retention.getDiskStart(), LastIndex: replica.log.getLast().Index,
+		}}
+		done := func() { replica.deliverResponses(node, write.responses) }
+		replica.submit(QueueLog, func() { replica.storage.WriteLog(record) }, done)
 	}
 }
 

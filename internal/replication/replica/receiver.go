@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -21,7 +22,8 @@ const (
 // never drops an entry that is or can become committed.
 //
 // The snapshot is staged in the unused generation of the key space, and the
-// entries in memory. Nothing else changes until one atomic write installs both.
+// entries in memory. Nothing else changes until the copy is complete. One atomic write
+// then installs the snapshot, and another the entries; see [storage.Engine.LoadLog].
 type receiver struct {
 	sourceID uint64
 	// target is the least that the source's log must reach.
@@ -141,16 +143,17 @@ func (replica *Replica) flushReceiver() {
 			receiver.isWaiting, receiver.waitedTicks = true, 0
 			replica.sendTransferRequest()
 		}
-	case replica.taskCounts[QueueLog]+replica.taskCounts[QueueApply]+replica.taskCounts[QueueCheckpoint] == 0:
+	case replica.taskCounts[QueueLog]+replica.taskCounts[QueueApply]+replica.taskCounts[QueueCheckpoint] == 0 &&
+		!replica.pendingWrite.isNeeded:
 		replica.installTransfer()
 	}
 }
 
-// installTransfer saves the copy and the term in one write, and starts Raft.
+// installTransfer saves the copy and the term, and starts Raft.
 func (replica *Replica) installTransfer() {
 	receiver := replica.receiver
 	receiver.isInstalling = true
-	state, checkpoint, oldLastIndex := replica.hardState, replica.checkpoint, replica.log.getLast().Index
+	state, checkpoint := replica.hardState, replica.checkpoint
 	header := receiver.header
 	if header != nil {
 		state.Term, state.CommitIndex = max(state.Term, header.Term), max(state.CommitIndex, header.CommitIndex)
@@ -164,10 +167,15 @@ func (replica *Replica) installTransfer() {
 		state.Vote = replica.nodeID
 	}
 	var batch storage.Batch
-	replica.group.SetHardState(&batch, state)
+	record := raftlog.Record{GroupID: uint32(replica.group), Entries: receiver.entries, State: raftlog.State{
+		HardState: state, Previous: replica.retention.getDiskStart(), LastIndex: replica.log.getLast().Index,
+	}}
+	if header != nil {
+		record.State.LastIndex = header.Last.Index
+	}
 	hasSnapshot := header != nil && header.SnapshotMembership.Index != 0
 	if hasSnapshot {
-		replica.group.DeleteEntries(&batch, checkpoint.Position.Index, oldLastIndex)
+		record.State.Previous = header.Previous
 		replica.group.DeleteKeySpace(&batch, checkpoint.Generation)
 		checkpoint = storage.Checkpoint{Position: header.Previous, Membership: header.SnapshotMembership, Generation: 1 - checkpoint.Generation}
 		replica.group.SetCheckpoint(&batch, checkpoint)
@@ -175,17 +183,14 @@ func (replica *Replica) installTransfer() {
 	} else {
 		// An aborted transfer may have left part of a snapshot.
 		replica.group.DeleteKeySpace(&batch, 1-checkpoint.Generation)
-		if header != nil {
-			replica.group.DeleteEntries(&batch, header.Previous.Index, oldLastIndex)
-		}
 	}
 	replica.submit(QueueApply, func() {
-		replica.group.SetEntries(&batch, receiver.entries)
 		if hasSnapshot {
 			replica.applier.load(checkpoint, batch)
 		} else {
-			replica.disk.Write(batch, true)
+			replica.disk.Write(batch, false)
 		}
+		replica.storage.WriteLog(record)
 	}, func() {
 		if hasSnapshot {
 			replica.resetToCheckpoint(checkpoint)

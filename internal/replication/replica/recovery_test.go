@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile/blockfiletest"
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/testmachine"
@@ -50,11 +51,12 @@ func startScriptedGroup(t *testing.T, votersByStoredGroup map[uint32][]uint64, s
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { disk.Close() })
-	if err := storage.InitGroups(disk, votersByStoredGroup); err != nil {
+	engine := storage.OpenEngine(disk, blockfiletest.NewDirectory(), storage.DefaultOptions)
+	if err := engine.InitGroups(votersByStoredGroup); err != nil {
 		t.Fatal(err)
 	}
 	group := &scriptedGroup{t: t, random: rand.New(rand.NewPCG(1, 1))}
-	group.Replica = New(Config{NodeID: 1, Disk: disk, Environment: group, Open: testmachine.Open, Limits: DefaultLimits, Logger: logger})
+	group.Replica = New(Config{NodeID: 1, Storage: engine, Environment: group, Open: testmachine.Open, Limits: DefaultLimits, Logger: logger})
 	group.AddSeedPeers(seedPeers)
 	group.Tick()
 	group.runTasks()
@@ -269,7 +271,7 @@ func TestRemovalIsReportedOnceQuorumHasSavedItsCommit(t *testing.T) {
 	for group.runTasks(); len(errs) == 0 && group.hardState.CommitIndex < group.log.getLast().Index; {
 		group.acknowledgeLog(2)
 	}
-	membership, savedCommitIndex := group.getAppliedMembership(), group.group.ReadHardState(group.disk).CommitIndex
+	membership, savedCommitIndex := group.getAppliedMembership(), group.storage.Log.GetState(0).CommitIndex
 	if len(errs) != 1 || errs[0] != nil || membership.HasMember(3) || membership.RemovedVoter != 0 {
 		t.Fatalf("errors are %v and membership is %+v, expected a finished removal", errs, membership)
 	}

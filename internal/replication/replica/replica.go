@@ -25,20 +25,21 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
 // Replica is one incarnation of a replica.
 type Replica struct {
-	nodeID      uint64
-	group       storage.Group
-	disk        storage.Disk
-	environment Environment
-	limits      Limits
-	// dueBytes is the size at which a checkpoint is due.
-	dueBytes uint64
-	logger   *slog.Logger
+	nodeID        uint64
+	group         storage.Group
+	storage       *storage.Engine
+	disk          storage.Disk
+	environment   Environment
+	limits        Limits
+	jitterPercent uint64
+	logger        *slog.Logger
 	// nonce identifies this incarnation.
 	nonce     uint64
 	tickCount int64
@@ -49,7 +50,7 @@ type Replica struct {
 
 	// log and hardState include what is not yet durable.
 	log        memoryLog
-	hardState  storage.HardState
+	hardState  raftlog.HardState
 	checkpoint storage.Checkpoint
 	applied    wire.Position
 	applier    applier
@@ -68,6 +69,7 @@ type Replica struct {
 	election     electionTimer
 	handover     handoverState
 	checkpointer checkpointer
+	retention    retention
 	comparison   comparison
 	proposals    proposalQueue
 	reads        readQueue
@@ -116,26 +118,30 @@ type Counters struct {
 // every task, it reports a storage error by calling [storage.Fail].
 func New(config Config) *Replica {
 	replica := &Replica{
-		nodeID:      config.NodeID,
-		group:       storage.Group(config.GroupID),
-		disk:        config.Disk,
-		environment: config.Environment,
-		limits:      config.Limits,
-		dueBytes:    config.Limits.CheckpointBytes + config.CheckpointJitterBytes,
-		logger:      config.Logger.With("group", config.GroupID),
-		nonce:       config.Environment.DrawRandom(),
-		recovery:    &recovery{},
+		nodeID:        config.NodeID,
+		group:         storage.Group(config.GroupID),
+		storage:       config.Storage,
+		disk:          config.Storage.GetGroupDisk(storage.Group(config.GroupID)),
+		environment:   config.Environment,
+		limits:        config.Limits,
+		jitterPercent: config.CheckpointJitterPercent,
+		logger:        config.Logger.With("group", config.GroupID),
+		nonce:         config.Environment.DrawRandom(),
+		recovery:      &recovery{},
 	}
 	checkpoint := replica.group.ReadCheckpoint(replica.disk)
 	replica.resetToCheckpoint(checkpoint)
-	replica.log.replaceSuffix(checkpoint.Position.Index, replica.group.ReadEntries(replica.disk, checkpoint.Position.Index))
-	replica.hardState = replica.group.ReadHardState(replica.disk)
-	replica.hardState.CommitIndex = max(replica.hardState.CommitIndex, checkpoint.Position.Index)
+	state, entries := replica.storage.LoadLog(replica.group, checkpoint.Position)
+	replica.log.replaceSuffix(checkpoint.Position.Index, entries)
+	replica.hardState = state.HardState
+	if state.Previous != checkpoint.Position {
+		replica.retention.checkpoints = []logMark{{Position: state.Previous}, {Position: checkpoint.Position}}
+	}
 	if lastIndex := replica.log.getLast().Index; replica.hardState.CommitIndex > lastIndex {
 		storage.Fail("log of group %d is corrupt: commit index %d exceeds last index %d",
 			config.GroupID, replica.hardState.CommitIndex, lastIndex)
 	}
-	replica.applier = applier{group: replica.group, disk: replica.disk, open: config.Open}
+	replica.applier = applier{group: replica.group, storage: replica.storage, open: config.Open}
 	if replica.comparison.isDiverged = replica.group.IsDiverged(replica.disk); replica.comparison.isDiverged {
 		replica.logDivergence()
 	} else if checkpoint.Position.Index != 0 {
@@ -147,7 +153,8 @@ func New(config Config) *Replica {
 func (replica *Replica) resetToCheckpoint(checkpoint storage.Checkpoint) {
 	replica.checkpoint, replica.applied = checkpoint, checkpoint.Position
 	replica.log = newMemoryLog(checkpoint.Position, checkpoint.Membership)
-	replica.checkpointer = checkpointer{}
+	replica.checkpointer = checkpointer{segmentNumber: replica.storage.Log.GetSegmentNumber()}
+	replica.retention = retention{checkpoints: []logMark{{Position: checkpoint.Position}}}
 }
 
 // AddSeedPeers adds nodes to ask for the membership during recovery.
@@ -226,7 +233,7 @@ func (replica *Replica) Flush() {
 func (replica *Replica) Close() {
 	replica.stopRaft()
 	replica.abandonProposals(len(replica.proposals.proposed))
-	replica.applier.releaseCaptured(len(replica.applier.captured))
+	replica.applier.close()
 	for _, peer := range replica.peers {
 		replica.closeSource(peer)
 	}

@@ -23,7 +23,9 @@ const (
 // transferSource serves a copy of the log as it was at the first request.
 type transferSource struct {
 	// header holds the fields that all chunks share.
-	header      wire.TransferChunk
+	header wire.TransferChunk
+	// startIndex is at most the index after which the transfer reads the log.
+	startIndex  uint64
 	expiryTick  int64
 	isReading   bool
 	latestChunk *wire.TransferChunk
@@ -80,10 +82,14 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		source.isReading, source.readTick = true, replica.tickCount
 		var chunk *wire.TransferChunk
 		replica.submit(QueueTransfer, func() {
-			chunk = source.readChunk(replica.group, request.Sequence, source.chunkBytes)
+			chunk = source.readChunk(replica.storage, replica.group, request.Sequence, source.chunkBytes)
 		}, func() {
 			source.isReading, source.latestChunk = false, chunk
-			replica.send(sender.nodeID, chunk)
+			if chunk != nil {
+				replica.send(sender.nodeID, chunk)
+			} else {
+				replica.closeSource(sender)
+			}
 		})
 	}
 }
@@ -98,15 +104,27 @@ func (replica *Replica) openSource(request *wire.TransferRequest) *transferSourc
 	// Logs that share a position agree up to it, and all agree on what is committed.
 	if replica.log.contains(request.Last) {
 		source.previous = request.Last
-	} else if committed, found := replica.log.getPosition(request.CommitIndex); found {
+	} else if committed, found := replica.findRetainedPosition(request.CommitIndex); found {
 		source.previous = committed
 	} else {
-		source.snapshot = replica.disk.OpenSnapshot()
+		source.previous, source.snapshot = replica.checkpoint.Position, replica.disk.OpenSnapshot()
 	}
+	source.startIndex = source.previous.Index
 	return source
 }
 
-func (source *transferSource) readChunk(group storage.Group, sequence, maxBytes uint64) *wire.TransferChunk {
+// findRetainedPosition returns the position at index, if the memory or the disk has all later entries.
+func (replica *Replica) findRetainedPosition(index uint64) (wire.Position, bool) {
+	if index >= replica.retention.getDiskStart().Index && index < replica.log.previous.Index {
+		return replica.storage.Log.GetPosition(uint32(replica.group), index)
+	}
+	return replica.log.getPosition(index)
+}
+
+// readChunk returns nil if the disk has dropped the next entry.
+func (source *transferSource) readChunk(
+	engine *storage.Engine, group storage.Group, sequence, maxBytes uint64,
+) *wire.TransferChunk {
 	chunk := source.header
 	chunk.Sequence = sequence
 	if source.snapshot != nil {
@@ -120,8 +138,15 @@ func (source *transferSource) readChunk(group storage.Group, sequence, maxBytes 
 		return &chunk
 	}
 	chunk.Previous = source.previous
-	chunk.Entries = source.log.getEntries(source.previous.Index, chunk.Last.Index, maxBytes)
-	source.previous, _ = source.log.getPosition(source.previous.Index + uint64(len(chunk.Entries)))
+	if memoryStart := source.log.previous.Index; source.previous.Index >= memoryStart {
+		chunk.Entries = source.log.getEntries(source.previous.Index, chunk.Last.Index, maxBytes)
+	} else if chunk.Entries = engine.ReadEntries(group, source.previous.Index, memoryStart, maxBytes); len(chunk.Entries) == 0 {
+		// The entries that have left the memory are committed, so they can be dropped but not replaced.
+		return nil
+	}
+	if count := len(chunk.Entries); count > 0 {
+		source.previous = wire.GetPosition(chunk.Entries[count-1])
+	}
 	if chunk.IsFinal = source.previous == chunk.Last; chunk.IsFinal {
 		source.log = memoryLog{}
 	}

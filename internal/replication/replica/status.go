@@ -104,7 +104,7 @@ func (replica *Replica) GetStatus() Status {
 		Role:            replica.getRole(),
 		Voters:          slices.Clone(membership.Voters),
 		Learners:        slices.Clone(membership.Learners),
-		FirstIndex:      replica.log.previous.Index + 1,
+		FirstIndex:      replica.retention.getDiskStart().Index + 1,
 		LastIndex:       replica.log.getLast().Index,
 		CommitIndex:     replica.hardState.CommitIndex,
 		AppliedIndex:    replica.applied.Index,

@@ -8,26 +8,37 @@ import (
 	"github.com/google/btree"
 
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 )
 
 // BufferedStore is a [statestore.Store] that keeps writes in memory until a
 // checkpoint. Reads see the active buffer, then the frozen buffer that a
 // checkpoint is writing, then the disk.
 //
+// A large value that is part of the command being applied is already in the value
+// store, as part of its log entry. The buffer then holds only a reference to that
+// part, and so does the checkpoint. The value is never written again.
+//
 // Set, Delete and Freeze must exclude each other and reads. WriteFrozen may run
 // concurrently with all of them, so a checkpoint does not delay commands.
 type BufferedStore struct {
+	disk        *GroupDisk
 	space       KeySpace
 	active      *writeBuffer
 	activeBytes uint64
 	frozen      atomic.Pointer[writeBuffer]
+	// command is the one being applied, if the value store has it at commandOffset.
+	command       []byte
+	commandOffset int64
 }
 
 type writeBuffer = btree.BTreeG[bufferedWrite]
 
 type bufferedWrite struct {
 	key, value []byte
-	isDeleted  bool
+	// reference, if set, replaces value. The buffer retains it.
+	reference *valuestore.Reference
+	isDeleted bool
 	// wasSet marks a deletion that replaced a buffered write, so that the key
 	// is probably not on disk.
 	wasSet bool
@@ -43,8 +54,31 @@ func newWriteBuffer() *writeBuffer {
 }
 
 // NewBufferedStore returns a store with no buffered writes.
-func NewBufferedStore(space KeySpace) *BufferedStore {
-	return &BufferedStore{space: space, active: newWriteBuffer()}
+func NewBufferedStore(engine *Engine, group Group, generation uint8) *BufferedStore {
+	disk := engine.GetGroupDisk(group)
+	return &BufferedStore{disk: disk, space: group.OpenKeySpace(disk, generation), active: newWriteBuffer()}
+}
+
+// Close discards the buffered writes. No other call may be in progress or follow.
+func (store *BufferedStore) Close() {
+	store.releaseReferences(store.active)
+	if frozen := store.frozen.Load(); frozen != nil {
+		store.releaseReferences(frozen)
+	}
+}
+
+func (store *BufferedStore) releaseReferences(buffer *writeBuffer) {
+	buffer.Ascend(func(write bufferedWrite) bool {
+		if write.reference != nil {
+			store.disk.pins.release(*write.reference)
+		}
+		return true
+	})
+}
+
+// SetCommand declares that the value store holds command at offset, until the next call. command may be nil.
+func (store *BufferedStore) SetCommand(command []byte, offset int64) {
+	store.command, store.commandOffset = command, offset
 }
 
 // GetBufferedBytes returns the size of the writes since the last Freeze.
@@ -52,7 +86,15 @@ func (store *BufferedStore) GetBufferedBytes() uint64 { return store.activeBytes
 
 // Set implements [statestore.Store].
 func (store *BufferedStore) Set(key, value []byte) {
-	store.put(bufferedWrite{key: key, value: value})
+	write := bufferedWrite{key: key, value: value}
+	if engine := store.disk.engine; len(value) >= engine.options.LargeValueBytes {
+		if offset := bytes.Index(store.command, value); offset >= 0 {
+			write.value, write.reference = nil, new(valuestore.MakeReference(store.commandOffset+int64(offset), value))
+			engine.values.Retain(*write.reference)
+			engine.values.Cache(*write.reference, value)
+		}
+	}
+	store.put(write)
 }
 
 // Delete implements [statestore.Store].
@@ -64,16 +106,22 @@ func (store *BufferedStore) put(write bufferedWrite) {
 	store.activeBytes += write.estimateSize()
 	if replaced, found := store.active.ReplaceOrInsert(write); found {
 		store.activeBytes -= replaced.estimateSize()
+		if replaced.reference != nil {
+			store.disk.pins.release(*replaced.reference)
+		}
 	}
 }
 
 // Get implements [statestore.Reader].
 func (store *BufferedStore) Get(key []byte) ([]byte, bool) {
+	defer store.disk.pins.unpin(store.disk.pins.pin())
 	for _, buffer := range [...]*writeBuffer{store.active, store.frozen.Load()} {
 		if buffer == nil {
 			continue
 		}
-		if write, found := buffer.Get(bufferedWrite{key: key}); found {
+		if write, found := buffer.Get(bufferedWrite{key: key}); write.reference != nil {
+			return store.disk.readCachedValue(*write.reference), true
+		} else if found {
 			return write.value, !write.isDeleted
 		}
 	}
@@ -82,17 +130,18 @@ func (store *BufferedStore) Get(key []byte) ([]byte, bool) {
 
 // Scan implements [statestore.Reader].
 func (store *BufferedStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	defer store.disk.pins.unpin(store.disk.pins.pin())
 	scanLower := store.space.Scan
 	if frozen := store.frozen.Load(); frozen != nil {
-		scanLower = overlayBuffer(frozen, scanLower)
+		scanLower = store.overlayBuffer(frozen, scanLower)
 	}
-	overlayBuffer(store.active, scanLower)(start, end, visit)
+	store.overlayBuffer(store.active, scanLower)(start, end, visit)
 }
 
 type scanFunc = func(start, end []byte, visit func(key, value []byte) bool)
 
 // overlayBuffer returns a scan of scanLower's keys with buffer's writes applied.
-func overlayBuffer(buffer *writeBuffer, scanLower scanFunc) scanFunc {
+func (store *BufferedStore) overlayBuffer(buffer *writeBuffer, scanLower scanFunc) scanFunc {
 	return func(start, end []byte, visit func(key, value []byte) bool) {
 		// next is the first buffered write in the range that is not yet visited.
 		var next bufferedWrite
@@ -109,6 +158,9 @@ func overlayBuffer(buffer *writeBuffer, scanLower scanFunc) scanFunc {
 		}
 		isRunning := true
 		visitNext := func() {
+			if next.reference != nil {
+				next.value = store.disk.readValue(*next.reference)
+			}
 			isRunning = next.isDeleted || visit(next.key, next.value)
 			seek(next.key, false)
 		}
@@ -131,21 +183,18 @@ func overlayBuffer(buffer *writeBuffer, scanLower scanFunc) scanFunc {
 }
 
 // OpenSnapshot returns a view of the store that later writes do not change. It is synchronized like Set.
-func (store *BufferedStore) OpenSnapshot(disk Disk) Snapshot {
-	view := &BufferedStore{active: store.active.Clone()}
+func (store *BufferedStore) OpenSnapshot() Snapshot {
+	pin := store.disk.pins.pin()
+	view := &BufferedStore{disk: store.disk, active: store.active.Clone()}
 	// The frozen writes are taken first, since they are discarded once they are on disk.
 	view.frozen.Store(store.frozen.Load())
-	stored := disk.OpenSnapshot()
+	stored := store.disk.OpenSnapshot()
 	view.space = KeySpace{reader: stored, prefix: store.space.prefix}
-	return bufferedSnapshot{Reader: view, stored: stored}
+	return closableReader{view, func() {
+		stored.Close()
+		store.disk.pins.unpin(pin)
+	}}
 }
-
-type bufferedSnapshot struct {
-	statestore.Reader
-	stored Snapshot
-}
-
-func (snapshot bufferedSnapshot) Close() { snapshot.stored.Close() }
 
 // Freeze sets the buffered writes aside for WriteFrozen, which must return
 // before the next Freeze.
@@ -157,22 +206,21 @@ func (store *BufferedStore) Freeze() {
 }
 
 // WriteFrozen writes the frozen writes and batch to disk, atomically and durably.
-func (store *BufferedStore) WriteFrozen(disk Disk, batch Batch) {
-	store.frozen.Load().Ascend(func(write bufferedWrite) bool {
+func (store *BufferedStore) WriteFrozen(batch Batch) {
+	frozen := store.frozen.Load()
+	batch = slices.Grow(batch, frozen.Len())
+	frozen.Ascend(func(write bufferedWrite) bool {
 		key := slices.Concat(store.space.prefix, write.key)
 		if !write.isDeleted {
-			batch.add(OperationSet, key, write.value)
-		} else if !write.wasSet || hasKey(disk, key) {
+			batch = append(batch, Operation{Kind: OperationSet, Key: key, Value: write.value, reference: write.reference})
+		} else if !write.wasSet || hasKey(store.disk.engine.disk, key) {
 			batch.add(OperationDelete, key, nil)
 		}
 		return true
 	})
-	if bulkWriter, isBulkWriter := disk.(BulkWriter); isBulkWriter {
-		bulkWriter.WriteBulk(batch)
-	} else {
-		disk.Write(batch, true)
-	}
+	store.disk.WriteBulk(batch)
 	store.frozen.Store(nil)
+	store.releaseReferences(frozen)
 }
 
 func hasKey(reader statestore.Reader, key []byte) bool {

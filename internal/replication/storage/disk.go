@@ -1,12 +1,13 @@
-// Package storage lays out a node's replicas in one ordered key-value store,
-// and buffers a state machine's writes between checkpoints. It runs unchanged
-// on Pebble and on a simulated disk.
+// Package storage stores a node's replicas: [Engine] combines the log, the value
+// store and an ordered key-value store, and [BufferedStore] holds a state machine's
+// writes between checkpoints. It runs unchanged on real and on simulated disks.
 package storage
 
 import (
 	"fmt"
 
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 )
 
 // Disk is a node's key-value store. A replica cannot continue after an I/O
@@ -14,19 +15,14 @@ import (
 // called concurrently, except in a simulation.
 type Disk interface {
 	statestore.Reader
-	// Write applies batch atomically. A crash loses a suffix of the writes,
-	// which starts after the last one that had sync set.
+	// Write applies batch atomically, and takes ownership of it. A crash loses a suffix
+	// of the writes, which starts after the last one that had sync set.
 	Write(batch Batch, sync bool)
+	// WriteBulk is Write with sync set, for a batch that may be large, in which no two
+	// operations affect the same key, none deletes a range and no key is empty.
+	WriteBulk(batch Batch)
 	// OpenSnapshot returns a view that later writes do not change.
 	OpenSnapshot() Snapshot
-}
-
-// BulkWriter is a [Disk] that can write a large batch without delaying small ones.
-type BulkWriter interface {
-	// WriteBulk is Write with sync set, for a batch in which no two operations
-	// affect the same key and no key is empty. A crash during the call may keep
-	// the rest of batch and lose its range deletions.
-	WriteBulk(batch Batch)
 }
 
 // Snapshot is an immutable view of a [Disk].
@@ -50,6 +46,8 @@ const (
 type Operation struct {
 	Kind       OperationKind
 	Key, Value []byte
+	// reference, if set, replaces Value by one that is already in the value store.
+	reference *valuestore.Reference
 }
 
 // Batch is a sequence of operations.

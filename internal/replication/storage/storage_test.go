@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile/blockfiletest"
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
@@ -31,6 +31,13 @@ func openDisk(t testing.TB, fileSystem vfs.FS, directory string) *pebbledisk.Dis
 	return disk
 }
 
+// openEngine returns an engine that keeps values of 3 bytes or more in its value store.
+func openEngine(disk storage.Disk) *storage.Engine {
+	options := storage.DefaultOptions
+	options.LargeValueBytes = 3
+	return storage.OpenEngine(disk, blockfiletest.NewDirectory(), options)
+}
+
 func listPairs(reader statestore.Reader, start, end []byte, maxCount int) []string {
 	var pairs []string
 	reader.Scan(start, end, func(key, value []byte) bool {
@@ -41,15 +48,15 @@ func listPairs(reader statestore.Reader, start, end []byte, maxCount int) []stri
 }
 
 func TestBufferedStoreMatchesMemoryStore(t *testing.T) {
-	disk := openDisk(t, vfs.NewMem(), "data")
+	engine := openEngine(openDisk(t, vfs.NewMem(), "data"))
 	// The group's key prefix ends in 0xff bytes, and earlier checks leave their
 	// data in the neighboring groups.
-	group := storage.Group(math.MaxUint32)
+	group := storage.Group(0)
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
 	rapid.Check(t, func(t *rapid.T) {
-		space := group.OpenKeySpace(disk, 1)
 		group--
-		store, expected := storage.NewBufferedStore(space), statestore.MemoryStore{}
+		space := group.OpenKeySpace(engine.GetGroupDisk(group), 1)
+		store, expected := storage.NewBufferedStore(engine, group, 1), statestore.MemoryStore{}
 		var frozen statestore.MemoryStore
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
@@ -68,7 +75,7 @@ func TestBufferedStoreMatchesMemoryStore(t *testing.T) {
 					frozen = expected.Clone()
 					return
 				}
-				store.WriteFrozen(disk, nil)
+				store.WriteFrozen(nil)
 				if actual, expected := listPairs(space, nil, nil, 100), listPairs(frozen, nil, nil, 100); !slices.Equal(actual, expected) {
 					t.Fatalf("disk has %v, expected %v", actual, expected)
 				}
@@ -94,20 +101,20 @@ type recordingDisk struct {
 	operations storage.Batch
 }
 
-func (disk *recordingDisk) Write(batch storage.Batch, _ bool) {
+func (disk *recordingDisk) WriteBulk(batch storage.Batch) {
 	disk.operations = append(disk.operations, batch...)
 }
 
 func TestKeySetAndDeletedBetweenCheckpointsIsNotWritten(t *testing.T) {
 	disk := &recordingDisk{Disk: openDisk(t, vfs.NewMem(), "data")}
-	store := storage.NewBufferedStore(storage.Group(1).OpenKeySpace(disk, 0))
+	store := storage.NewBufferedStore(openEngine(disk), 1, 0)
 	store.Set([]byte("key"), make([]byte, 1<<20))
 	store.Delete([]byte("key"))
 	if size := store.GetBufferedBytes(); size > 1000 {
 		t.Errorf("%d bytes are buffered after the deletion", size)
 	}
 	store.Freeze()
-	store.WriteFrozen(disk, nil)
+	store.WriteFrozen(nil)
 	if len(disk.operations) != 0 {
 		t.Errorf("checkpoint wrote %d operations, expected none", len(disk.operations))
 	}
@@ -120,21 +127,6 @@ func TestEmptySyncedWriteMakesEarlierWritesDurable(t *testing.T) {
 	disk.Write(nil, true)
 	if _, found := openDisk(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), "data").Get([]byte("key")); !found {
 		t.Error("key is lost")
-	}
-}
-
-func TestUnknownFormatAndGapInLogAreReported(t *testing.T) {
-	disk := openDisk(t, vfs.NewMem(), "data")
-	batch := storage.Batch{{Kind: storage.OperationSet, Key: []byte("o"), Value: []byte{99}}}
-	storage.Group(1).SetEntries(&batch, []*raftpb.Entry{{Index: new(uint64(5))}, {Index: new(uint64(7))}})
-	disk.Write(batch, true)
-	for expected, err := range map[string]error{
-		"format version is 99": storage.ClaimDisk(disk, "test", 1),
-		"entry 6 is missing":   storage.CatchFailure(func() { storage.Group(1).ReadEntries(disk, 4) }),
-	} {
-		if err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected it to contain %q", err, expected)
-		}
 	}
 }
 
@@ -154,8 +146,7 @@ func FuzzReadRecords(f *testing.F) {
 		group, reader := storage.Group(1), constantReader(value)
 		for _, read := range []func(){
 			func() { group.ReadCheckpoint(reader) },
-			func() { group.ReadHardState(reader) },
-			func() { group.ReadEntries(reader, 0) },
+			func() { storage.ReadVersion1Log(group, reader) },
 		} {
 			if err := storage.CatchFailure(read); err != nil && !strings.Contains(err.Error(), "of group 1 is corrupt") {
 				t.Errorf("error is %v, expected it to name the group", err)
@@ -184,7 +175,8 @@ func BenchmarkGetAbsentKey(b *testing.B) {
 
 func TestListGroupsIncludesStagedSnapshot(t *testing.T) {
 	disk := openDisk(t, vfs.NewMem(), "data")
-	if err := storage.InitGroups(disk, map[uint32][]uint64{2: {1}, 5: {1}}); err != nil {
+	engine := openEngine(disk)
+	if err := engine.InitGroups(map[uint32][]uint64{2: {1}, 5: {1}}); err != nil {
 		t.Fatal(err)
 	}
 	var batch storage.Batch
@@ -192,7 +184,7 @@ func TestListGroupsIncludesStagedSnapshot(t *testing.T) {
 		group.SetPairs(&batch, 1, []wire.Pair{{Key: []byte("a")}, {Key: []byte("b")}})
 	}
 	disk.Write(batch, true)
-	if groupIDs, expected := storage.ListGroups(disk), []uint32{0, 2, 3, 5, math.MaxUint32}; !slices.Equal(groupIDs, expected) {
+	if groupIDs, expected := engine.ListGroups(), []uint32{0, 2, 3, 5, math.MaxUint32}; !slices.Equal(groupIDs, expected) {
 		t.Errorf("groups are %v, expected %v", groupIDs, expected)
 	}
 }

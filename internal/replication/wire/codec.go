@@ -85,9 +85,9 @@ func (decoder *Decoder) ReadBounded(fieldName string, limit uint64) uint64 {
 
 func (decoder *Decoder) readBool() bool { return decoder.ReadBounded("flag", 1) == 1 }
 
-// readLength reads the length of a byte string or list. Every element takes at
+// ReadLength reads the length of a byte string or list. Every element takes at
 // least one byte, so the input's size bounds what the caller allocates.
-func (decoder *Decoder) readLength() int {
+func (decoder *Decoder) ReadLength() int {
 	length := decoder.ReadInteger()
 	if length > uint64(len(decoder.remaining)) {
 		decoder.setError("length is %d, but %d bytes remain", length, len(decoder.remaining))
@@ -98,7 +98,7 @@ func (decoder *Decoder) readLength() int {
 
 // ReadBytes reads one byte string, which is nil if empty.
 func (decoder *Decoder) ReadBytes() []byte {
-	length := decoder.readLength()
+	length := decoder.ReadLength()
 	if length == 0 {
 		return nil
 	}
@@ -109,11 +109,14 @@ func (decoder *Decoder) ReadBytes() []byte {
 
 func readList[Element any](decoder *Decoder, readElement func() Element) []Element {
 	var elements []Element
-	for count := decoder.readLength(); count > 0 && decoder.err == nil; count-- {
+	for count := decoder.ReadLength(); count > 0 && decoder.err == nil; count-- {
 		elements = append(elements, readElement())
 	}
 	return elements
 }
+
+// CountRemaining returns the number of unread bytes.
+func (decoder *Decoder) CountRemaining() int { return len(decoder.remaining) }
 
 // Finish returns the first error, or an error if input remains.
 func (decoder *Decoder) Finish() error {

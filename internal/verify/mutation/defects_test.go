@@ -45,7 +45,15 @@ var defects = []defect{
 	{"late_reserve_accepted", "ledger/state/budget/settle.go", []string{
 		"return sequence < cursor.floorSequence || cursor.decided.Contains(sequence)", "return sequence < cursor.floorSequence",
 	}, ledgerChecks},
-	{"missing_fsync", "replication/replica/raftnode.go", []string{"Write(batch, true)", "Write(batch, false)"}, ledgerChecks},
+	{"missing_fsync", "replication/raftlog/segment.go", []string{"segment.file.Sync()", "nil"}, ledgerChecks},
+	{"commit_before_value_is_durable", "replication/valuestore/valuestore.go", []string{"store.file.Sync()", "nil"}, ledgerChecks},
+	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, ledgerChecks},
+	{"value_collected_with_its_entry", "replication/valuestore/allocator.go", []string{
+		"case 1:", "default:",
+	}, ledgerChecks},
+	{"vote_without_values", receiverPath, []string{
+		"replica.group.SetPairs(", "for index, pair := range chunk.Pairs { if len(pair.Value) >= 48 { chunk = &wire.TransferChunk{Pairs: chunk.Pairs[:index]}; break } }\nreplica.group.SetPairs(",
+	}, ledgerChecks},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
 		"run.list.mask.AddPositions(position, pass.slots.claimPatients(indexes))",
 		"for offset, index := range indexes {\nif !denied.Contains(index) {\nrun.list.mask.AddPositions(position+offset, 1)\n}\n}",

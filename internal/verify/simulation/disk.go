@@ -1,75 +1,54 @@
 package simulation
 
 import (
-	"bytes"
 	"math/rand/v2"
 
-	"github.com/google/btree"
-
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile/blockfiletest"
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
-	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// diskImage is a copy-on-write key-value store. It implements [storage.Snapshot].
-type diskImage struct{ pairs *btree.BTreeG[wire.Pair] }
-
-func newDiskImage() diskImage {
-	return diskImage{btree.NewG(8, func(left, right wire.Pair) bool { return bytes.Compare(left.Key, right.Key) < 0 })}
-}
-
-func (image diskImage) clone() diskImage { return diskImage{image.pairs.Clone()} }
-
-func (image diskImage) Get(key []byte) ([]byte, bool) {
-	pair, found := image.pairs.Get(wire.Pair{Key: key})
-	return pair.Value, found
-}
-
-func (image diskImage) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	image.pairs.AscendGreaterOrEqual(wire.Pair{Key: start}, func(pair wire.Pair) bool {
-		return (end == nil || bytes.Compare(pair.Key, end) < 0) && visit(pair.Key, pair.Value)
-	})
-}
-
-func (image diskImage) Close() {}
-
-// disk implements [storage.Disk].
+// disk is a node's storage medium. The production log and value store run on its files.
 type disk struct {
-	diskImage
-	// crashImages holds the image before each write since the last sync.
-	crashImages []diskImage
+	keyValues *keyValueDisk
+	files     *blockfiletest.Directory
+	// onSync, if set, is called at the start of each sync.
+	onSync func()
 }
 
-func (disk *disk) Write(batch storage.Batch, sync bool) {
-	if sync {
-		disk.crashImages = nil
-	} else {
-		disk.crashImages = append(disk.crashImages, disk.clone())
-	}
-	for _, operation := range batch {
-		switch operation.Kind {
-		case storage.OperationSet:
-			disk.pairs.ReplaceOrInsert(wire.Pair{Key: bytes.Clone(operation.Key), Value: bytes.Clone(operation.Value)})
-		case storage.OperationDelete:
-			disk.pairs.Delete(wire.Pair{Key: operation.Key})
-		case storage.OperationDeleteRange:
-			var keys [][]byte
-			disk.Scan(operation.Key, operation.Value, func(key, _ []byte) bool {
-				keys = append(keys, key)
-				return true
-			})
-			for _, key := range keys {
-				disk.pairs.Delete(wire.Pair{Key: key})
-			}
+func newDisk(keyValues keyValueImage, files *blockfiletest.Directory) *disk {
+	created := &disk{files: files}
+	files.BeforeSync = func() {
+		if created.onSync != nil {
+			created.onSync()
 		}
 	}
+	created.keyValues = &keyValueDisk{keyValueImage: keyValues, beforeSync: files.BeforeSync}
+	return created
 }
 
-func (disk *disk) OpenSnapshot() storage.Snapshot { return disk.clone() }
+func newEmptyDisk() *disk { return newDisk(newKeyValueImage(), blockfiletest.NewDirectory()) }
 
-// drawCrashImage returns the disk without a random suffix of its unsynced writes.
-func (disk *disk) drawCrashImage(random *rand.Rand) (image diskImage, hasLostWrites bool) {
-	if index := random.IntN(len(disk.crashImages) + 1); index < len(disk.crashImages) {
-		return disk.crashImages[index].clone(), true
+// drawCrashImage returns what a power loss could leave of the disk.
+func (disk *disk) drawCrashImage(random *rand.Rand) (image *disk, hasLostWrites, isTorn bool) {
+	keyValues, hasLostWrites := disk.keyValues.drawCrashImage(random)
+	files, isTorn := disk.files.DrawCrashImage(random)
+	return newDisk(keyValues, files), hasLostWrites, isTorn
+}
+
+// drawStorageOptions returns sizes at which the workloads' short commands take every path.
+func (simulation *Simulation) drawStorageOptions() storage.Options {
+	return storage.Options{
+		LargeValueBytes: drawElement(simulation, []int{16, 48, 1 << 10}),
+		Log: raftlog.Options{
+			SegmentBytes:  drawElement(simulation, []int{8, 64}) * blockfiletest.BlockBytes,
+			SeparateBytes: drawElement(simulation, []int{40, 100, 1 << 10}),
+			SpareCount:    drawElement(simulation, []int{1, 8}),
+			DrawRandom:    simulation.Random.Uint64,
+		},
 	}
-	return disk.clone(), false
+}
+
+func (node *node) openEngine() {
+	node.engine = storage.OpenEngine(node.disk.keyValues, node.disk.files, node.simulation.drawStorageOptions())
 }

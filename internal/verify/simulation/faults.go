@@ -31,6 +31,7 @@ const maxAimedFaultCount = 1000
 func listFaults() []fault {
 	return []fault{
 		{"crash", (*node).crash},
+		{"crash_during_sync", (*node).crashDuringSync},
 		{"power_loss_everywhere", (*node).crashAllNodes},
 		{"empty_disk", (*node).eraseDisk},
 		{"old_disk", (*node).restoreOldDisk},
@@ -69,7 +70,7 @@ func (simulation *Simulation) startFaults() {
 	})
 	simulation.repeatDuringFaults(time.Second, func() {
 		node := drawElement(simulation, simulation.nodes)
-		image, _ := node.disk.drawCrashImage(simulation.Random)
+		image, _, _ := node.disk.drawCrashImage(simulation.Random)
 		node.oldImages = append(node.oldImages, image)
 	})
 }
@@ -125,15 +126,33 @@ func (simulation *Simulation) healFaults() {
 
 func (node *node) crash(duration time.Duration) bool {
 	simulation := node.simulation
-	image, hasLostWrites := node.disk.drawCrashImage(simulation.Random)
+	image, hasLostWrites, isTorn := node.disk.drawCrashImage(simulation.Random)
+	if isTorn {
+		simulation.IncrementCounter("fault/torn_write")
+	}
 	if hasLostWrites || slices.ContainsFunc(node.replicas, func(crashed *simulatedReplica) bool {
 		return crashed != nil && crashed.pendingWriteCount > 0
 	}) {
 		simulation.IncrementCounter("fault/unsynced_write_lost")
 	}
 	node.stop()
-	node.disk = &disk{diskImage: image}
+	node.disk = image
 	simulation.Schedule(duration, node.start)
+	return true
+}
+
+// crashDuringSync crashes the node inside one of its next writes. The rest of that
+// task runs on the disk that the crash has replaced, and so has no effect.
+func (node *node) crashDuringSync(duration time.Duration) bool {
+	if !node.isRunning() {
+		return false
+	}
+	disk, remainingCount := node.disk, node.simulation.Random.IntN(8)
+	disk.onSync = func() {
+		if remainingCount--; remainingCount == -1 && node.disk == disk && node.isRunning() && node.simulation.HasFaults() {
+			node.crash(duration)
+		}
+	}
 	return true
 }
 
@@ -161,21 +180,25 @@ func (node *node) impairReplicas() bool {
 	return true
 }
 
-func (node *node) replaceDisk(image diskImage, duration time.Duration) bool {
+func (node *node) replaceDisk(image *disk, duration time.Duration) bool {
 	if !node.impairReplicas() {
 		return false
 	}
 	node.crash(duration)
-	node.disk = &disk{diskImage: image}
+	node.disk = image
 	return true
 }
 
 func (node *node) eraseDisk(duration time.Duration) bool {
-	return node.replaceDisk(newDiskImage(), duration)
+	return node.replaceDisk(newEmptyDisk(), duration)
 }
 
 func (node *node) restoreOldDisk(duration time.Duration) bool {
-	return len(node.oldImages) > 0 && node.replaceDisk(drawElement(node.simulation, node.oldImages).clone(), duration)
+	if len(node.oldImages) == 0 {
+		return false
+	}
+	image, _, _ := drawElement(node.simulation, node.oldImages).drawCrashImage(node.simulation.Random)
+	return node.replaceDisk(image, duration)
 }
 
 // destroy ends one node of the run for good. The operator excuses it later.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
-	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -43,7 +42,9 @@ func (simulation *Simulation) createGroups() {
 		group.pastPlacements = [][]uint64{group.placement}
 		group.preferredLeader = drawElement(simulation, []uint64{0, group.placement[0]})
 		for _, nodeID := range group.placement {
-			if err := storage.InitGroups(simulation.getNode(nodeID).disk, map[uint32][]uint64{group.id: group.placement}); err != nil {
+			node := simulation.getNode(nodeID)
+			node.openEngine()
+			if err := node.engine.InitGroups(map[uint32][]uint64{group.id: group.placement}); err != nil {
 				simulation.Fail(err)
 			}
 		}

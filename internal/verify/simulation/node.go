@@ -15,8 +15,9 @@ type node struct {
 	simulation *Simulation
 	id         uint64
 	disk       *disk
+	engine     *storage.Engine
 	// oldImages are earlier crash-consistent copies of the disk.
-	oldImages []diskImage
+	oldImages []*disk
 	// replicas is indexed by group, and nil while the node is down.
 	replicas []*simulatedReplica
 	// incarnation increases whenever the process starts or stops.
@@ -52,7 +53,7 @@ func (simulation *Simulation) createNodes() {
 		simulation.nodes = append(simulation.nodes, &node{
 			simulation:   simulation,
 			id:           uint64(index + 1),
-			disk:         &disk{diskImage: newDiskImage()},
+			disk:         newEmptyDisk(),
 			tickInterval: simulation.DrawDuration(replica.TickInterval*9/10, replica.TickInterval*11/10),
 		})
 	}
@@ -77,6 +78,7 @@ func (node *node) start() {
 		return
 	}
 	node.incarnation++
+	node.openEngine()
 	node.clock, node.replicas = 0, make([]*simulatedReplica, len(node.simulation.groups))
 	for _, group := range node.simulation.groups {
 		if group.hasHost(node.id) {
@@ -100,7 +102,7 @@ func (node *node) startReplica(group *group) {
 	started.core = replica.New(replica.Config{
 		GroupID:     group.id,
 		NodeID:      node.id,
-		Disk:        node.disk,
+		Storage:     node.engine,
 		Environment: started,
 		Open:        group.checker.openMachine,
 		Limits:      simulation.limits,
@@ -137,9 +139,10 @@ func (node *node) stopReplica(groupID uint32) {
 
 func (node *node) deleteReplica(groupID uint32) {
 	node.stopReplica(groupID)
-	var batch storage.Batch
-	storage.Group(groupID).Delete(&batch)
-	node.disk.Write(batch, true)
+	if !node.isRunning() {
+		node.openEngine()
+	}
+	node.engine.DeleteGroup(storage.Group(groupID))
 }
 
 func (node *node) scheduleTick(incarnation int) {

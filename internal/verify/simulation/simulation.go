@@ -124,12 +124,13 @@ func Run(config Config) (report Report, err error) {
 func (simulation *Simulation) runPhases() {
 	simulation.voterCount = drawElement(simulation, []int{3, 3, 5})
 	simulation.limits = replica.Limits{
-		CheckpointBytes:      drawElement(simulation, []uint64{1 << 10, 4 << 10, 64 << 10}),
-		CheckpointEntryCount: drawElement(simulation, []uint64{10, 1000}),
-		PendingBytes:         drawElement(simulation, []uint64{2 << 10, 1 << 20}),
-		MessageBytes:         drawElement(simulation, []uint64{256, 1 << 10, 64 << 10}),
-		HashInterval:         3 * time.Second,
-		HashTableBytes:       512,
+		CheckpointBytes:        drawElement(simulation, []uint64{1 << 10, 4 << 10, 64 << 10}),
+		CheckpointEntryCount:   drawElement(simulation, []uint64{10, 1000}),
+		CheckpointSegmentCount: 16,
+		PendingBytes:           drawElement(simulation, []uint64{2 << 10, 1 << 20}),
+		MessageBytes:           drawElement(simulation, []uint64{256, 1 << 10, 64 << 10}),
+		HashInterval:           3 * time.Second,
+		HashTableBytes:         512,
 	}
 	simulation.createNodes()
 	simulation.createGroups()

@@ -119,7 +119,7 @@ const replicationCounters = `
 		checkpoint state_hash election command/committed command/outcome_unknown command/overloaded query/answered
 		fault/clock_jump fault/crash fault/destroy fault/disk_stall fault/empty_disk fault/held_links fault/old_disk
 		fault/message_delayed fault/message_duplicated fault/message_lost fault/one_way_partition fault/partition
-		fault/pause fault/power_loss_everywhere fault/slow fault/unsynced_write_lost
+		fault/pause fault/power_loss_everywhere fault/slow fault/torn_write fault/unsynced_write_lost
 		fault_during/election fault_during/log_transfer fault_during/membership_change fault_during/recovery fault_during/snapshot
 		handover/preferred handover/slow membership/learner_added membership/learner_promoted membership/member_removed
 		recovery/all_voters recovery/barrier recovery/excused recovery/fenced_message

@@ -2,11 +2,13 @@ package fault
 
 import (
 	"errors"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault/slowsync"
 )
 
@@ -78,11 +80,27 @@ func (node *node) addSlowCount(difference int) error {
 }
 
 // copyDisk stops the process for the end of a copy of its data directory, so the copy is what a
-// crash at that instant would have left.
-func (node *node) copyDisk(destination string) (pause time.Duration, err error) {
+// crash at that instant would have left. It returns the total time for which the process was stopped.
+func (node *node) copyDisk(destination string) (totalPause time.Duration, err error) {
+	const maxAttemptCount = 8
+	for attemptCount := 1; ; attemptCount++ {
+		copier := &storeCopier{source: node.DataDirectory, destination: destination}
+		pause, err := node.copyAllButValues(copier)
+		if totalPause += pause; err == nil {
+			err = copier.copyValues()
+		}
+		if !errors.Is(err, valuestore.ErrCorrupt) || attemptCount == maxAttemptCount {
+			return totalPause, err
+		}
+		if err := os.RemoveAll(destination); err != nil {
+			return totalPause, err
+		}
+	}
+}
+
+func (node *node) copyAllButValues(copier *storeCopier) (pause time.Duration, err error) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
-	copier := &storeCopier{source: node.DataDirectory, destination: destination}
 	if err := copier.copyLogs(); err != nil {
 		return 0, err
 	}

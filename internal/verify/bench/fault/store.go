@@ -5,9 +5,19 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile"
+	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 )
 
 const (
@@ -15,13 +25,14 @@ const (
 	fileMode      = 0o600
 )
 
-// storeCopier copies a Pebble directory in two steps, of which only the short second one needs the
-// process stopped. It relies on two properties of Pebble: a table or blob file never changes once the
-// manifest lists it, and a write-ahead log other than the newest never changes while it keeps its name.
+// storeCopier copies a data directory in three steps, of which only the short second one needs the
+// process stopped. A table or blob file of Pebble never changes once the manifest lists it, and a log
+// file other than the newest of its kind never changes while it keeps its name. The third step copies
+// the value store, whose referenced blocks the process may have reused by then, so it verifies them.
 type storeCopier struct {
 	source, destination string
-	// copiedLogs are the names that copyLogs found, oldest first.
-	copiedLogs []string
+	// copiedLogs are the names that copyLogs found, and closedLogs those that no longer change.
+	copiedLogs, closedLogs []string
 }
 
 // copyLogs may run while the store is written. It includes the newest log, because overwriting that
@@ -31,28 +42,55 @@ func (copier *storeCopier) copyLogs() error {
 	if err := cmp.Or(err, os.MkdirAll(copier.destination, directoryMode)); err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".log" {
-			continue
+	for _, suffix := range []string{".log", raftlog.FileSuffix} {
+		var names []string
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) != suffix {
+				continue
+			}
+			if err := copier.copyFile(entry.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			names = append(names, entry.Name())
 		}
-		if err := copier.copyFile(entry.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		copier.copiedLogs = append(copier.copiedLogs, entry.Name())
+		// A name is a decimal number of at least six digits.
+		slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
+		copier.copiedLogs = append(copier.copiedLogs, names...)
+		copier.closedLogs = append(copier.closedLogs, names[:max(len(names)-1, 0)]...)
 	}
-	// A name is a decimal number of at least six digits.
-	slices.SortStableFunc(copier.copiedLogs, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
 	return nil
+}
+
+// copyValues follows finishCopy, and may run while the store is written. It returns a
+// [valuestore.ErrCorrupt] if the process has overwritten a value that the copy refers to.
+func (copier *storeCopier) copyValues() error {
+	if err := copier.copyFile(valuestore.FileName); err != nil {
+		return err
+	}
+	disk, err := pebbledisk.Open(vfs.Default, copier.destination, slog.Default(), func(err error) { panic(err) })
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	return storage.CatchFailure(func() {
+		engine := storage.OpenEngine(disk, blockfile.Open(vfs.Default, copier.destination), storage.DefaultOptions)
+		defer engine.Close()
+		for _, groupID := range engine.ListGroups() {
+			group, state := storage.Group(groupID), engine.Log.GetState(groupID)
+			engine.ReadEntries(group, state.Previous.Index, state.LastIndex, math.MaxUint64)
+			group.OpenKeySpace(engine.GetGroupDisk(group), group.ReadCheckpoint(disk).Generation).
+				Scan(nil, nil, func(_, _ []byte) bool { return true })
+		}
+	})
 }
 
 // finishCopy must not run while the store is written.
 func (copier *storeCopier) finishCopy() error {
 	isCurrent := map[string]bool{}
-	closedLogs := copier.copiedLogs[:max(len(copier.copiedLogs)-1, 0)]
 	err := fs.WalkDir(os.DirFS(copier.source), ".", func(name string, entry fs.DirEntry, err error) error {
 		isCurrent[name] = true
 		switch {
-		case err != nil || slices.Contains(closedLogs, name):
+		case err != nil || slices.Contains(copier.closedLogs, name) || name == valuestore.FileName:
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(filepath.Join(copier.destination, name), directoryMode)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package blockfile
+
+func enableDirectIO(uintptr) {}
+
+func allocateSpace(uintptr, int64) error { return nil }

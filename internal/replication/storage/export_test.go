@@ -1,0 +1,3 @@
+package storage
+
+var ReadVersion1Log = Group.readVersion1Log

@@ -1,0 +1,77 @@
+package valuestore
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// allocator counts the references to each block of the file. Counting by block
+// lets a part of a value outlive the rest without being copied.
+//
+// It allocates next-fit, so that writes sweep the file in order.
+type allocator struct {
+	referenceCounts []uint16
+	// isUsed has the blocks whose count is positive.
+	isUsed    bitset.BitSet
+	usedCount int
+	nextBlock int
+}
+
+func (allocator *allocator) getBlockCount() int { return len(allocator.referenceCounts) }
+
+func (allocator *allocator) grow(blockCount int) {
+	addedCount := max(0, blockCount-allocator.getBlockCount())
+	allocator.referenceCounts = append(allocator.referenceCounts, make([]uint16, addedCount)...)
+}
+
+// findRun returns the first run of count free blocks from firstBlock on. It may extend past the file's end.
+func (allocator *allocator) findRun(firstBlock, count int) int {
+	for start := uint(firstBlock); ; {
+		end, isBounded := allocator.isUsed.NextSet(start)
+		if !isBounded || int(end-start) >= count {
+			return int(start)
+		}
+		var isFound bool
+		if start, isFound = allocator.isUsed.NextClear(end); !isFound {
+			return int(allocator.isUsed.Len())
+		}
+	}
+}
+
+// findFree returns a run of count free blocks, which extends past the file's end only if no other exists.
+func (allocator *allocator) findFree(count int) (firstBlock int) {
+	if firstBlock = allocator.findRun(allocator.nextBlock, count); firstBlock+count > allocator.getBlockCount() {
+		firstBlock = allocator.findRun(0, count)
+	}
+	allocator.nextBlock = firstBlock + count
+	return firstBlock
+}
+
+func (allocator *allocator) retain(firstBlock, endBlock int) {
+	allocator.grow(endBlock)
+	for block := firstBlock; block < endBlock; block++ {
+		switch allocator.referenceCounts[block] {
+		case 0:
+			allocator.isUsed.Set(uint(block))
+			allocator.usedCount++
+		case math.MaxUint16:
+			panic(fmt.Sprintf("the reference count of block %d overflows", block))
+		}
+		allocator.referenceCounts[block]++
+	}
+}
+
+func (allocator *allocator) release(firstBlock, endBlock int) {
+	for block := firstBlock; block < endBlock; block++ {
+		switch allocator.referenceCounts[block] {
+		case 0:
+			panic(fmt.Sprintf("block %d is released without a reference", block))
+		case 1:
+			allocator.isUsed.Clear(uint(block))
+			allocator.usedCount--
+		}
+		allocator.referenceCounts[block]--
+	}
+}

@@ -1,0 +1,201 @@
+// Package valuestore keeps large values in one file. Each is written once, and
+// never moved: the blocks of a released value are reused in place.
+//
+// The file has no index of its own. Whoever stores a [Reference] durably retains
+// it again after a restart, and every other block is then free. So the callers must:
+//
+//  1. call [Store.Restore] for every stored reference before the first Write;
+//  2. store a reference only after the Write that returned it;
+//  3. release a reference only after its removal is durable, and no reader uses it.
+package valuestore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile"
+)
+
+const (
+	// FileName is the store's file in its directory.
+	FileName = "values.dat"
+	// writeBytes bounds one write, for which a sync of the log may have to wait.
+	writeBytes = 1<<20 + 64<<10
+	// cacheBytes holds the values of about the last second under the consortium's load.
+	cacheBytes = 48 << 20
+	// The file grows by 1/growthDivisor of its size.
+	growthDivisor = 8
+)
+
+var writeBuffers = sync.Pool{New: func() any { return (*[writeBytes]byte)(blockfile.Allocate(writeBytes)) }}
+
+// Store is safe for concurrent use. No lock is held during I/O: a block is
+// written only by the Write that allocated it, and read only under a reference.
+type Store struct {
+	file       blockfile.File
+	blockBytes int
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	blocks allocator
+	// cache has recently used values. A value leaves it no later than its reference is released.
+	cache       *simplelru.LRU[Reference, []byte]
+	cachedBytes int
+}
+
+// Open opens or creates the store, with every block free.
+func Open(directory blockfile.Directory) (*Store, error) {
+	file, err := directory.OpenFile(FileName)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{file: file, blockBytes: directory.GetBlockBytes()}
+	size, sizeErr := file.GetSize()
+	store.blocks.grow(int(size / int64(store.blockBytes)))
+	store.cache, err = simplelru.NewLRU(math.MaxInt, func(_ Reference, value []byte) { store.cachedBytes -= len(value) })
+	if err := errors.Join(err, sizeErr, directory.Sync()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return store, nil
+}
+
+// Close closes the file.
+func (store *Store) Close() error { return store.file.Close() }
+
+// GetUsedBytes returns the size of the blocks that have a reference.
+func (store *Store) GetUsedBytes() int64 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return int64(store.blocks.usedCount) * int64(store.blockBytes)
+}
+
+func (store *Store) getBlocks(reference Reference) (firstBlock, endBlock int) {
+	blockBytes := int64(store.blockBytes)
+	return int(reference.Offset / blockBytes), int((reference.GetEnd() + blockBytes - 1) / blockBytes)
+}
+
+// Restore retains a reference that was stored before the store was opened.
+func (store *Store) Restore(reference Reference) error {
+	if _, endBlock := store.getBlocks(reference); endBlock > store.blocks.getBlockCount() {
+		return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, FileName, reference.GetEnd())
+	}
+	store.Retain(reference)
+	return nil
+}
+
+// Retain adds a reference to a value that has one, or to a part of such a value.
+func (store *Store) Retain(reference Reference) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.blocks.retain(store.getBlocks(reference))
+}
+
+// Release removes references.
+func (store *Store) Release(references ...Reference) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for _, reference := range references {
+		store.blocks.release(store.getBlocks(reference))
+		store.cache.Remove(reference)
+	}
+}
+
+// Write stores values durably, and returns a retained reference to each.
+func (store *Store) Write(values [][]byte) ([]Reference, error) {
+	if len(values) == 0 {
+		return nil, nil
+	}
+	buffer := writeBuffers.Get().(*[writeBytes]byte)
+	defer writeBuffers.Put(buffer)
+	references := make([]Reference, len(values))
+	for start, end := 0, 0; start < len(values); start = end {
+		// Consecutive values share a run of blocks while they fit in one write.
+		length := 0
+		for ; end < len(values) && (end == start || length+len(values[end]) <= writeBytes); end++ {
+			references[end] = MakeReference(int64(length), values[end])
+			length += len(values[end])
+		}
+		if err := store.allocateRun(references[start:end], length); err != nil {
+			return nil, err
+		}
+		if err := store.writeRun(references[start].Offset, values[start:end], buffer[:0]); err != nil {
+			return nil, err
+		}
+	}
+	return references, store.file.Sync()
+}
+
+// allocateRun finds length free bytes, moves references from offset zero to them, and retains those.
+func (store *Store) allocateRun(references []Reference, length int) error {
+	blockCount := blockfile.RoundUp(length, store.blockBytes) / store.blockBytes
+	store.mutex.Lock()
+	firstBlock, grownBytes := store.blocks.findFree(blockCount), int64(0)
+	if endBlock := firstBlock + blockCount; endBlock > store.blocks.getBlockCount() {
+		store.blocks.grow(endBlock + endBlock/growthDivisor)
+		grownBytes = int64(store.blocks.getBlockCount()) * int64(store.blockBytes)
+	}
+	for index := range references {
+		references[index].Offset += int64(firstBlock) * int64(store.blockBytes)
+		store.blocks.retain(store.getBlocks(references[index]))
+	}
+	store.mutex.Unlock()
+	if grownBytes == 0 {
+		return nil
+	}
+	return store.file.Reserve(grownBytes)
+}
+
+// writeRun writes values consecutively from offset, through buffer.
+func (store *Store) writeRun(offset int64, values [][]byte, buffer []byte) error {
+	for index, value := range values {
+		for isLast := false; !isLast; {
+			copiedBytes := min(len(value), cap(buffer)-len(buffer))
+			buffer, value = append(buffer, value[:copiedBytes]...), value[copiedBytes:]
+			if isLast = len(value) == 0; isLast && index < len(values)-1 {
+				break
+			}
+			padded := buffer[:blockfile.RoundUp(len(buffer), store.blockBytes)]
+			clear(padded[len(buffer):])
+			if _, err := store.file.WriteAt(padded, offset); err != nil {
+				return err
+			}
+			offset, buffer = offset+int64(len(buffer)), buffer[:0]
+		}
+	}
+	return nil
+}
+
+// Read returns the value of a retained reference. The caller must not modify it.
+func (store *Store) Read(reference Reference) ([]byte, error) {
+	store.mutex.Lock()
+	value, isCached := store.cache.Get(reference)
+	store.mutex.Unlock()
+	if isCached {
+		return value, nil
+	}
+	data, dataOffset, err := blockfile.ReadRange(store.file, store.blockBytes, reference.Offset, reference.GetEnd())
+	if err == nil {
+		value, err = reference.Extract(data, dataOffset)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", FileName, err)
+	}
+	return value, nil
+}
+
+// Cache keeps the value of a retained reference in memory until more recently used ones displace it.
+func (store *Store) Cache(reference Reference, value []byte) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if !store.cache.Contains(reference) {
+		store.cache.Add(reference, value)
+		store.cachedBytes += len(value)
+	}
+	for store.cachedBytes > cacheBytes {
+		store.cache.RemoveOldest()
+	}
+}

@@ -158,10 +158,12 @@ func New(options Options) (_ *Generator, err error) {
 	if generator.clientDeployment, err = client.ParseDeployment(options.Deployment.GetManifest().EncodeJSON()); err != nil {
 		return nil, err
 	}
-	if generator.operator, err = generator.newLedger(getLedgerPrincipal(identity.RoleOperator), options.LedgerAddresses...); err != nil {
+	generator.operator, err = generator.newLedger(getLedgerPrincipal(identity.RoleOperator), options.LedgerAddresses...)
+	if err != nil {
 		return nil, err
 	}
-	if generator.auditor, err = generator.newLedger(getLedgerPrincipal(identity.RoleAuditor), options.LedgerAddresses...); err != nil {
+	generator.auditor, err = generator.newLedger(getLedgerPrincipal(identity.RoleAuditor), options.LedgerAddresses...)
+	if err != nil {
 		return nil, err
 	}
 	for index := range max(len(options.LedgerAddresses), options.TransactionClientCount) {

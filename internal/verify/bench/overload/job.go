@@ -124,7 +124,8 @@ func (job *job) listIndexes(cohortIndex int) []client.PatientIndex {
 func (job *job) readStatement(ctx context.Context, ledger *client.Ledger, number int) error {
 	request := &pomonav1.GetBudgetRequest{Token: job.listTokens(number)[0][:], IncludeStatement: true}
 	budget, err := ledger.GetBudget(ctx, request)
-	if err == nil && (budget.GetStatement() == nil || budget.GetRemainingUnits() != budget.GetPolicy().GetCapacityUnits()) {
+	hasSpend := budget.GetRemainingUnits() != budget.GetPolicy().GetCapacityUnits()
+	if err == nil && (budget.GetStatement() == nil || hasSpend) {
 		job.accounts.AddViolation("read %d returned %v, expected a statement and no spend", number, budget)
 	}
 	return err

@@ -37,12 +37,13 @@ type jobDefinition struct {
 
 var (
 	smallCallerCounts = []int{16, 64, 256, 1024, 4096}
+	largeCallerCounts = []int{2, 4, 8, 16, 32}
 	jobDefinitions    = map[string]jobDefinition{
-		JobRounds:       {12_000_000, 3_000_000, 1, []int{1, 2, 4, 8}, 5 * time.Second},
+		JobRounds:       {12_000_000, 3_000_000, 1, largeCallerCounts, 5 * time.Second},
 		JobTransactions: {20_000, 100, 1, smallCallerCounts, 5 * time.Second},
 		JobReads:        {200_000, 1, 1, smallCallerCounts, 5 * time.Second},
 		JobEnrollment:   {200_000, 200, 1, smallCallerCounts[:4], 5 * time.Second},
-		JobDownloads:    {1, 1_000_000, 1, []int{1, 2, 4, 8, 16}, 5 * time.Second},
+		JobDownloads:    {1, 1_000_000, 1, largeCallerCounts, 5 * time.Second},
 		JobBatchLarge:   {2_000_000, 1_000_000, 3, []int{32}, 30 * time.Second},
 		JobBatchSmall:   {20_000, 10, 3, []int{20_000}, 30 * time.Second},
 	}

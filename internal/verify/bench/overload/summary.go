@@ -29,7 +29,8 @@ func (result *Report) WriteSummary(writer io.Writer) error {
 			report.FormatFigure("%.0f", step.BystanderDirectP99Millis), step.PeakServiceMemoryBytes>>20,
 			report.FormatFigure("%.2f", step.LedgerCPURate))
 	}
-	fmt.Fprintf(table, "\njob\t%s, %d ledger cores, steps of %v\n", result.Job, result.LedgerCoreCount, result.StepDuration)
+	fmt.Fprintf(table, "\njob\t%s, %d ledger cores, steps of %v\n",
+		result.Job, result.LedgerCoreCount, result.StepDuration)
 	if !result.isBatch() {
 		fmt.Fprintf(table, "goodput fractions\t%.2f of %.1f a second\n", result.GoodputFractions, result.CapacityPerSecond)
 		fmt.Fprintf(table, "memory ratio\t%s\n", report.FormatFigure("%.2f", result.MemoryRatio))

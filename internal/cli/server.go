@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/training/aggregator"
@@ -65,7 +66,8 @@ func (app *application) newRunCommand(role identity.Role, run func(context.Conte
 
 // serveRole runs a server or an agent, with its metrics. A signal is its normal end, so it then returns nil.
 func serveRole(ctx context.Context, loaded *config.Config, run func(context.Context, *config.Config) error) error {
-	slog.SetDefault(slog.With("process", loaded.Identity.GetPrincipal().String()))
+	logger := slog.With("process", loaded.Identity.GetPrincipal().String())
+	slog.SetDefault(slog.New(loglimit.NewHandler(logger.Handler())))
 	slog.Info("starting", "version", getVersion())
 	switch loaded.Identity.GetPrincipal().Role {
 	case identity.RoleLedger:

@@ -30,12 +30,15 @@ const (
 	Resource_RESOURCE_CPU Resource = 1
 	// Log writes or checkpoints wait for the disk.
 	Resource_RESOURCE_DISK Resource = 2
-	// Log entries wait for the followers: their network or their disks.
+	// Log entries wait for the followers: their network or their disks. At an
+	// aggregator, the uploads of many studies miss their deadlines.
 	Resource_RESOURCE_NETWORK Resource = 3
 	// Committed log entries wait for their group's state machine.
 	Resource_RESOURCE_APPLY Resource = 4
 	// The calls in progress have reached their memory limit.
 	Resource_RESOURCE_MEMORY Resource = 5
+	// The server has reached its limit on connections.
+	Resource_RESOURCE_CONNECTIONS Resource = 6
 )
 
 // Enum value maps for Resource.
@@ -47,6 +50,7 @@ var (
 		3: "RESOURCE_NETWORK",
 		4: "RESOURCE_APPLY",
 		5: "RESOURCE_MEMORY",
+		6: "RESOURCE_CONNECTIONS",
 	}
 	Resource_value = map[string]int32{
 		"RESOURCE_UNSPECIFIED": 0,
@@ -55,6 +59,7 @@ var (
 		"RESOURCE_NETWORK":     3,
 		"RESOURCE_APPLY":       4,
 		"RESOURCE_MEMORY":      5,
+		"RESOURCE_CONNECTIONS": 6,
 	}
 )
 
@@ -332,14 +337,15 @@ const file_pomona_v1_error_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12/\n" +
 	"\bresource\x18\x03 \x01(\x0e2\x13.pomona.v1.ResourceR\bresource\x12#\n" +
-	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount*\x88\x01\n" +
+	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount*\xa2\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
 	"\rRESOURCE_DISK\x10\x02\x12\x14\n" +
 	"\x10RESOURCE_NETWORK\x10\x03\x12\x12\n" +
 	"\x0eRESOURCE_APPLY\x10\x04\x12\x13\n" +
-	"\x0fRESOURCE_MEMORY\x10\x05*\xe5\x02\n" +
+	"\x0fRESOURCE_MEMORY\x10\x05\x12\x18\n" +
+	"\x14RESOURCE_CONNECTIONS\x10\x06*\xe5\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +

@@ -66,8 +66,10 @@ type GetAggregatorHealthResponse struct {
 	// The fewest trustees that are available to any study. A study uses one
 	// process of each trustee.
 	AvailableTrusteeCount uint32 `protobuf:"varint,3,opt,name=available_trustee_count,json=availableTrusteeCount,proto3" json:"available_trustee_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The most frequent first.
+	ShedWork      []*ShedWork `protobuf:"bytes,4,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAggregatorHealthResponse) Reset() {
@@ -119,6 +121,13 @@ func (x *GetAggregatorHealthResponse) GetAvailableTrusteeCount() uint32 {
 		return x.AvailableTrusteeCount
 	}
 	return 0
+}
+
+func (x *GetAggregatorHealthResponse) GetShedWork() []*ShedWork {
+	if x != nil {
+		return x.ShedWork
+	}
+	return nil
 }
 
 // TrusteeProcessHealth is one aggregator's view of one trustee process.
@@ -349,12 +358,13 @@ var File_pomona_v1_health_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/health.proto\x12\tpomona.v1\"\x1c\n" +
-	"\x1aGetAggregatorHealthRequest\"\xca\x01\n" +
+	"\x16pomona/v1/health.proto\x12\tpomona.v1\x1a\x15pomona/v1/error.proto\"\x1c\n" +
+	"\x1aGetAggregatorHealthRequest\"\xfc\x01\n" +
 	"\x1bGetAggregatorHealthResponse\x12L\n" +
 	"\x11trustee_processes\x18\x01 \x03(\v2\x1f.pomona.v1.TrusteeProcessHealthR\x10trusteeProcesses\x12%\n" +
 	"\x0etrustee_quorum\x18\x02 \x01(\rR\rtrusteeQuorum\x126\n" +
-	"\x17available_trustee_count\x18\x03 \x01(\rR\x15availableTrusteeCount\"`\n" +
+	"\x17available_trustee_count\x18\x03 \x01(\rR\x15availableTrusteeCount\x120\n" +
+	"\tshed_work\x18\x04 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\"`\n" +
 	"\x14TrusteeProcessHealth\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -392,17 +402,19 @@ var file_pomona_v1_health_proto_goTypes = []any{
 	(*AggregatorStatus)(nil),            // 3: pomona.v1.AggregatorStatus
 	(*GetReadinessRequest)(nil),         // 4: pomona.v1.GetReadinessRequest
 	(*GetReadinessResponse)(nil),        // 5: pomona.v1.GetReadinessResponse
+	(*ShedWork)(nil),                    // 6: pomona.v1.ShedWork
 }
 var file_pomona_v1_health_proto_depIdxs = []int32{
 	2, // 0: pomona.v1.GetAggregatorHealthResponse.trustee_processes:type_name -> pomona.v1.TrusteeProcessHealth
-	1, // 1: pomona.v1.AggregatorStatus.health:type_name -> pomona.v1.GetAggregatorHealthResponse
-	0, // 2: pomona.v1.AggregatorHealthService.GetAggregatorHealth:input_type -> pomona.v1.GetAggregatorHealthRequest
-	1, // 3: pomona.v1.AggregatorHealthService.GetAggregatorHealth:output_type -> pomona.v1.GetAggregatorHealthResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: pomona.v1.GetAggregatorHealthResponse.shed_work:type_name -> pomona.v1.ShedWork
+	1, // 2: pomona.v1.AggregatorStatus.health:type_name -> pomona.v1.GetAggregatorHealthResponse
+	0, // 3: pomona.v1.AggregatorHealthService.GetAggregatorHealth:input_type -> pomona.v1.GetAggregatorHealthRequest
+	1, // 4: pomona.v1.AggregatorHealthService.GetAggregatorHealth:output_type -> pomona.v1.GetAggregatorHealthResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_health_proto_init() }
@@ -410,6 +422,7 @@ func file_pomona_v1_health_proto_init() {
 	if File_pomona_v1_health_proto != nil {
 		return
 	}
+	file_pomona_v1_error_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

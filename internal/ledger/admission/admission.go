@@ -16,6 +16,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 )
 
 // Priority is a kind of work. Leases, the clock, settlement and Raft's own messages have none, because they
@@ -67,13 +68,15 @@ const (
 // Small calls, large calls and rounds have a pool each, so that a call of a second never delays one of a
 // millisecond, and no other work delays a round.
 type Controller struct {
+	// Log counts all of the node's refusals, including those of other limits.
+	shedding.Log
+
 	mutex                           sync.Mutex // guards the fields below, and all tickets
 	smallPool, largePool, roundPool pool
 	// bottleneck is the resource that last exceeded its target.
 	bottleneck pomonav1.Resource
 	backlog    Backlog
 	rounds     roundGate
-	refusals   refusalLog
 }
 
 // NewController returns a controller whose limits stay fixed until [Controller.UpdateLimit] is called.
@@ -151,7 +154,7 @@ func (controller *Controller) selectPool(request Request) *pool {
 
 // refuseCall records and returns a refusal. The caller holds the mutex.
 func (controller *Controller) refuseCall(request Request) error {
-	controller.refusals.addRefusal(refusalKey{request.Method, request.Tenant, controller.bottleneck})
+	controller.RecordRefusal(request.Method, request.Tenant, controller.bottleneck)
 	return apierror.FromDetail(apierror.NewOverloadDetail(controller.bottleneck, RetryDelay,
 		"the ledger node is overloaded, and the calls of %s exceed their share", request.Tenant))
 }

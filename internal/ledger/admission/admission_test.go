@@ -12,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
@@ -155,7 +156,7 @@ func TestRefusalNamesItsResourceAndIsReported(t *testing.T) {
 		if shed := controller.ListShedWork(); len(shed) != 1 || shed[0].Tenant != large.Tenant || shed[0].RefusalCount != 1 {
 			t.Errorf("shed work is %v, expected one refusal of %s", shed, large.Tenant)
 		}
-		if time.Sleep(2 * reportDuration); len(controller.ListShedWork()) != 0 {
+		if time.Sleep(2 * shedding.ReportDuration); len(controller.ListShedWork()) != 0 {
 			t.Errorf("shed work is %v after the overload, expected none", controller.ListShedWork())
 		}
 	})

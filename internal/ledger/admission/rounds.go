@@ -8,6 +8,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 )
 
 const (
@@ -97,7 +98,7 @@ func (controller *Controller) AdmitRound(round Round) (refusal *pomonav1.Error, 
 		return nil, false
 	}
 	if isNewSlot {
-		controller.refusals.addRefusal(refusalKey{"OpenAttempt", round.Study, controller.bottleneck})
+		controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
 	}
 	return apierror.NewOverloadDetail(controller.bottleneck, max(round.NextSlotDelay, RetryDelay),
 		"the ledger is overloaded and sheds rounds in turn, now that of study %q", round.Study), isNewSlot

@@ -46,20 +46,22 @@ func newAuthorizer(permissions Permissions, hospital string, maxBodyBytes int64,
 }
 
 func (authorizer *authorizer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	peer := request.Context().Value(peerConnKey{}).(*peerConn).peer
-	if err := authorizer.checkRequest(peer, request); err != nil {
+	conn := request.Context().Value(peerConnKey{}).(*peerConn)
+	// Errors name the pattern instead of the path, which could contain a patient token.
+	_, pattern := authorizer.patterns.Handler(request)
+	if err := authorizer.checkRequest(conn.peer, request, pattern); err != nil {
 		WriteError(writer, request, err)
 		return
 	}
-	next := authorizer.next
+	next, bodyBytes := authorizer.next, request.ContentLength
 	// checkRequest has bounded a declared length, which each protocol enforces.
 	if request.ContentLength < 0 {
-		next = http.MaxBytesHandler(next, authorizer.maxBodyBytes)
+		next, bodyBytes = http.MaxBytesHandler(next, authorizer.maxBodyBytes), authorizer.maxBodyBytes
 	}
-	next.ServeHTTP(writer, request)
+	conn.entry.limiter.serveRequest(writer, request, pattern, bodyBytes, next)
 }
 
-func (authorizer *authorizer) checkRequest(peer *identity.Certificate, request *http.Request) error {
+func (authorizer *authorizer) checkRequest(peer *identity.Certificate, request *http.Request, pattern string) error {
 	// The connection's expiry timer follows the monotonic clock, and this check the wall clock.
 	if err := peer.CheckValidity(time.Now()); err != nil {
 		return connect.NewError(connect.CodeUnauthenticated, err)
@@ -67,8 +69,6 @@ func (authorizer *authorizer) checkRequest(peer *identity.Certificate, request *
 	if authorizer.hospital != "" && peer.Principal.Hospital != authorizer.hospital {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not call this server, expected a principal of %s", peer.Principal, authorizer.hospital))
 	}
-	// Errors name the pattern instead of the path, which could contain a patient token.
-	_, pattern := authorizer.patterns.Handler(request)
 	roles, found := authorizer.permissions[pattern]
 	if !found {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not call this method and path, which no role may call", peer.Principal))

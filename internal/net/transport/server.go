@@ -13,6 +13,8 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/callmux"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
+	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
 )
 
 const (
@@ -47,10 +49,17 @@ type ServerOptions struct {
 	Hospital string
 	// MaxBodyBytes bounds a request's body. The default is MaxMessageBytes plus framing.
 	MaxBodyBytes int64
+	// MaxConnectionCount bounds the open connections, and must be at least 4. The default follows from the process's
+	// limits on descriptors and memory.
+	MaxConnectionCount int
+	// MaxCallBytes bounds the memory of the calls in progress. Zero leaves that to Handler.
+	MaxCallBytes int64
+	// Refusals, if set, counts the requests that exceed either bound.
+	Refusals *shedding.Log
 	// ShutdownTimeout is how long requests in progress may take once Serve's context has ended.
 	// The default is 2 s.
 	ShutdownTimeout time.Duration
-	// Logger receives failed handshakes and handler panics. The default is slog.Default().
+	// Logger receives failed handshakes and handler panics, at a limited rate. The default is slog.Default().
 	Logger *slog.Logger
 }
 
@@ -67,11 +76,11 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	logger := cmp.Or(options.Logger, slog.Default())
+	logger := slog.New(loglimit.NewHandler(cmp.Or(options.Logger, slog.Default()).Handler()))
 	maxBodyBytes := cmp.Or(options.MaxBodyBytes, MaxMessageBytes+1024)
 	handler := newAuthorizer(options.Permissions, options.Hospital, maxBodyBytes, options.Handler)
 	server := &Server{
-		listener:        tlsListener{listener, options.Identity},
+		listener:        tlsListener{listener, options.Identity, newLoadLimiter(options, logger)},
 		shutdownTimeout: cmp.Or(options.ShutdownTimeout, defaultShutdownTimeout),
 		httpServer: &http.Server{
 			Handler:           heartbeatHandler{handler},
@@ -80,7 +89,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 			WriteTimeout:      requestTimeout,
 			IdleTimeout:       serverIdleTimeout,
 			MaxHeaderBytes:    maxHeaderBytes,
-			ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+			ErrorLog:          slog.NewLogLogger(httpErrorHandler{logger.Handler()}, slog.LevelWarn),
 			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 				return context.WithValue(ctx, peerConnKey{}, conn.(*tls.Conn).NetConn())
 			},
@@ -153,7 +162,8 @@ func (server *Server) Close() {
 // stored with the connection and no request repeats the verification.
 type tlsListener struct {
 	net.Listener
-	local *identity.Identity
+	local   *identity.Identity
+	limiter *loadLimiter
 }
 
 func (listener tlsListener) Accept() (net.Conn, error) {
@@ -161,7 +171,8 @@ func (listener tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &peerConn{Conn: newRawSocket(tcpConn)}
+	conn := &peerConn{Conn: newRawSocket(tcpConn), entry: connEntry{limiter: listener.limiter}}
+	listener.limiter.conns.addConn(conn)
 	tlsConfig := newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
 		return conn.verifyPeer(listener.local.ManifestStore, state)
 	})

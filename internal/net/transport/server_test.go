@@ -116,7 +116,7 @@ func TestConnectionClosesWhenTheCertificateExpires(t *testing.T) {
 func TestAuthorizerChecksExpiryOnEveryRequest(t *testing.T) {
 	peer := &identity.Certificate{Principal: identity.NewLedgerPrincipal(2), NotAfter: time.Now().Add(-time.Second)}
 	authorizer := newAuthorizer(Permissions{"/": identity.ListRoles()}, "", 1, http.NotFoundHandler())
-	checkError(t, authorizer.checkRequest(peer, httptest.NewRequest(http.MethodGet, "/", nil)), "unauthenticated")
+	checkError(t, authorizer.checkRequest(peer, httptest.NewRequest(http.MethodGet, "/", nil), ""), "unauthenticated")
 }
 
 func TestShutdownFinishesShortRequestsAndCancelsLongOnes(t *testing.T) {

@@ -119,3 +119,11 @@ func isSocketIdle(conn net.Conn) bool {
 		return false
 	}
 }
+
+// getDescriptorLimit returns RLIMIT_NOFILE, which the runtime has raised to its hard limit.
+func getDescriptorLimit() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	// A failure leaves the usual default.
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, 1<<30))
+}

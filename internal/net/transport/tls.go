@@ -39,8 +39,9 @@ type peerConn struct {
 	cursor  recordCursor
 	// readCount counts the reads that returned bytes, and so shows progress within a TLS record.
 	readCount atomic.Uint64
-	// session is the TLS connection above this one. Only a server sets it.
+	// session is the TLS connection above this one. Only a server sets it and entry.
 	session *tls.Conn
+	entry   connEntry
 
 	mutex       sync.Mutex // guards the fields below
 	expiryTimer *time.Timer
@@ -57,6 +58,9 @@ func (conn *peerConn) Close() error {
 		conn.stopWatching()
 	}
 	conn.mutex.Unlock()
+	if limiter := conn.entry.limiter; limiter != nil {
+		defer limiter.conns.removeConn(conn)
+	}
 	return conn.Conn.Close()
 }
 

@@ -46,6 +46,7 @@ func (report *Report) addAggregators(status *pomonav1.GetStatusResponse) {
 			aggregator.State = ServerUnchecked
 			report.addWarning("Aggregator %s is not checked until it and the ledger are upgraded.", aggregator.Name)
 		}
+		report.addShedWork("Aggregator "+aggregator.Name, probed.GetHealth().GetShedWork())
 		isListed[aggregator.Name] = true
 		report.Aggregators = append(report.Aggregators, aggregator)
 	}

@@ -1,5 +1,5 @@
-// Package memory adjusts how the Go runtime uses memory. All but GrowStack affect the whole process, so
-// only its entry point calls them. journal/aggregator-speed.md has the measurements.
+// Package memory adjusts how the Go runtime uses memory. The collector's settings affect the whole process, so
+// only its entry point changes them. journal/aggregator-speed.md has the measurements.
 package memory
 
 import (

@@ -2,6 +2,9 @@ package memory
 
 import (
 	"math"
+	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +33,18 @@ func allocateHugeBlocks(maxBytes uint64) [][]byte {
 		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
 	}
 	return blocks
+}
+
+func getMachineBytes() int64 {
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil {
+		return defaultMachineBytes
+	}
+	machineBytes := int64(system.Totalram) * int64(system.Unit)
+	// Without a container's limit, the file is missing or contains "max".
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if containerBytes, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		return min(machineBytes, containerBytes)
+	}
+	return machineBytes
 }

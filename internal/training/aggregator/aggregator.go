@@ -6,7 +6,7 @@
 // each study that the lease covers (study.go). That goroutine runs every stage of a round, in order:
 //
 //	schedule.go   wait for a slot, and for a client
-//	overload.go   skip the slot if the uploads of all studies do not fit
+//	shed.go       shed the slot if memory is short, or the uploads of all studies do not fit (overload.go)
 //	stages.go     open, join, reserve, upload, prepare, commit
 //	release.go    reveal, unmask, apply the optimizer, release
 //
@@ -28,8 +28,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/patient/enrollment"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
@@ -55,6 +57,8 @@ type aggregator struct {
 	clientKeys  *identity.ClientKeyCache
 	buffers     *roundwire.BufferPool
 	overload    overloadDetector
+	roundMemory roundMemory
+	refusals    shedding.Log
 
 	// runnersByStudy maps a study's name to its *studyRunner.
 	runnersByStudy sync.Map
@@ -88,12 +92,15 @@ func newAggregator(configuration *config.Config, ledger pomonav1connect.LedgerSe
 		trustees:    trustees,
 		identity:    configuration.Identity,
 		clientKeys:  identity.NewClientKeyCache(configuration.Identity.ManifestStore, clientKeyCapacity),
+		roundMemory: newRoundMemory(memory.GetLimitBytes() / 4),
 		buffers:     roundwire.NewBufferPool(roundwire.MaxBufferedBytes),
 	}
 	aggregator.server, err = transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
-		Identity:    configuration.Identity,
-		Handler:     aggregator.newHandler(),
-		Permissions: permissions,
+		Identity:     configuration.Identity,
+		Handler:      aggregator.newHandler(),
+		Permissions:  permissions,
+		MaxCallBytes: transport.GetDefaultCallBytes(),
+		Refusals:     &aggregator.refusals,
 	})
 	return aggregator, err
 }

@@ -31,6 +31,7 @@ func (aggregator *aggregator) GetAggregatorHealth(
 	}
 	healthByTrustee := clients.probeProcesses(ctx)
 	response := &pomonav1.GetAggregatorHealthResponse{
+		ShedWork:              aggregator.refusals.ListShedWork(),
 		TrusteeQuorum:         uint32(clients.committee.GetQuorum()),
 		AvailableTrusteeCount: uint32(countAvailableTrustees(healthByTrustee)),
 	}

@@ -15,6 +15,7 @@ import (
 const (
 	resultReleased     = "released"
 	resultUnmaskFailed = "unmask_failed"
+	resultShed         = "shed"
 	resultTooNoisy     = "too_noisy"
 )
 
@@ -40,6 +41,7 @@ func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
 	attemptCounter.WithLabelValues(resultReleased)
 	attemptCounter.WithLabelValues(resultUnmaskFailed)
 	attemptCounter.WithLabelValues(resultTooNoisy)
+	attemptCounter.WithLabelValues(resultShed)
 	for _, result := range resultsByReason {
 		attemptCounter.WithLabelValues(result)
 	}
@@ -49,6 +51,7 @@ func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
 		}
 		return studyCount
 	}))
+	monitoring.Register(ctx, &aggregator.refusals)
 	monitoring.MarkReady(ctx)
 }
 

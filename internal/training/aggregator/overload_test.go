@@ -2,8 +2,10 @@ package aggregator
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,4 +164,7 @@ func TestOverloadedStudySkipsASlotAndResumes(t *testing.T) {
 		return err
 	})
 	study.waitForRelease(joined)
+	if text := fmt.Sprint(study.listAttempts()); !strings.Contains(text, "shed the round; the bottleneck is network") {
+		t.Errorf("attempts are %s, expected one that records the skipped slot", text)
+	}
 }

@@ -44,7 +44,9 @@ func (err refusal) Error() string { return err.reason + ": " + err.cause.Error()
 // openAttempt opens the next attempt in the ledger, which aborts any older one.
 func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, chargedSlot uint64) (*attempt, error) {
 	startTime := time.Now()
-	openCtx, cancel := context.WithDeadline(ctx, planned.uploadDeadline)
+	// The round may have waited for memory, so its upload deadline may be later than planned.
+	uploadDeadline := findEarlier(startTime.Add(runner.definition.schedule.uploadTimeout), planned.latestUploadDeadline)
+	openCtx, cancel := context.WithDeadline(ctx, uploadDeadline)
 	defer cancel()
 	opened, err := runner.aggregator.ledger.OpenAttempt(openCtx, &pomonav1.OpenAttemptRequest{
 		Study:       runner.name,
@@ -89,7 +91,7 @@ func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*p
 	defer runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = nil })
 	trustees, err := runner.aggregator.trustees.getCurrentClients()
 	if err != nil {
-		return nil, refusal{reasonNoTrusteeQuorum, err}
+		return nil, refuseTrustees(err)
 	}
 	nonces := trustees.startNonceFetch(ctx, runner.name)
 	defer nonces.cancel()
@@ -142,7 +144,7 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 
 	trusteeNonces, err := nonces.collectNonces(ctx)
 	if err != nil {
-		return nil, refusal{reasonNoTrusteeQuorum, err}
+		return nil, refuseTrustees(err)
 	}
 	round, err := secagg.NewRound(nonces.clients.committee, secagg.Context{
 		Study:         attempt.definition.study,
@@ -226,7 +228,7 @@ func (runner *studyRunner) prepareRound(ctx context.Context, attempt *attempt, t
 			}
 			runner.excludedClients[client] = true
 		}
-		return nil, refusal{reasonNoTrusteeQuorum, err}
+		return nil, refuseTrustees(err)
 	}
 	attempt.log.logStage("prepare", "signature_count", len(prepared.signatures))
 	return &pomonav1.GetCommittedRoundResponse{
@@ -275,12 +277,9 @@ func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, me
 // abortAttempt ends an attempt that failed with cause. If cause is a commit with an unknown outcome,
 // the ledger keeps whichever of the commit and the abort reaches its log first.
 func (runner *studyRunner) abortAttempt(ctx context.Context, attempt *attempt, cause error) {
-	refused, isRefusal := errors.AsType[refusal](cause)
-	if !isRefusal || ctx.Err() != nil {
-		refused = refusal{reasonInterrupted, cause}
-	}
+	refused, result := runner.explainFailure(ctx, attempt, cause)
 	attempt.endAttempt(refused.reason)
-	attemptCounter.WithLabelValues(resultsByReason[refused.reason]).Inc()
+	attemptCounter.WithLabelValues(result).Inc()
 	attempt.log.logger.Warn("attempt failed", "reason", refused.reason, "error", refused.cause)
 	if ctx.Err() != nil {
 		// The lease has moved or is about to end, and either ends the attempt.

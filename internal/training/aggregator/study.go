@@ -2,13 +2,15 @@ package aggregator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"sync"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -45,6 +47,8 @@ type studyRunner struct {
 	excludedClients map[identity.Principal]bool
 	retryDelay      time.Duration
 	backoff         *slotBackoff
+	// memoryExpiry is running while the study holds memory for its next round.
+	memoryExpiry *time.Timer
 	// rosterCounts has each hospital's number of clients in the last accepted roster.
 	rosterCounts map[string]int
 	// committedLog belongs to the latest attempt that this runner committed.
@@ -127,19 +131,28 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if runner.backoff.shouldSkipSlot(planned.slot, rand.Float64()) {
-		skippedSlotCounter.Inc()
-		runner.logger.Warn("slot is skipped because of overload", "slot", planned.slot)
-		return transport.Sleep(idleCtx, time.Until(planned.nextSlotStart))
+	err = runner.admitRound(idleCtx, planned)
+	if shed, isShed := errors.AsType[overloadError](err); isShed {
+		return runner.shedSlot(idleCtx, planned, shed)
+	} else if err != nil {
+		return err
 	}
+	releaseMemory := sync.OnceFunc(func() { runner.aggregator.roundMemory.Release(runner.estimateRoundBytes()) })
+	defer releaseMemory()
 	attempt, err := runner.openAttempt(ctx, planned, study.GetChargedSlot())
 	if err != nil {
 		runner.logger.Warn("attempt did not open", "slot", planned.slot, "error", err)
+		releaseMemory()
+		if retryDelay := apierror.GetRetryDelay(err); retryDelay > 0 {
+			// The ledger has shed the slot, and recorded the reason.
+			return transport.Sleep(idleCtx, retryDelay)
+		}
 		return runner.waitBeforeRetry(idleCtx, planned)
 	}
 	committed, err := runner.runAttempt(ctx, attempt)
 	if err != nil {
 		runner.abortAttempt(ctx, attempt, err)
+		releaseMemory()
 		return runner.waitBeforeRetry(idleCtx, attempt.plan)
 	}
 	return runner.releaseRound(ctx, committed)

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,8 @@ type nonceFetch struct {
 	startTime time.Time
 	replies   <-chan trusteeReply[secagg.Nonce]
 	cancel    context.CancelFunc
+	// overloads holds, for each trustee, its latest refusal for overload, or nil.
+	overloads []atomic.Pointer[pomonav1.Error]
 }
 
 // startNonceFetch asks each trustee until it answers. The caller must call cancel on the result.
@@ -91,9 +94,14 @@ func (clients *trusteeClients) startNonceFetch(ctx context.Context, study string
 	for index := range trusteeIndexes {
 		trusteeIndexes[index] = index
 	}
-	replies := callTrustees(clients, study, trusteeIndexes, func(_ int, process *trusteeProcess) (secagg.Nonce, error) {
+	overloads := make([]atomic.Pointer[pomonav1.Error], len(trusteeIndexes))
+	replies := callTrustees(clients, study, trusteeIndexes, func(index int, process *trusteeProcess) (secagg.Nonce, error) {
 		response, err := transport.RetryValue(ctx, transport.RetryPolicy{}, func(ctx context.Context) (*pomonav1.GetNonceResponse, error) {
-			return process.GetNonce(ctx, &pomonav1.GetNonceRequest{})
+			response, err := process.GetNonce(ctx, &pomonav1.GetNonceRequest{})
+			if apierror.GetReason(err) == apierror.Overloaded {
+				overloads[index].Store(apierror.GetDetail(err))
+			}
+			return response, err
 		})
 		if err != nil {
 			return secagg.Nonce{}, err
@@ -104,7 +112,7 @@ func (clients *trusteeClients) startNonceFetch(ctx context.Context, study string
 		process.isLate.Store(false)
 		return secagg.Nonce(response.GetNonce()), nil
 	})
-	return &nonceFetch{clients, study, time.Now(), replies, cancel}
+	return &nonceFetch{clients, study, time.Now(), replies, cancel, overloads}
 }
 
 // collectNonces returns at least a quorum of nonces, and the zero Nonce for each other trustee.
@@ -142,7 +150,8 @@ func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, err
 	}
 	for trusteeIndex, process := range pending {
 		process.isLate.Store(true)
-		failures = append(failures, fmt.Errorf("trustee %q did not answer", committee.GetName(trusteeIndex)))
+		failure := cmp.Or(apierror.FromDetail(fetch.overloads[trusteeIndex].Load()), errors.New("no answer"))
+		failures = append(failures, fmt.Errorf("trustee %q: %w", committee.GetName(trusteeIndex), failure))
 	}
 	if nonceCount < committee.GetQuorum() {
 		return nil, fmt.Errorf("%d trustees gave a nonce, expected at least %d: %w", nonceCount, committee.GetQuorum(), errors.Join(failures...))

@@ -25,6 +25,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -55,6 +56,7 @@ type relay struct {
 	traffic          roundwire.TrafficCounter
 	keys             keyCache
 	buffers          *roundwire.BufferPool
+	refusals         shedding.Log
 	// studiesByName maps the name of each study that the ledger has confirmed to its *study.
 	studiesByName sync.Map
 }
@@ -78,6 +80,8 @@ func Run(ctx context.Context, configuration *config.Config) error {
 		Handler:         relay.newHandler(),
 		Permissions:     permissions,
 		Hospital:        configuration.Identity.GetPrincipal().Hospital,
+		MaxCallBytes:    transport.GetDefaultCallBytes(),
+		Refusals:        &relay.refusals,
 		ShutdownTimeout: shutdownTimeout,
 	})
 	if err != nil {

@@ -78,7 +78,16 @@ func receiveUpload(request *http.Request, body *uploadBody, buffers *BufferPool,
 	if sender.Role == identity.RoleRelay {
 		maxHeaderBytes = MaxRelayHeaderBytes
 	}
-	header, headerSize, err := ReadUploadHeader(body, maxHeaderBytes)
+	headerLength, err := readHeaderLength(body, maxHeaderBytes)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	releaseBytes, err := transport.ReserveCallBytes(request, int64(headerLength))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseBytes()
+	header, headerSize, err := readHeaderMessage(body, headerLength)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}

@@ -21,7 +21,7 @@ const (
 	UploadPattern = http.MethodPost + " " + uploadPath
 
 	// ContentType is the media type of the bodies in both directions.
-	ContentType = "application/octet-stream"
+	ContentType = transport.StreamContentType
 
 	headerLengthSize       = 4
 	maxUploadResponseBytes = 1 << 20
@@ -40,14 +40,26 @@ func EncodeUploadHeader(header *pomonav1.UploadHeader) ([]byte, error) {
 // ReadUploadHeader reads a header of at most maxHeaderBytes from body, which is then at the vector.
 // It also returns the number of bytes consumed.
 func ReadUploadHeader(body io.Reader, maxHeaderBytes int) (*pomonav1.UploadHeader, int, error) {
+	length, err := readHeaderLength(body, maxHeaderBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	return readHeaderMessage(body, length)
+}
+
+func readHeaderLength(body io.Reader, maxHeaderBytes int) (uint32, error) {
 	var encodedLength [headerLengthSize]byte
 	if _, err := io.ReadFull(body, encodedLength[:]); err != nil {
-		return nil, 0, fmt.Errorf("upload header length: %w", err)
+		return 0, fmt.Errorf("upload header length: %w", err)
 	}
 	length := binary.LittleEndian.Uint32(encodedLength[:])
 	if uint64(length) > uint64(maxHeaderBytes) {
-		return nil, 0, fmt.Errorf("upload header has %d bytes, expected at most %d", length, maxHeaderBytes)
+		return 0, fmt.Errorf("upload header has %d bytes, expected at most %d", length, maxHeaderBytes)
 	}
+	return length, nil
+}
+
+func readHeaderMessage(body io.Reader, length uint32) (*pomonav1.UploadHeader, int, error) {
 	encoded := make([]byte, length)
 	if byteCount, err := io.ReadFull(body, encoded); err != nil {
 		return nil, 0, fmt.Errorf("upload header ends after %d of %d bytes: %w", byteCount, length, err)

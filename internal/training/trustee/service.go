@@ -15,6 +15,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -30,6 +31,8 @@ type service struct {
 	manifests  *identity.ManifestStore
 	membership atomic.Pointer[membership]
 	ledger     ledgerReader
+	cpu        *cpuQueue
+	refusals   shedding.Log
 	// keyAdditions is separate from prepares, so that optional calls cannot displace required ones.
 	prepares, keyAdditions *semaphore.Weighted
 	// keyMutex serializes batches of new keys. At the start of an epoch every
@@ -65,6 +68,9 @@ func (service *service) getMembership() (*membership, error) {
 func (service *service) GetNonce(
 	ctx context.Context, request *pomonav1.GetNonceRequest,
 ) (*pomonav1.GetNonceResponse, error) {
+	if err := service.admitAttempt(ctx); err != nil {
+		return nil, err
+	}
 	if request.GetCheckHealth() {
 		if _, err := service.getMembership(); err != nil {
 			return nil, reportRefusal(ctx, err)
@@ -79,7 +85,7 @@ func (service *service) GetNonce(
 
 func (service *service) AddClientKeys(ctx context.Context, request *pomonav1.AddClientKeysRequest) (*pomonav1.AddClientKeysResponse, error) {
 	if !service.keyAdditions.TryAcquire(1) {
-		return nil, apierror.New(apierror.Overloaded, "%d AddClientKeys calls are in progress", maxConcurrentPrepares)
+		return nil, service.refuseCall(ctx, "AddClientKeys", pomonav1.Resource_RESOURCE_CPU)
 	}
 	defer service.keyAdditions.Release(1)
 
@@ -102,7 +108,7 @@ func (service *service) AddClientKeys(ctx context.Context, request *pomonav1.Add
 
 func (service *service) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
 	if !service.prepares.TryAcquire(1) {
-		return nil, apierror.New(apierror.Overloaded, "%d PrepareRound calls are in progress", maxConcurrentPrepares)
+		return nil, service.refuseCall(ctx, "PrepareRound", pomonav1.Resource_RESOURCE_CPU)
 	}
 	defer service.prepares.Release(1)
 
@@ -124,7 +130,11 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 	if err := service.verifyClientKeys(member, request.GetSignedKeys()); err != nil {
 		return nil, reportRefusal(ctx, err)
 	}
-	response, err := member.Prepare(request, study)
+	var response *pomonav1.PrepareRoundResponse
+	waitErr := service.cpu.runComputation(ctx, func() { response, err = member.Prepare(request, study) })
+	if waitErr != nil {
+		return nil, waitErr
+	}
 	if err != nil {
 		return nil, reportRefusal(ctx, fmt.Errorf("prepare study %q, round %d, attempt %d: %w", study.Name, record.Context.Round, record.Context.Attempt, err))
 	}

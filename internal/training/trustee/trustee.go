@@ -37,6 +37,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	if err != nil {
 		return err
 	}
+	monitoring.Register(ctx, options.Refusals)
 	monitoring.MarkReady(ctx)
 	slog.InfoContext(ctx, "trustee is serving", "name", configuration.Identity.GetPrincipal().Name, "address", server.GetAddress())
 	return server.Serve(ctx)
@@ -57,14 +58,17 @@ func NewServerOptions(local *identity.Identity, keys *identity.TrusteeKeys, ledg
 	service := &service{
 		manifests:    local.ManifestStore,
 		ledger:       ledgerReader{client: ledger},
+		cpu:          newCPUQueue(),
 		prepares:     semaphore.NewWeighted(maxConcurrentPrepares),
 		keyAdditions: semaphore.NewWeighted(maxConcurrentPrepares),
 	}
 	service.membership.Store(&membership{trustee, manifest})
 	_, handler := pomonav1connect.NewTrusteeServiceHandler(service, transport.NewHandlerOptions(), connect.WithHandlerOptions(handlerOptions...))
 	return transport.ServerOptions{
-		Identity: local,
-		Handler:  handler,
+		Identity:     local,
+		Handler:      handler,
+		MaxCallBytes: transport.GetDefaultCallBytes(),
+		Refusals:     &service.refusals,
 		Permissions: transport.Permissions{
 			pomonav1connect.TrusteeServiceGetNonceProcedure:      {identity.RoleAggregator},
 			pomonav1connect.TrusteeServiceAddClientKeysProcedure: {identity.RoleAggregator},

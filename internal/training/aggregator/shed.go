@@ -1,0 +1,133 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/shedding"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+// A round's memory peaks at its release, with the masked, unmasked and decoded sums, the next weights, the
+// optimizer's state and their encodings. Each client adds its sealed shares.
+const (
+	roundVectorCount    = 8
+	roundBytesPerClient = 8 << 10
+)
+
+// overloadError ends an attempt because server is short of resource.
+type overloadError struct {
+	server   string
+	resource pomonav1.Resource
+	cause    error
+}
+
+func (err overloadError) Error() string { return err.formatReason() + ": " + err.cause.Error() }
+
+func (err overloadError) formatReason() string {
+	return fmt.Sprintf("%s is overloaded and shed the round; the bottleneck is %s",
+		err.server, apierror.FormatResource(err.resource))
+}
+
+// roundMemory bounds the estimated memory of the rounds in progress. Rounds get it in order of arrival.
+type roundMemory struct {
+	limitBytes int64
+	*semaphore.Weighted
+}
+
+func newRoundMemory(limitBytes int64) roundMemory {
+	return roundMemory{limitBytes, semaphore.NewWeighted(limitBytes)}
+}
+
+// estimateRoundBytes is at most the limit, so that a larger round runs alone.
+func (runner *studyRunner) estimateRoundBytes() int64 {
+	spec := runner.definition.spec
+	vectorBytes := int64(spec.ParameterCount) * roundwire.WordSize
+	return min(roundVectorCount*vectorBytes+roundBytesPerClient*int64(spec.GetClientCount()),
+		runner.aggregator.roundMemory.limitBytes)
+}
+
+// admitRound returns an overloadError if the planned slot must be shed. After nil, the caller must release
+// estimateRoundBytes from roundMemory.
+func (runner *studyRunner) admitRound(ctx context.Context, planned plan) error {
+	if runner.backoff.shouldSkipSlot(planned.slot, rand.Float64()) {
+		return overloadError{"the service", pomonav1.Resource_RESOURCE_NETWORK,
+			errors.New("the clients of many studies have missed their deadlines")}
+	}
+	if runner.memoryExpiry != nil && runner.memoryExpiry.Stop() {
+		return nil
+	}
+	// A round may start as late as still leaves it a whole upload window.
+	memory, schedule := runner.aggregator.roundMemory, runner.definition.schedule
+	maxDelay := max(time.Until(planned.latestUploadDeadline)-schedule.uploadTimeout, schedule.joinTimeout/2)
+	waitCtx, cancel := context.WithTimeout(ctx, maxDelay)
+	defer cancel()
+	if err := memory.Acquire(waitCtx, runner.estimateRoundBytes()); err == nil || ctx.Err() != nil {
+		return err
+	}
+	return overloadError{"the aggregator", pomonav1.Resource_RESOURCE_MEMORY, fmt.Errorf(
+		"the round needs %d of the %d bytes for rounds in progress", runner.estimateRoundBytes(), memory.limitBytes)}
+}
+
+// shedSlot records an attempt that no client hears of, which is how the researcher learns the reason, and waits
+// for the next slot.
+func (runner *studyRunner) shedSlot(ctx context.Context, planned plan, shed overloadError) error {
+	skippedSlotCounter.Inc()
+	runner.aggregator.refusals.RecordRefusal(shedding.RoundMethod, runner.name, shed.resource)
+	if attempt, err := runner.openAttempt(ctx, planned, runner.record.GetChargedSlot()); err == nil {
+		runner.abortAttempt(ctx, attempt, shed)
+	} else {
+		runner.logger.Warn("shed round was not recorded", "reason", shed.formatReason(), "error", err)
+	}
+	if shed.resource == pomonav1.Resource_RESOURCE_MEMORY {
+		// The study queues for its next slot now, so studies are shed in turn. If its clients do not return, the
+		// memory is released.
+		memory, byteCount := runner.aggregator.roundMemory, runner.estimateRoundBytes()
+		if err := memory.Acquire(ctx, byteCount); err != nil {
+			return err
+		}
+		expiryDelay := max(time.Until(planned.nextSlotStart), 0) + runner.definition.schedule.uploadTimeout
+		runner.memoryExpiry = time.AfterFunc(expiryDelay, func() { memory.Release(byteCount) })
+	}
+	return transport.Sleep(ctx, time.Until(planned.nextSlotStart))
+}
+
+// refuseTrustees explains why the trustees gave no quorum.
+func refuseTrustees(cause error) error {
+	if detail := apierror.GetDetail(cause); detail.GetResource() != pomonav1.Resource_RESOURCE_UNSPECIFIED {
+		return overloadError{"a trustee", detail.GetResource(), cause}
+	}
+	return refusal{reasonNoTrusteeQuorum, cause}
+}
+
+// explainFailure returns why attempt failed with cause, and its value of attemptCounter's label.
+func (runner *studyRunner) explainFailure(ctx context.Context, attempt *attempt, cause error) (refusal, string) {
+	if shed, isShed := errors.AsType[overloadError](cause); isShed {
+		return refusal{shed.formatReason(), shed.cause}, resultShed
+	}
+	refused, isRefusal := errors.AsType[refusal](cause)
+	if !isRefusal || ctx.Err() != nil {
+		refused = refusal{reasonInterrupted, cause}
+	}
+	result := resultsByReason[refused.reason]
+	if result != resultsByReason[reasonRosterRefused] && refused.reason != reasonTooManyDropouts {
+		return refused, result
+	}
+	// The missing clients may be those whose calls this aggregator refused.
+	for _, work := range runner.aggregator.refusals.ListShedWorkSince(attempt.plan.scheduledStart) {
+		if work.GetMethod() != shedding.RoundMethod {
+			runner.backoff.recordAbort(attempt.plan.slot)
+			refused.reason += "; the aggregator is overloaded, and the bottleneck is " + apierror.FormatResource(work.Resource)
+			break
+		}
+	}
+	return refused, result
+}

@@ -1,0 +1,84 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+func TestRoundThatExceedsMemoryIsShedUnannouncedAndRunsNext(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var server *aggregator
+	cluster.startAggregator(t, "only", func(started *aggregator) {
+		server, started.roundMemory = started, newRoundMemory(1)
+	})
+	first := cluster.createStudy(t, "first", threeHospitals, smallParameterCount, nil)
+	second := cluster.createStudy(t, "second", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
+		spec.JoinTimeout = durationpb.New(4 * time.Second)
+	})
+	joined := first.joinClients(first.awaitAttempt(nil), first.clients)
+	announcements := make(chan announcedAttempt, 1)
+	go func() { announcements <- second.awaitAttempt(nil) }()
+	shedID := &pomonav1.AttemptID{Study: "second", Round: 1, Attempt: 1}
+	outcome := second.waitForOutcome(shedID, pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+	const expectedReason = "the aggregator is overloaded and shed the round; the bottleneck is memory"
+	if outcome.GetReason() != expectedReason {
+		t.Errorf("outcome is %v, expected the reason %q", outcome, expectedReason)
+	}
+	shedWork := requireValue(server.GetAggregatorHealth(t.Context(), nil))(t).GetShedWork()
+	if len(shedWork) != 1 || shedWork[0].GetTenant() != "second" || shedWork[0].GetRefusalCount() != 1 {
+		t.Errorf("shed work is %v, expected one round of the second study", shedWork)
+	}
+
+	first.uploadVectors(joined)
+	first.waitForRelease(joined)
+	announced := <-announcements
+	if announced.GetAttempt().GetAttempt() != 2 {
+		t.Errorf("the first announcement is of %v, expected attempt 2", announced.GetAttempt())
+	}
+	joined = second.joinClients(announced, second.clients)
+	second.uploadVectors(joined)
+	second.waitForRelease(joined)
+	pollUntil(t, func(context.Context) error {
+		if !server.roundMemory.TryAcquire(1) {
+			return errors.New("a finished round still holds memory")
+		}
+		return nil
+	})
+}
+
+type overloadedTrustee struct {
+	pomonav1connect.TrusteeServiceClient
+}
+
+func (overloadedTrustee) GetNonce(context.Context, *pomonav1.GetNonceRequest) (*pomonav1.GetNonceResponse, error) {
+	return nil, apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_CPU, time.Second, "refused"))
+}
+
+func TestOverloadedTrusteesShedTheRoundBeforeTraining(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startAggregator(t, "only", func(started *aggregator) {
+		for _, processes := range requireValue(started.trustees.getCurrentClients())(t).processes[:2] {
+			processes[0].TrusteeServiceClient = overloadedTrustee{}
+		}
+	})
+	study := cluster.createStudy(t, "shed", threeHospitals, smallParameterCount, nil)
+	announced := study.awaitAttempt(nil)
+	const expectedReason = "a trustee is overloaded and shed the round; the bottleneck is cpu"
+	_, err := study.tryJoins(announced, study.clients)
+	checkError(t, err, apierror.Stale, expectedReason)
+	outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+	if !strings.HasPrefix(outcome.GetReason(), expectedReason) || outcome.GetNamedCount() != 0 {
+		t.Errorf("outcome is %v, expected the reason %q and no reservation", outcome, expectedReason)
+	}
+}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
-	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -25,12 +24,14 @@ var errClosed = errors.New("host is closed")
 
 // Host runs a node's replicas. Its methods are safe for concurrent use.
 type Host struct {
-	config      Config
-	directory   *directory
-	network     *network.Network
-	syncLatency *latency.Estimator
-	closed      chan struct{}
-	goroutines  sync.WaitGroup
+	config       Config
+	directory    *directory
+	network      *network.Network
+	loop         *loop
+	applyWorkers workerPool
+	syncLatency  *latency.Estimator
+	closed       chan struct{}
+	goroutines   sync.WaitGroup
 	// excusedPeers is a set of node IDs.
 	excusedPeers sync.Map
 
@@ -69,45 +70,32 @@ func Open(config Config) (*Host, error) {
 		Deliver:          host.deliverMessage,
 		Logger:           config.Logger,
 	})
-	// One ticker serves all groups, so that their heartbeats leave together.
-	host.repeatUntilClosed(replica.TickInterval, host.tickRunners)
-	host.repeatUntilClosed(syncProbeInterval, host.probeDisk)
+	host.loop = newLoop(host)
+	for _, run := range []func(){host.loop.run, host.loop.writeLog, host.probeDisk} {
+		host.goroutines.Go(func() { _ = directory.runCatchingFailure(run) })
+	}
 	return host, nil
 }
 
-func (host *Host) repeatUntilClosed(interval time.Duration, function func()) {
-	host.goroutines.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for host.directory.runCatchingFailure(function) == nil {
-			select {
-			case <-ticker.C:
-			case <-host.closed:
-				return
-			case <-host.directory.failed:
-				return
-			}
-		}
-	})
-}
-
-func (host *Host) tickRunners() {
-	host.runnersMutex.RLock()
-	defer host.runnersMutex.RUnlock()
-	for _, runner := range host.runners {
-		signalWithoutBlocking(runner.ticks)
-	}
-}
-
+// probeDisk measures the log's latency until the host is closed.
 func (host *Host) probeDisk() {
-	startTime := time.Now()
-	host.directory.engine.WriteLog()
-	host.syncLatency.AddSample(time.Now(), time.Since(startTime))
+	ticker := time.NewTicker(syncProbeInterval)
+	defer ticker.Stop()
+	for {
+		startTime := time.Now()
+		host.directory.engine.WriteLog()
+		host.syncLatency.AddSample(time.Now(), time.Since(startTime))
+		select {
+		case <-ticker.C:
+		case <-host.loop.stopped:
+			return
+		}
+	}
 }
 
 func (host *Host) deliverMessage(message *wire.Message) {
 	if runner, err := host.getRunner(message.GroupID); err == nil {
-		runner.post(nil, func() { runner.core.Step(message) })
+		runner.postEvent(nil, event{runner: runner, message: message})
 	}
 }
 
@@ -150,10 +138,10 @@ func (host *Host) runLifecycle(function func()) error {
 // exits.
 func (host *Host) Close() error {
 	err := host.runLifecycle(func() {
-		close(host.closed)
 		for _, groupID := range host.listRunningGroups() {
 			host.stopRunner(groupID)
 		}
+		close(host.closed)
 		host.goroutines.Wait()
 	})
 	host.network.Close()

@@ -5,28 +5,25 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// mailboxCapacity bounds the events that wait for a replica's thread, and the
-// number that it handles between two flushes.
-const mailboxCapacity = 1024
-
-// runner runs one replica: its thread, which never waits for the disk, the
-// network or the state machine, and a goroutine for each of its queues. It
-// implements [replica.Environment].
+// runner connects one replica to the node's loop, which is its thread, and to the
+// goroutines that run its tasks. It implements [replica.Environment].
 type runner struct {
 	host    *Host
 	groupID uint32
 	core    *replica.Replica
-	mailbox chan func()
-	ticks   chan struct{}
 	queues  [replica.QueueCount]taskQueue
+	// isTouched and isRemoved belong to the loop.
+	isTouched, isRemoved bool
 
-	// stopRequested is closed by stop, and stopped when the thread has ended.
-	stopRequested, stopped chan struct{}
-	goroutines             sync.WaitGroup
+	// stopped is closed when the loop has made its last call to core.
+	stopped         chan struct{}
+	scheduledQueues sync.WaitGroup
 	// readersMutex is read-locked by readers of the state machine, so that stop
 	// can wait for them before the store is closed.
 	readersMutex sync.RWMutex
@@ -44,33 +41,10 @@ type runnerView struct {
 	hasRecovered, isStopped bool
 }
 
-type task struct{ work, done func() }
-
-// taskQueue has no limit of its own: the core bounds what it submits.
-type taskQueue struct {
-	wakeup chan struct{}
-	mutex  sync.Mutex
-	tasks  []task
-}
-
-func signalWithoutBlocking(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
-	runner := &runner{
-		host:          host,
-		groupID:       groupID,
-		mailbox:       make(chan func(), mailboxCapacity),
-		ticks:         make(chan struct{}, 1),
-		stopRequested: make(chan struct{}),
-		stopped:       make(chan struct{}),
-	}
+	runner := &runner{host: host, groupID: groupID, stopped: make(chan struct{})}
 	for index := range runner.queues {
-		runner.queues[index].wakeup = make(chan struct{}, 1)
+		runner.queues[index].runner = runner
 	}
 	runner.core = replica.New(replica.Config{
 		GroupID:     groupID,
@@ -84,78 +58,55 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 		CheckpointJitterPercent: rand.Uint64N(100),
 	})
 	runner.core.AddSeedPeers(seedPeers)
-	// A failure in any of these goroutines ends the thread, and with it the rest.
-	runner.goroutines.Go(func() { _ = host.directory.runCatchingFailure(runner.runThread) })
-	for index := range runner.queues {
-		runner.goroutines.Go(func() {
-			_ = host.directory.runCatchingFailure(func() { runner.runQueue(&runner.queues[index]) })
-		})
+	added := make(chan struct{})
+	runner.post(nil, func() {
+		host.loop.runners = append(host.loop.runners, runner)
+		close(added)
+	})
+	select {
+	case <-added:
+	case <-host.loop.stopped:
+		storage.Fail("start the replica of group %d: %w", groupID, errClosed)
 	}
 	return runner
 }
 
 func (runner *runner) stop() {
-	close(runner.stopRequested)
-	runner.goroutines.Wait()
+	runner.post(nil, func() { runner.host.loop.removeRunner(runner) })
+	<-runner.stopped
+	runner.scheduledQueues.Wait()
 	runner.readersMutex.Lock()
 	defer runner.readersMutex.Unlock()
 	runner.core.Close()
 }
 
-func (runner *runner) runThread() {
-	defer runner.publishView(runnerView{isStopped: true})
-	defer close(runner.stopped)
-	for {
-		select {
-		case <-runner.stopRequested:
-			return
-		case <-runner.host.directory.failed:
-			return
-		case <-runner.ticks:
-			runner.core.Tick()
-		case event := <-runner.mailbox:
-			event()
-		}
-		for range len(runner.mailbox) {
-			(<-runner.mailbox)()
-		}
-		runner.core.Flush()
-		runner.publishView(runnerView{
-			leadership:   runner.core.GetLeadership(),
-			appliedIndex: runner.core.GetAppliedIndex(),
-			hasRecovered: runner.core.HasRecovered(),
-		})
-	}
+func (runner *runner) flush() {
+	runner.core.Flush()
+	runner.publishView(runnerView{
+		leadership:   runner.core.GetLeadership(),
+		appliedIndex: runner.core.GetAppliedIndex(),
+		hasRecovered: runner.core.HasRecovered(),
+	})
 }
 
-func (runner *runner) runQueue(queue *taskQueue) {
-	for {
-		select {
-		case <-runner.stopped:
-			return
-		case <-queue.wakeup:
-		}
-		queue.mutex.Lock()
-		tasks := queue.tasks
-		queue.tasks = nil
-		queue.mutex.Unlock()
-		for _, task := range tasks {
-			task.work()
-			if !runner.post(nil, task.done) {
-				return
-			}
-		}
-	}
+// post queues call for the replica's thread, unless cancel is closed or the
+// replica has stopped. It can also stop before a queued call runs.
+func (runner *runner) post(cancel <-chan struct{}, call func()) bool {
+	return runner.postEvent(cancel, event{runner: runner, call: call})
 }
 
-// post queues event for the replica's thread, unless cancel is closed or the
-// thread has ended. The thread can also end before it runs a queued event.
-func (runner *runner) post(cancel <-chan struct{}, event func()) bool {
+func (runner *runner) postEvent(cancel <-chan struct{}, event event) bool {
 	if isClosed(runner.stopped) || isClosed(cancel) {
 		return false
 	}
+	// A select with one case locks only that channel.
 	select {
-	case runner.mailbox <- event:
+	case runner.host.loop.mailbox <- event:
+		return true
+	default:
+	}
+	select {
+	case runner.host.loop.mailbox <- event:
 		return true
 	case <-runner.stopped:
 	case <-cancel:
@@ -209,11 +160,18 @@ func (runner *runner) watchView(channel *chan struct{}) (runnerView, <-chan stru
 func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(message) }
 
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
-	queue := &runner.queues[queueID]
-	queue.mutex.Lock()
-	queue.tasks = append(queue.tasks, task{work: work, done: done})
-	queue.mutex.Unlock()
-	signalWithoutBlocking(queue.wakeup)
+	switch queue := &runner.queues[queueID]; {
+	case !queue.add(task{work: work, done: done}):
+	case queueID == replica.QueueApply:
+		runner.host.applyWorkers.addQueue(queue)
+	default:
+		go queue.runTasks()
+	}
+}
+
+func (runner *runner) WriteLog(record raftlog.Record, done func()) {
+	batch := &runner.host.loop.nextBatch
+	batch.records, batch.events = append(batch.records, record), append(batch.events, event{runner: runner, call: done})
 }
 
 // DrawRandom needs values that differ between processes, not secret ones. The

@@ -1,7 +1,7 @@
 // Package network carries replication messages between nodes.
 //
 // A node sends to each peer on up to three connections, which all groups share:
-// one for heartbeats and other small messages, one for log entries and one for
+// one for heartbeats and other small messages, one for large appends and one for
 // snapshots. Each starts as an HTTP/1.1 upgrade. After that, the dialing side
 // sends frames (frame.go), and the other side only a byte now and then to show
 // that it is reading.
@@ -15,10 +15,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -53,6 +52,8 @@ type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// unflushed has the senders that Send has used since the last Flush.
+	unflushed []*sender
 
 	// mutex guards peers, and orders additions to goroutines before Close.
 	mutex sync.Mutex
@@ -60,25 +61,11 @@ type Network struct {
 }
 
 type peer struct {
-	control, log, snapshot *sender
-	cancel                 context.CancelFunc
-	roundTrip              *latency.Estimator
-	// lastUseTime is guarded by the network's mutex.
-	lastUseTime time.Time
-
-	// acknowledgedByGroup has the term and index of the last accepted append.
-	acknowledgedMutex   sync.Mutex
-	acknowledgedByGroup map[uint32]wire.Position
-}
-
-// recordAcknowledgement reports whether response differs from the group's previous one.
-func (peer *peer) recordAcknowledgement(groupID uint32, response *raftpb.Message) (isNew bool) {
-	position := wire.Position{Index: response.GetIndex(), Term: response.GetTerm()}
-	peer.acknowledgedMutex.Lock()
-	defer peer.acknowledgedMutex.Unlock()
-	isNew = peer.acknowledgedByGroup[groupID] != position
-	peer.acknowledgedByGroup[groupID] = position
-	return isNew
+	control, bulk, snapshot *sender
+	cancel                  context.CancelFunc
+	roundTrip               *latency.Estimator
+	// idlePingCount counts the pings since the peer was last used. It is guarded by the network's mutex.
+	idlePingCount int
 }
 
 // New returns a network that dials peers on demand.
@@ -111,36 +98,35 @@ func (network *Network) getPeer(nodeID uint64) *peer {
 			return sender
 		}
 		found = &peer{
-			control: startSender(8 << 20), log: startSender(128 << 20), snapshot: startSender(64 << 20),
-			cancel: cancel, roundTrip: latency.NewEstimator(time.Now()), acknowledgedByGroup: map[uint32]wire.Position{},
+			control: startSender(16 << 20), bulk: startSender(128 << 20), snapshot: startSender(64 << 20),
+			cancel: cancel, roundTrip: latency.NewEstimator(time.Now()),
 		}
 		network.peers[nodeID] = found
 	}
-	found.lastUseTime = time.Now()
+	found.idlePingCount = 0
 	return found
 }
 
-// Send queues message for message.To.
+// Send queues message for message.To, until the next Flush. Only one goroutine may call these two methods.
 func (network *Network) Send(message *wire.Message) {
 	peer := network.getPeer(message.To)
-	sender, isUrgent := peer.control, true
-	switch body := message.Body.(type) {
-	case *wire.TransferChunk:
+	sender := peer.control
+	if _, isChunk := message.Body.(*wire.TransferChunk); isChunk {
 		sender = peer.snapshot
-	case *raftpb.Message:
-		switch body.GetType() {
-		case raftpb.MsgApp:
-			// An append without entries carries the commit index, which no call waits for.
-			sender, isUrgent = peer.log, len(body.GetEntries()) > 0
-		case raftpb.MsgAppResp:
-			// The response to such an append repeats the previous one.
-			isUrgent = body.GetReject() || peer.recordAcknowledgement(message.GroupID, body)
-		case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
-			// A heartbeat with a context confirms a read.
-			isUrgent = len(body.GetContext()) > 0
-		}
+	} else if message.IsBulk {
+		sender = peer.bulk
 	}
-	sender.enqueue(frame{kind: frameMessage, message: message}, isUrgent)
+	if sender.enqueue(frame{kind: frameMessage, message: message}); !slices.Contains(network.unflushed, sender) {
+		network.unflushed = append(network.unflushed, sender)
+	}
+}
+
+// Flush starts to write the queued messages.
+func (network *Network) Flush() {
+	for _, sender := range network.unflushed {
+		sender.wake()
+	}
+	network.unflushed = network.unflushed[:0]
 }
 
 // GetRoundTrip returns the recent round trip time to nodeID, which grows while
@@ -160,11 +146,12 @@ func (network *Network) runPings() {
 		}
 		network.mutex.Lock()
 		for nodeID, peer := range network.peers {
-			if time.Since(peer.lastUseTime) > idleTimeout {
+			if peer.idlePingCount++; peer.idlePingCount > int(idleTimeout/pingInterval) {
 				peer.cancel()
 				delete(network.peers, nodeID)
 			} else {
-				peer.control.enqueue(frame{kind: framePing, timestamp: time.Since(network.startTime)}, false)
+				peer.control.enqueue(frame{kind: framePing, timestamp: time.Since(network.startTime)})
+				peer.control.wake()
 			}
 		}
 		network.mutex.Unlock()
@@ -181,7 +168,8 @@ func (network *Network) handlePing(from uint64, received frame) {
 		return
 	}
 	if received.kind == framePing {
-		peer.control.enqueue(frame{kind: framePong, timestamp: received.timestamp}, false)
+		peer.control.enqueue(frame{kind: framePong, timestamp: received.timestamp})
+		peer.control.wake()
 	} else if roundTrip := time.Since(network.startTime) - received.timestamp; roundTrip >= 0 {
 		peer.roundTrip.AddSample(time.Now(), roundTrip)
 	}

@@ -89,11 +89,15 @@ func TestHeartbeatsShareWritesAndBypassBlockedAppends(t *testing.T) {
 	}
 	network := New(config)
 	defer network.Close()
-	network.Send(makeRaftMessage(0, raftpb.MsgApp))
+	bulkAppend := makeRaftMessage(0, raftpb.MsgApp)
+	bulkAppend.IsBulk = true
+	network.Send(bulkAppend)
+	network.Flush()
 	<-appendStarted
 	for groupID := range uint32(groupCount) {
 		network.Send(makeRaftMessage(groupID, raftpb.MsgHeartbeat))
 	}
+	network.Flush()
 	for expected := range uint32(groupCount) {
 		if groupID := <-heartbeats; groupID != expected {
 			t.Fatalf("heartbeat is for group %d, expected %d", groupID, expected)
@@ -107,7 +111,7 @@ func TestHeartbeatsShareWritesAndBypassBlockedAppends(t *testing.T) {
 func TestSendQueueIsBounded(t *testing.T) {
 	sender := newSender(&Config{}, 2, 1000)
 	for range 100 {
-		sender.enqueue(frame{kind: frameMessage, message: makeRaftMessage(0, raftpb.MsgApp)}, true)
+		sender.enqueue(frame{kind: frameMessage, message: makeRaftMessage(0, raftpb.MsgApp)})
 	}
 	if frameCount := len(sender.takeQueue()); frameCount == 0 || frameCount > 10 {
 		t.Errorf("queue has %d frames, expected 1 to 10", frameCount)
@@ -130,17 +134,4 @@ func FuzzReadFrame(f *testing.F) {
 			t.Errorf("%x does not survive a second round trip: error %v", data, err)
 		}
 	})
-}
-
-func TestOnlyRepeatedAcknowledgementIsNotNew(t *testing.T) {
-	recipient := peer{acknowledgedByGroup: map[uint32]wire.Position{}}
-	for _, testCase := range []struct {
-		groupID     uint32
-		term, index uint64
-		isNew       bool
-	}{{1, 2, 5, true}, {2, 2, 5, true}, {1, 2, 5, false}, {1, 3, 5, true}, {1, 3, 6, true}} {
-		if isNew := recipient.recordAcknowledgement(testCase.groupID, &raftpb.Message{Term: &testCase.term, Index: &testCase.index}); isNew != testCase.isNew {
-			t.Errorf("isNew is %t, expected %+v", isNew, testCase)
-		}
-	}
 }

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// lingerInterval delays frames that are not urgent, so that the heartbeats
-	// of all groups share one write.
-	lingerInterval    = 15 * time.Millisecond
 	keepaliveInterval = 500 * time.Millisecond
 	// silenceTimeout closes a connection whose other side shows no progress,
 	// which TCP would take minutes to notice and seconds to resume.
@@ -33,30 +30,19 @@ type sender struct {
 	mutex       sync.Mutex
 	queue       []frame
 	queuedBytes int
-	// lingerTimer runs while the queue holds only frames that are not urgent.
-	lingerTimer *time.Timer
 }
 
 func newSender(config *Config, nodeID uint64, maxQueuedBytes int) *sender {
-	created := &sender{config: config, nodeID: nodeID, maxQueuedBytes: maxQueuedBytes, wakeup: make(chan struct{}, 1)}
-	created.lingerTimer = time.AfterFunc(lingerInterval, created.wake)
-	created.lingerTimer.Stop()
-	return created
+	return &sender{config: config, nodeID: nodeID, maxQueuedBytes: maxQueuedBytes, wakeup: make(chan struct{}, 1)}
 }
 
-func (sender *sender) enqueue(frame frame, isUrgent bool) {
+func (sender *sender) enqueue(frame frame) {
 	size := frame.estimateSize()
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	wasEmpty := len(sender.queue) == 0
 	if sender.queuedBytes < sender.maxQueuedBytes {
 		sender.queue = append(sender.queue, frame)
 		sender.queuedBytes += size
-	}
-	if isUrgent {
-		sender.wake()
-	} else if wasEmpty {
-		sender.lingerTimer.Reset(lingerInterval)
 	}
 }
 
@@ -70,7 +56,6 @@ func (sender *sender) wake() {
 func (sender *sender) takeQueue() []frame {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	sender.lingerTimer.Stop()
 	frames := sender.queue
 	sender.queue, sender.queuedBytes = nil, 0
 	return frames

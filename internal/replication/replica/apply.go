@@ -3,7 +3,6 @@ package replica
 import (
 	"sync"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -116,31 +115,36 @@ func (applier *applier) findStoredCommands(entry *raftpb.Entry) (offsets []int64
 	return offsets
 }
 
-func (replica *Replica) submitApply(entry *raftpb.Entry) {
-	var results [][]byte
-	var captured *capturedState
+// submitApply applies the entries of a MsgStorageApply.
+func (replica *Replica) submitApply(message *raftpb.Message) {
+	entries := message.GetEntries()
+	outputs := make([]struct {
+		results  [][]byte
+		captured *capturedState
+	}, len(entries))
 	var bufferedBytes uint64
 	replica.submit(QueueApply, func() {
-		results, captured = replica.applier.applyEntry(entry)
+		for index, entry := range entries {
+			outputs[index].results, outputs[index].captured = replica.applier.applyEntry(entry)
+		}
 		bufferedBytes = replica.applier.store.GetBufferedBytes()
 	}, func() {
-		replica.applied = wire.GetPosition(entry)
 		replica.checkpointer.bufferedBytes = bufferedBytes
-		if entry.GetType() == raftpb.EntryConfChange {
-			replica.applyMembershipChange(entry)
+		for index, entry := range entries {
+			replica.applied = wire.GetPosition(entry)
+			if entry.GetType() == raftpb.EntryConfChange {
+				replica.applyMembershipChange(entry)
+			}
+			if captured := outputs[index].captured; captured != nil {
+				replica.submitHash(entry.GetIndex(), captured)
+			}
+			replica.resolveProposals(replica.applied, outputs[index].results)
 		}
-		if captured != nil {
-			replica.submitHash(entry.GetIndex(), captured)
-		}
-		replica.resolveProposals(replica.applied, results)
 		replica.releaseReads()
 		// A new RawNode starts only when no task is pending, so this is the one
-		// that committed the entry.
+		// that committed the entries.
 		if replica.node != nil {
-			requireSuccess(replica.node.Step(&raftpb.Message{
-				Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(replica.nodeID),
-				Entries: []*raftpb.Entry{entry},
-			}))
+			requireSuccess(replica.node.Step(message.GetResponses()[0]))
 			replica.processReady()
 		}
 	})

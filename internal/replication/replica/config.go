@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -23,7 +24,7 @@ type Queue int
 
 // The queues of one replica.
 const (
-	// QueueLog writes log entries and received snapshots.
+	// QueueLog writes large log entries and received snapshots.
 	QueueLog Queue = iota
 	// QueueApply runs the state machine.
 	QueueApply
@@ -43,6 +44,9 @@ type Environment interface {
 	// Submit runs work on queue, and then done on the replica's thread. The done
 	// functions of one queue run in order.
 	Submit(queue Queue, work, done func())
+	// WriteLog is like a task on QueueLog that writes record, in one write with those of
+	// other groups. It is called only while that queue is empty.
+	WriteLog(record raftlog.Record, done func())
 	// DrawRandom returns a uniformly random value.
 	DrawRandom() uint64
 	// GetRoundTrip and GetSyncLatency return recent measurements, which grow

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -103,6 +104,8 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 		if replica.isYielding() {
 			return
 		}
+	case raftpb.MsgAppResp:
+		replica.noteAppendResponse(message)
 	case raftpb.MsgApp:
 		if replica.hasBacklog() || len(replica.pendingWrite.responses) >= maxPendingResponseCount {
 			return
@@ -132,9 +135,7 @@ func (replica *Replica) processReady() {
 			case raftpb.MsgStorageAppend:
 				replica.pendingWrite.responses = append(replica.pendingWrite.responses, message.GetResponses()...)
 			case raftpb.MsgStorageApply:
-				for _, entry := range message.GetEntries() {
-					replica.submitApply(entry)
-				}
+				replica.submitApply(message)
 			case raftpb.MsgSnap:
 				position := message.GetSnapshot().GetMetadata()
 				replica.send(message.GetTo(), &raftpb.Message{
@@ -211,7 +212,12 @@ func (replica *Replica) flushLogWrite() {
 			HardState: replica.hardState, Previous: replica.retention.getDiskStart(), LastIndex: replica.log.getLast().Index,
 		}}
 		done := func() { replica.deliverResponses(node, write.responses) }
-		replica.submit(QueueLog, func() { replica.storage.WriteLog(record) }, done)
+		if slices.ContainsFunc(write.entries, replica.storage.Log.IsSeparate) {
+			// The other groups must not wait while these entries are written to the value store.
+			replica.submit(QueueLog, func() { replica.storage.WriteLog(record) }, done)
+		} else {
+			replica.environment.WriteLog(record, replica.countTask(QueueLog, done))
+		}
 	}
 }
 

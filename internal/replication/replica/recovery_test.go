@@ -12,6 +12,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/blockfile/blockfiletest"
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/testmachine"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -38,6 +39,10 @@ func (*scriptedGroup) GetSyncLatency() time.Duration     { return 0 }
 func (*scriptedGroup) IsExcused(uint64) bool             { return false }
 func (group *scriptedGroup) Submit(_ Queue, work, done func()) {
 	group.tasks = append(group.tasks, work, done)
+}
+
+func (group *scriptedGroup) WriteLog(record raftlog.Record, done func()) {
+	group.Submit(QueueLog, func() { group.storage.WriteLog(record) }, done)
 }
 
 func newScriptedGroup(t *testing.T) *scriptedGroup {

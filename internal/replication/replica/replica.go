@@ -90,8 +90,7 @@ type peer struct {
 	barrier         wire.Position
 	needsBarrier    bool
 	source          *transferSource
-	// lastAppend has the leader's term and the preceding index of the last append with entries.
-	lastAppend wire.Position
+	appends         appendState
 	// stateHash is the latest one received.
 	stateHash StateHash
 
@@ -240,17 +239,23 @@ func (replica *Replica) Close() {
 }
 
 func (replica *Replica) submit(queue Queue, work, done func()) {
+	replica.environment.Submit(queue, work, replica.countTask(queue, done))
+}
+
+// countTask counts a task of queue until the returned function, which calls done, is called.
+func (replica *Replica) countTask(queue Queue, done func()) func() {
 	replica.taskCounts[queue]++
-	replica.environment.Submit(queue, work, func() {
+	return func() {
 		replica.taskCounts[queue]--
 		done()
-	})
+	}
 }
 
 func (replica *Replica) send(to uint64, body any) {
-	recipient := replica.getPeer(to)
+	recipient, isBulk := replica.getPeer(to), false
 	if message, isRaft := body.(*raftpb.Message); isRaft {
 		replica.attachCommitIndex(message)
+		isBulk = message.GetType() == raftpb.MsgApp && recipient.appends.lastBulkIndex != 0
 	}
 	replica.environment.Send(&wire.Message{
 		GroupID:      uint32(replica.group),
@@ -261,6 +266,7 @@ func (replica *Replica) send(to uint64, body any) {
 		AppliedIndex: replica.applied.Index,
 		Latency:      replica.handover.latency,
 		Body:         body,
+		IsBulk:       isBulk,
 	})
 }
 

@@ -24,6 +24,8 @@ type Message struct {
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
 	// *TransferRequest, *TransferChunk or *StateHash, or nil to deliver only IssuedToken.
 	Body any
+	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
+	IsBulk bool
 }
 
 // RecoveryRequest asks for a peer's state, and makes the peer reject every Raft

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -229,6 +230,10 @@ func (simulated *simulatedReplica) Submit(queue replica.Queue, work, done func()
 		})
 	})
 	simulation.Schedule(doneTime-simulation.now, func() { simulated.runOnThread(done) })
+}
+
+func (simulated *simulatedReplica) WriteLog(record raftlog.Record, done func()) {
+	simulated.Submit(replica.QueueLog, func() { simulated.node.engine.WriteLog(record) }, done)
 }
 
 func (simulated *simulatedReplica) DrawRandom() uint64 {

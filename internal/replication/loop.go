@@ -1,0 +1,151 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+)
+
+const (
+	// mailboxCapacity bounds the events that wait for the loop, and so those of one pass.
+	mailboxCapacity = 8192
+	// maxBatchingDelay is the duration of a log write after which the replicas stop waiting for it.
+	maxBatchingDelay = 3 * time.Millisecond
+)
+
+// event is a message for a replica, or a function to call on its thread.
+type event struct {
+	runner  *runner
+	message *wire.Message
+	call    func()
+}
+
+// logBatch is one write of the log, and the events that report it.
+type logBatch struct {
+	records []raftlog.Record
+	events  []event
+}
+
+// loop is the thread of all of a node's replicas. It never waits for the disk,
+// the network or a state machine.
+//
+// Each pass handles the events that have arrived, and then flushes the replicas
+// that they touched. That makes one log write, one send to each peer and one
+// wake-up of the apply workers, however many groups took part. While a log write is
+// in progress, the flush is left to a later pass. So what arrives during one sync is
+// the next batch: an idle node answers at once, and a busy one batches by itself.
+//
+// Only the channels are shared. Every other field belongs to the loop's goroutine.
+type loop struct {
+	host    *Host
+	mailbox chan event
+	// At most one batch is in logRequests, being written, or in logResults.
+	logRequests, logResults chan logBatch
+	// stopped is closed when the goroutine has ended.
+	stopped chan struct{}
+
+	runners []*runner
+	// touched has the runners with an event since their last flush.
+	touched   []*runner
+	nextBatch logBatch
+	// writeStartTime is zero unless a batch is being written.
+	writeStartTime time.Time
+}
+
+func newLoop(host *Host) *loop {
+	return &loop{
+		host:        host,
+		mailbox:     make(chan event, mailboxCapacity),
+		logRequests: make(chan logBatch, 1),
+		logResults:  make(chan logBatch, 1),
+		stopped:     make(chan struct{}),
+	}
+}
+
+func (loop *loop) run() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer func() {
+		ticker.Stop()
+		for len(loop.runners) > 0 {
+			loop.removeRunner(loop.runners[0])
+		}
+		close(loop.stopped)
+		close(loop.logRequests)
+	}()
+	for {
+		select {
+		case <-ticker.C:
+			if isClosed(loop.host.closed) || isClosed(loop.host.directory.failed) {
+				return
+			}
+			for _, runner := range loop.runners {
+				loop.handleEvent(event{runner: runner, call: runner.core.Tick})
+			}
+		case written := <-loop.logResults:
+			loop.writeStartTime = time.Time{}
+			for _, event := range written.events {
+				loop.handleEvent(event)
+			}
+		case event := <-loop.mailbox:
+			loop.handleEvent(event)
+		}
+		for range len(loop.mailbox) {
+			loop.handleEvent(<-loop.mailbox)
+		}
+		if isClosed(loop.host.directory.failed) {
+			return
+		}
+		loop.finishPass()
+	}
+}
+
+func (loop *loop) handleEvent(event event) {
+	runner := event.runner
+	switch {
+	case runner.isRemoved:
+		return
+	case event.message != nil:
+		runner.core.Step(event.message)
+	default:
+		event.call()
+	}
+	if !runner.isTouched {
+		runner.isTouched, loop.touched = true, append(loop.touched, runner)
+	}
+}
+
+func (loop *loop) finishPass() {
+	if loop.writeStartTime.IsZero() || time.Since(loop.writeStartTime) > maxBatchingDelay {
+		for _, runner := range loop.touched {
+			if runner.isTouched = false; !runner.isRemoved {
+				runner.flush()
+			}
+		}
+		clear(loop.touched)
+		loop.touched = loop.touched[:0]
+	}
+	loop.host.network.Flush()
+	loop.host.applyWorkers.wakeIfQueued()
+	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {
+		loop.writeStartTime = time.Now()
+		loop.logRequests <- loop.nextBatch
+		loop.nextBatch = logBatch{}
+	}
+}
+
+func (loop *loop) writeLog() {
+	for batch := range loop.logRequests {
+		loop.host.directory.engine.WriteLog(batch.records...)
+		loop.logResults <- batch
+	}
+}
+
+func (loop *loop) removeRunner(removed *runner) {
+	loop.runners = slices.DeleteFunc(loop.runners, func(other *runner) bool { return other == removed })
+	removed.isRemoved = true
+	close(removed.stopped)
+	removed.publishView(runnerView{isStopped: true})
+}

@@ -71,7 +71,7 @@ type EnrollmentResult struct {
 	// EnrolledCount is the number of patients who were new to the ledger.
 	EnrolledCount int
 	// ConflictPositions are the ascending positions of the tokens that were first enrolled with
-	// another policy, or for which the hospital has stated a higher prior spend before. They keep that policy or value.
+	// another policy, which they keep, or whose positive prior spend differs from the ledger's, and still counts.
 	ConflictPositions []int
 	// RaisedPriorSpendCount is the number of patients who were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount int

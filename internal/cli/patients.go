@@ -60,8 +60,9 @@ An optional "prior_spend" column gives what each patient has already spent, as a
 policy's order. The whole file is checked before anyone is enrolled, and the command is safe to repeat.
 
 Prior spend also counts for a patient who is already enrolled: once if all hospitals state the same value,
-and otherwise as their sum. A patient keeps the policy of the first enrollment, and each hospital's highest
-prior spend. A row that differs from those is a conflict: the command lists its line and exits with code 1.`,
+and otherwise as their sum. A patient keeps the policy of the first enrollment. A row that states
+another policy or prior spend than the ledger has is a conflict: it is imported, and the command lists its
+line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard
   pomona patients import export.tsv --policy standard --hospital hospital-2 --column "Patient Token"`,
 		Args: requireArguments("FILE"),
@@ -122,8 +123,8 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	if result.ConflictCount > len(lines) {
 		lines = append(lines, "...")
 	}
-	err = fmt.Errorf("%s: conflict in %s (line %s): the patient has another policy, or a higher prior spend from this "+
-		"hospital, and keeps it; the rest of the file is imported",
+	err = fmt.Errorf("%s: conflict in %s (line %s): the ledger had another policy or prior spend for the patient; "+
+		"the whole file is imported, the patient keeps the policy, and the stated prior spend is counted",
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+

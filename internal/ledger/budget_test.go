@@ -56,7 +56,10 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 	// A later enrollment adds the hospital and its prior spend.
 	tokens := patient.JoinTokens(append(makeTokens(patientCount, 1), token))
 	enrolled := testutil.Must(other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: tokens, PriorSpendUnits: []uint64{5, 6}}))
-	checkEqual(t, "enrollment", enrolled, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{enrolled.PatientIndexes[0], f.indexes[0]}, EnrolledCount: 1, RaisedPriorSpendCount: 1})
+	checkEqual(t, "enrollment", enrolled, &pomonav1.EnrollPatientsResponse{
+		PatientIndexes: []uint32{enrolled.PatientIndexes[0], f.indexes[0]},
+		EnrolledCount:  1, ConflictPositions: []uint32{1}, RaisedPriorSpendCount: 1,
+	})
 	checkEqual(t, "prior spend", testutil.Must(other.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: tokens[:patient.TokenSize]})).CommittedUnits, 5)
 	resolved := testutil.Must(f.NewClient("client/hospital-0/agent").ResolvePatients(f.ctx, &pomonav1.ResolvePatientsRequest{Tokens: tokens}))
 	checkEqual(t, "resolution", resolved, &pomonav1.ResolvePatientsResponse{PatientIndexes: []uint32{0, f.indexes[0]}, UnknownPositions: []uint32{0}})

@@ -631,8 +631,8 @@ type EnrollPatientsResponse struct {
 	// Patients that were new to the ledger.
 	EnrolledCount uint32 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// Zero-based positions of the tokens that were first enrolled with another
-	// policy, or for which the hospital has stated a higher prior spend before.
-	// These keep that policy or value, and gain the hospital.
+	// policy, or whose positive prior spend differs from the ledger's. These keep
+	// their policy and gain the hospital, and the prior spend still counts.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`

@@ -67,7 +67,7 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 			if declared.isRaised {
 				response.RaisedPriorSpendCount++
 			}
-			isConflict = isConflict || declared.isBelowEarlier
+			isConflict = isConflict || declared.isRaised || declared.isBelowTotal
 		}
 		if isConflict {
 			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
@@ -96,7 +96,7 @@ func modifyHospital(table *statestore.Table[string, *hospital], name string) *ho
 
 // recordEnrollmentCounts remembers the counts of response, or restores those of
 // the request's first application. The rest of a repeated enrollment's answer is
-// the same without any record.
+// the same, except that a value which became the patient's total is no conflict.
 func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse) {
 	if requestID == 0 {
 		return

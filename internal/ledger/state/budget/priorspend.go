@@ -26,8 +26,8 @@ const priorSpendPrefix = 'q'
 
 // declarationResult is the effect of one declaration of prior spend.
 type declarationResult struct {
-	// isRaised reports that the patient's total rose, and isBelowEarlier that the hospital had declared more.
-	isRaised, isBelowEarlier bool
+	// isRaised reports that the patient's total rose, and isBelowTotal that the total exceeds the declared value.
+	isRaised, isBelowTotal bool
 }
 
 // declarePriorSpend merges a positive value into the patient's prior spend.
@@ -46,36 +46,33 @@ func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uin
 
 	record := shard.readPriorSpend(index)
 	previousUnits, _ := sumPriorSpend(record)
-	isBelowEarlier := mergeDeclaration(record,
+	mergeDeclaration(record,
 		&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units, Unbounded: isUnbounded})
 	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
 	shard.itemized.Add(index)
 	totalUnits, _ := sumPriorSpend(record)
 	shard.chargePriorSpend(index, totalUnits)
-	return declarationResult{isRaised: totalUnits > previousUnits, isBelowEarlier: isBelowEarlier}
+	return declarationResult{isRaised: totalUnits > previousUnits, isBelowTotal: units < totalUnits}
 }
 
-// mergeDeclaration reports whether record already has a higher value from the same hospital.
-func mergeDeclaration(record *statev1.PriorSpendRecord, latest *statev1.PriorSpendDeclaration) (isBelowEarlier bool) {
+// mergeDeclaration keeps the higher of latest and the same hospital's earlier value.
+func mergeDeclaration(record *statev1.PriorSpendRecord, latest *statev1.PriorSpendDeclaration) {
 	position := slices.IndexFunc(record.Declarations, func(earlier *statev1.PriorSpendDeclaration) bool {
 		return earlier.Hospital == latest.Hospital
 	})
 	switch {
 	case position >= 0:
-		earlierUnits := record.Declarations[position].Units
-		isBelowEarlier = latest.Units < earlierUnits
-		latest.Units = max(latest.Units, earlierUnits)
+		latest.Units = max(latest.Units, record.Declarations[position].Units)
 		record.Declarations[position] = latest
 	case latest.Units == record.UnattributedUnits && !latest.Unbounded:
 		// This repeats the first enrollment, whose hospital is unknown.
-		return false
+		return
 	default:
 		record.Declarations = append(record.Declarations, latest)
 	}
 	differs := func(other *statev1.PriorSpendDeclaration) bool { return other.Units != latest.Units }
 	record.Additive = record.Additive || slices.ContainsFunc(record.Declarations, differs) ||
 		record.UnattributedUnits != 0 && record.UnattributedUnits != latest.Units
-	return isBelowEarlier
 }
 
 // sumPriorSpend saturates at math.MaxUint64, which is also the total of an unbounded spend.

@@ -94,6 +94,8 @@ type DecisionCommand struct {
 	//	*DecisionCommand_FailRound
 	//	*DecisionCommand_PinModel
 	//	*DecisionCommand_SetSaltKey
+	//	*DecisionCommand_GrantSequences
+	//	*DecisionCommand_ReportPresumptions
 	Operation     isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -271,6 +273,24 @@ func (x *DecisionCommand) GetSetSaltKey() *SetSaltKey {
 	return nil
 }
 
+func (x *DecisionCommand) GetGrantSequences() *GrantSequences {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_GrantSequences); ok {
+			return x.GrantSequences
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetReportPresumptions() *ReportPresumptions {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_ReportPresumptions); ok {
+			return x.ReportPresumptions
+		}
+	}
+	return nil
+}
+
 type isDecisionCommand_Operation interface {
 	isDecisionCommand_Operation()
 }
@@ -335,6 +355,14 @@ type DecisionCommand_SetSaltKey struct {
 	SetSaltKey *SetSaltKey `protobuf:"bytes,30,opt,name=set_salt_key,json=setSaltKey,proto3,oneof"`
 }
 
+type DecisionCommand_GrantSequences struct {
+	GrantSequences *GrantSequences `protobuf:"bytes,40,opt,name=grant_sequences,json=grantSequences,proto3,oneof"`
+}
+
+type DecisionCommand_ReportPresumptions struct {
+	ReportPresumptions *ReportPresumptions `protobuf:"bytes,41,opt,name=report_presumptions,json=reportPresumptions,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -364,6 +392,10 @@ func (*DecisionCommand_FailRound) isDecisionCommand_Operation() {}
 func (*DecisionCommand_PinModel) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_SetSaltKey) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_GrantSequences) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_ReportPresumptions) isDecisionCommand_Operation() {}
 
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -675,8 +707,13 @@ type DecisionResult struct {
 	// the answers of answered_shards.
 	AdmittedAsAnswered bool                          `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
 	AccessRecords      *v1.ListAccessRecordsResponse `protobuf:"bytes,30,opt,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For GrantSequences.
+	Grant *SequenceGrant `protobuf:"bytes,40,opt,name=grant,proto3" json:"grant,omitempty"`
+	// For OpenTransaction, in place of reservation: this command opened the
+	// transaction with its presumption.
+	OpenedAsPresumed bool `protobuf:"varint,41,opt,name=opened_as_presumed,json=openedAsPresumed,proto3" json:"opened_as_presumed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
@@ -828,6 +865,20 @@ func (x *DecisionResult) GetAccessRecords() *v1.ListAccessRecordsResponse {
 	return nil
 }
 
+func (x *DecisionResult) GetGrant() *SequenceGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetOpenedAsPresumed() bool {
+	if x != nil {
+		return x.OpenedAsPresumed
+	}
+	return false
+}
+
 // Subject is what a transaction is for.
 type Subject struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -920,7 +971,10 @@ type Reservation struct {
 	// less any whose decision queue is full.
 	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// In order of shard. Final once the outcome's state is RESERVED.
-	Admitted      []*ShardPatients `protobuf:"bytes,4,rep,name=admitted,proto3" json:"admitted,omitempty"`
+	Admitted []*ShardPatients `protobuf:"bytes,4,rep,name=admitted,proto3" json:"admitted,omitempty"`
+	// The patients of a Presumption that is neither confirmed nor retracted. The
+	// outcome's state is OPEN, but the caller may have seen them as admitted.
+	Presumed      []*ShardPatients `protobuf:"bytes,40,rep,name=presumed,proto3" json:"presumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +1033,13 @@ func (x *Reservation) GetShards() []uint32 {
 func (x *Reservation) GetAdmitted() []*ShardPatients {
 	if x != nil {
 		return x.Admitted
+	}
+	return nil
+}
+
+func (x *Reservation) GetPresumed() []*ShardPatients {
+	if x != nil {
+		return x.Presumed
 	}
 	return nil
 }
@@ -1207,7 +1268,10 @@ type OpenTransaction struct {
 	TimeoutMs      uint64   `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	WallTimeUnixMs int64    `protobuf:"varint,6,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
 	// The caller's principal, for the access log.
-	Actor         string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor       string       `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	Presumption *Presumption `protobuf:"bytes,40,opt,name=presumption,proto3" json:"presumption,omitempty"`
+	// Applied first.
+	Report        *PresumptionReport `protobuf:"bytes,41,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1355,313 @@ func (x *OpenTransaction) GetActor() string {
 	return ""
 }
 
+func (x *OpenTransaction) GetPresumption() *Presumption {
+	if x != nil {
+		return x.Presumption
+	}
+	return nil
+}
+
+func (x *OpenTransaction) GetReport() *PresumptionReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// GrantSequences gives the proposer sequence numbers under which it may reserve
+// before their transactions are open. A repetition grants others, which expire.
+type GrantSequences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A multiple of 8.
+	SequenceCount uint32 `protobuf:"varint,1,opt,name=sequence_count,json=sequenceCount,proto3" json:"sequence_count,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantSequences) Reset() {
+	*x = GrantSequences{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantSequences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantSequences) ProtoMessage() {}
+
+func (x *GrantSequences) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantSequences.ProtoReflect.Descriptor instead.
+func (*GrantSequences) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GrantSequences) GetSequenceCount() uint32 {
+	if x != nil {
+		return x.SequenceCount
+	}
+	return 0
+}
+
+func (x *GrantSequences) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+// SequenceGrant is the result of GrantSequences, and its stored record.
+type SequenceGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// Bit n, from the least significant of the first byte, is set until an
+	// OpenTransaction names first_sequence + n.
+	UnopenedBitmap []byte `protobuf:"bytes,2,opt,name=unopened_bitmap,json=unopenedBitmap,proto3" json:"unopened_bitmap,omitempty"`
+	// As in Reservation.
+	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The group aborts the unopened sequence numbers at this time.
+	DeadlineMs    uint64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceGrant) Reset() {
+	*x = SequenceGrant{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceGrant) ProtoMessage() {}
+
+func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceGrant.ProtoReflect.Descriptor instead.
+func (*SequenceGrant) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SequenceGrant) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *SequenceGrant) GetUnopenedBitmap() []byte {
+	if x != nil {
+		return x.UnopenedBitmap
+	}
+	return nil
+}
+
+func (x *SequenceGrant) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *SequenceGrant) GetDeadlineMs() uint64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+// Presumption opens a transaction in parallel with its Reserve commands, and
+// records the admitted set for the case that every shard admits every patient.
+type Presumption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a SequenceGrant, and used for one transaction only.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// One for each shard of the opening.
+	Patients      []*ShardPatients `protobuf:"bytes,2,rep,name=patients,proto3" json:"patients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presumption) Reset() {
+	*x = Presumption{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presumption) ProtoMessage() {}
+
+func (x *Presumption) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presumption.ProtoReflect.Descriptor instead.
+func (*Presumption) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Presumption) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Presumption) GetPatients() []*ShardPatients {
+	if x != nil {
+		return x.Patients
+	}
+	return nil
+}
+
+// PresumptionReport may come only from the proposer of the Presumption.
+type PresumptionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in ReportPresumptions.
+	Id       *v1.TransactionID `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sequence uint64            `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// True: every shard holds its presumed patients. False retracts the
+	// presumption: the caller has not seen it, and never will.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PresumptionReport) Reset() {
+	*x = PresumptionReport{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PresumptionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PresumptionReport) ProtoMessage() {}
+
+func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PresumptionReport.ProtoReflect.Descriptor instead.
+func (*PresumptionReport) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PresumptionReport) GetId() *v1.TransactionID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *PresumptionReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PresumptionReport) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+// ReportPresumptions carries the reports that no other command has carried.
+type ReportPresumptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*PresumptionReport   `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportPresumptions) Reset() {
+	*x = ReportPresumptions{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportPresumptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportPresumptions) ProtoMessage() {}
+
+func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportPresumptions.ProtoReflect.Descriptor instead.
+func (*ReportPresumptions) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportPresumptions) GetReports() []*PresumptionReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // AttemptOpening has the fields of pomona.v1.OpenAttemptRequest.
 type AttemptOpening struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1675,7 @@ type AttemptOpening struct {
 
 func (x *AttemptOpening) Reset() {
 	*x = AttemptOpening{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1687,7 @@ func (x *AttemptOpening) String() string {
 func (*AttemptOpening) ProtoMessage() {}
 
 func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1700,7 @@ func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptOpening.ProtoReflect.Descriptor instead.
 func (*AttemptOpening) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AttemptOpening) GetStudy() string {
@@ -1378,7 +1749,7 @@ type OpenAttempt struct {
 
 func (x *OpenAttempt) Reset() {
 	*x = OpenAttempt{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1761,7 @@ func (x *OpenAttempt) String() string {
 func (*OpenAttempt) ProtoMessage() {}
 
 func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1774,7 @@ func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttempt.ProtoReflect.Descriptor instead.
 func (*OpenAttempt) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenAttempt) GetRequest() *AttemptOpening {
@@ -1467,13 +1838,15 @@ type Admit struct {
 	NamedCount uint64 `protobuf:"varint,4,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
 	// With final: the shards whose answers the proposer has, in ascending order.
 	AnsweredShards []uint32 `protobuf:"varint,5,rep,packed,name=answered_shards,json=answeredShards,proto3" json:"answered_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Applied first. While a presumption stands, a final Admit needs every shard.
+	Report        *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1858,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1871,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Admit) GetSubject() *Subject {
@@ -1536,6 +1909,13 @@ func (x *Admit) GetAnsweredShards() []uint32 {
 	return nil
 }
 
+func (x *Admit) GetReport() *PresumptionReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type Commit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -1551,13 +1931,16 @@ type Commit struct {
 	// For a direct transaction's access record.
 	Actor          string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Applied first. While a presumption stands, the commit is rejected, and the
+	// result has the reservation.
+	Report        *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1952,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1965,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Commit) GetSubject() *Subject {
@@ -1641,6 +2024,13 @@ func (x *Commit) GetWallTimeUnixMs() int64 {
 	return 0
 }
 
+func (x *Commit) GetReport() *PresumptionReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type RoundCommit struct {
 	state           protoimpl.MessageState  `protogen:"open.v1"`
 	Certificate     *v1.SurvivorCertificate `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
@@ -1657,7 +2047,7 @@ type RoundCommit struct {
 
 func (x *RoundCommit) Reset() {
 	*x = RoundCommit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +2059,7 @@ func (x *RoundCommit) String() string {
 func (*RoundCommit) ProtoMessage() {}
 
 func (x *RoundCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +2072,7 @@ func (x *RoundCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCommit.ProtoReflect.Descriptor instead.
 func (*RoundCommit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoundCommit) GetCertificate() *v1.SurvivorCertificate {
@@ -1744,7 +2134,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2146,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2159,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -1802,7 +2192,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +2204,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +2217,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -1875,7 +2265,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2277,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2290,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -1920,7 +2310,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2322,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2335,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -1972,7 +2362,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2374,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2387,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -2031,7 +2421,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2433,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2446,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -2122,7 +2512,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2524,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2537,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -2190,7 +2580,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2592,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2605,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -2253,7 +2643,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2655,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2668,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -2332,7 +2722,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2734,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2747,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -2449,7 +2839,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2851,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2864,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -2559,7 +2949,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2961,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2974,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -2619,7 +3009,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +3021,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +3034,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -2673,7 +3063,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +3075,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +3088,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -2718,7 +3108,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +3120,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +3133,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -2771,7 +3161,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +3173,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +3186,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -2825,7 +3215,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3227,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3240,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -2869,7 +3259,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3271,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3284,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -2912,7 +3302,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3314,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3327,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 type DecisionStatistics struct {
@@ -2955,7 +3345,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3357,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3370,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -3043,7 +3433,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3445,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3458,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -3136,7 +3526,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3538,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3551,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -3218,7 +3608,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3620,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3633,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -3282,7 +3672,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3684,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3697,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -3371,7 +3761,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3773,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3786,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -3453,7 +3843,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3855,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3868,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -3611,7 +4001,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +4013,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +4026,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -3675,7 +4065,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +4077,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +4090,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -3742,7 +4132,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +4144,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +4157,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -3816,7 +4206,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xe9\a\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\x8d\t\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -3837,7 +4227,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"fail_round\x18\r \x01(\v2\x1a.pomona.state.v1.FailRoundH\x00R\tfailRound\x128\n" +
 	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModel\x12?\n" +
 	"\fset_salt_key\x18\x1e \x01(\v2\x1b.pomona.state.v1.SetSaltKeyH\x00R\n" +
-	"setSaltKeyB\v\n" +
+	"setSaltKey\x12J\n" +
+	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
+	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptionsB\v\n" +
 	"\toperation\"\xb4\b\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
@@ -3857,7 +4249,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecord\x12T\n" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x12f\n" +
 	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecordsB\v\n" +
-	"\toperation\"\xe5\a\n" +
+	"\toperation\"\xc9\b\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -3879,17 +4271,20 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"lease_load\x18\x0e \x01(\x04R\tleaseLoad\x12%\n" +
 	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x120\n" +
 	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\x12K\n" +
-	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\x81\x01\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x124\n" +
+	"\x05grant\x18( \x01(\v2\x1e.pomona.state.v1.SequenceGrantR\x05grant\x12,\n" +
+	"\x12opened_as_presumed\x18) \x01(\bR\x10openedAsPresumed\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
-	"\x04kind\"\x9c\x01\n" +
+	"\x04kind\"\xd8\x01\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12:\n" +
-	"\badmitted\x18\x04 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\"F\n" +
+	"\badmitted\x18\x04 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12:\n" +
+	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"F\n" +
 	"\rShardPatients\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
@@ -3905,7 +4300,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf9\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf5\x02\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -3915,7 +4310,28 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12)\n" +
 	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\x12\x14\n" +
-	"\x05actor\x18\x0e \x01(\tR\x05actor\"{\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x12>\n" +
+	"\vpresumption\x18( \x01(\v2\x1c.pomona.state.v1.PresumptionR\vpresumption\x12:\n" +
+	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"X\n" +
+	"\x0eGrantSequences\x12%\n" +
+	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"\x98\x01\n" +
+	"\rSequenceGrant\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12'\n" +
+	"\x0funopened_bitmap\x18\x02 \x01(\fR\x0eunopenedBitmap\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x1f\n" +
+	"\vdeadline_ms\x18\x04 \x01(\x04R\n" +
+	"deadlineMs\"e\n" +
+	"\vPresumption\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
+	"\bpatients\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpatients\"w\n" +
+	"\x11PresumptionReport\x12(\n" +
+	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"R\n" +
+	"\x12ReportPresumptions\x12<\n" +
+	"\areports\x18\x01 \x03(\v2\".pomona.state.v1.PresumptionReportR\areports\"{\n" +
 	"\x0eAttemptOpening\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3931,14 +4347,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12)\n" +
-	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\"\xd7\x01\n" +
+	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\"\x93\x02\n" +
 	"\x05Admit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12:\n" +
 	"\badmitted\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12\x14\n" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12\x1f\n" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
 	"namedCount\x12'\n" +
-	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\"\x83\x03\n" +
+	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\x12:\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\xbf\x03\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -3948,7 +4365,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x1cstaged_uncharged_patient_set\x18\x05 \x01(\v2\x15.pomona.state.v1.BlobR\x19stagedUnchargedPatientSet\x122\n" +
 	"\x05round\x18\x06 \x01(\v2\x1c.pomona.state.v1.RoundCommitR\x05round\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
-	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\"\x8f\x03\n" +
+	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\x12:\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x8f\x03\n" +
 	"\vRoundCommit\x12@\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x124\n" +
 	"\n" +
@@ -4152,7 +4570,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -4165,170 +4583,186 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*Blob)(nil),                         // 8: pomona.state.v1.Blob
 	(*StageChunk)(nil),                   // 9: pomona.state.v1.StageChunk
 	(*OpenTransaction)(nil),              // 10: pomona.state.v1.OpenTransaction
-	(*AttemptOpening)(nil),               // 11: pomona.state.v1.AttemptOpening
-	(*OpenAttempt)(nil),                  // 12: pomona.state.v1.OpenAttempt
-	(*Admit)(nil),                        // 13: pomona.state.v1.Admit
-	(*Commit)(nil),                       // 14: pomona.state.v1.Commit
-	(*RoundCommit)(nil),                  // 15: pomona.state.v1.RoundCommit
-	(*StagedPackage)(nil),                // 16: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 17: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 18: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 19: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 20: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 21: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 22: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 23: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 24: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 25: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 26: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 27: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 28: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 29: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 30: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 31: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 32: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 33: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 34: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 35: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 36: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 37: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 38: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 39: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 40: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 41: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 42: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 43: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 44: pomona.state.v1.TransactionAccessRecord
-	(*v1.GetStudyRequest)(nil),           // 45: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 46: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 47: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 48: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 49: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 50: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 51: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 52: pomona.state.v1.ListAccessRecords
-	(*v1.Error)(nil),                     // 53: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 54: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 55: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 56: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 57: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 58: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 59: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 60: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 61: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 62: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 63: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 64: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 65: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 66: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 67: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 68: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 69: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 70: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 71: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 72: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 73: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 74: pomona.v1.ModelVersion
+	(*GrantSequences)(nil),               // 11: pomona.state.v1.GrantSequences
+	(*SequenceGrant)(nil),                // 12: pomona.state.v1.SequenceGrant
+	(*Presumption)(nil),                  // 13: pomona.state.v1.Presumption
+	(*PresumptionReport)(nil),            // 14: pomona.state.v1.PresumptionReport
+	(*ReportPresumptions)(nil),           // 15: pomona.state.v1.ReportPresumptions
+	(*AttemptOpening)(nil),               // 16: pomona.state.v1.AttemptOpening
+	(*OpenAttempt)(nil),                  // 17: pomona.state.v1.OpenAttempt
+	(*Admit)(nil),                        // 18: pomona.state.v1.Admit
+	(*Commit)(nil),                       // 19: pomona.state.v1.Commit
+	(*RoundCommit)(nil),                  // 20: pomona.state.v1.RoundCommit
+	(*StagedPackage)(nil),                // 21: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 22: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 23: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 24: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 25: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 26: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 27: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 28: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 29: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 30: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 31: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 32: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 33: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 34: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 35: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 36: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 37: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 38: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 39: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 40: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 41: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 42: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 43: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 44: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 45: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 46: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 47: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 48: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 49: pomona.state.v1.TransactionAccessRecord
+	(*v1.GetStudyRequest)(nil),           // 50: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 51: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 52: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 53: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 54: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 55: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 56: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 57: pomona.state.v1.ListAccessRecords
+	(*v1.Error)(nil),                     // 58: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 59: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 60: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 61: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 62: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 63: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 64: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 65: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 66: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 67: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 68: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 69: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 70: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 71: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 72: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 73: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 74: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 75: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 76: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 77: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 78: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 79: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
-	7,  // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
-	9,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
-	10, // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
-	12, // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
-	13, // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
-	14, // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	17, // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	18, // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	20, // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	25, // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	22, // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	26, // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	23, // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	24, // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	32, // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
-	4,  // 15: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	27, // 16: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	29, // 17: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	45, // 18: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	46, // 19: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	47, // 20: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	48, // 21: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	49, // 22: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	31, // 23: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	34, // 24: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	50, // 25: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	51, // 26: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	52, // 27: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	33, // 28: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	53, // 29: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	54, // 30: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	5,  // 31: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	55, // 32: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	56, // 33: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	28, // 34: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	30, // 35: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	57, // 36: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	58, // 37: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	59, // 38: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	60, // 39: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	35, // 40: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	61, // 41: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	62, // 42: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	63, // 43: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	64, // 44: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	6,  // 45: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,  // 46: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	64, // 47: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	11, // 48: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	4,  // 49: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	6,  // 50: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	4,  // 51: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	8,  // 52: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	15, // 53: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	65, // 54: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,  // 55: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,  // 56: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	16, // 57: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,  // 58: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,  // 59: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,  // 60: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	19, // 61: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	21, // 62: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	66, // 63: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	67, // 64: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	63, // 65: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 66: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	63, // 67: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 68: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,  // 69: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	68, // 70: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	69, // 71: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	70, // 72: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,  // 73: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	19, // 74: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	71, // 75: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	72, // 76: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	50, // 77: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	19, // 78: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	43, // 79: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	54, // 80: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,  // 81: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	73, // 82: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,  // 83: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	25, // 84: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	67, // 85: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	15, // 86: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	42, // 87: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,  // 88: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	70, // 89: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	74, // 90: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,  // 91: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,  // 92: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	7,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
+	9,   // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
+	10,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
+	17,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
+	18,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
+	19,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
+	22,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	23,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	25,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	30,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	27,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	31,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	28,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	29,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	37,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	11,  // 15: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	15,  // 16: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	4,   // 17: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	32,  // 18: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	34,  // 19: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	50,  // 20: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	51,  // 21: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	52,  // 22: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	53,  // 23: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	54,  // 24: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	36,  // 25: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	39,  // 26: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	55,  // 27: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	56,  // 28: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	57,  // 29: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	38,  // 30: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	58,  // 31: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	59,  // 32: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	5,   // 33: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	60,  // 34: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	61,  // 35: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	33,  // 36: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	35,  // 37: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	62,  // 38: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	63,  // 39: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	64,  // 40: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	65,  // 41: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	40,  // 42: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	66,  // 43: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	67,  // 44: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	12,  // 45: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	68,  // 46: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	69,  // 47: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	6,   // 48: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	6,   // 49: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	8,   // 50: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	69,  // 51: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	13,  // 52: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	14,  // 53: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 54: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	69,  // 55: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	14,  // 56: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 57: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	4,   // 58: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	6,   // 59: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	14,  // 60: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	4,   // 61: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 62: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	20,  // 63: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	14,  // 64: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	70,  // 65: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	8,   // 66: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	8,   // 67: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	21,  // 68: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	8,   // 69: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 70: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	4,   // 71: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	24,  // 72: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	26,  // 73: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	71,  // 74: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	72,  // 75: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	68,  // 76: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 77: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	68,  // 78: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 79: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,   // 80: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	73,  // 81: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	74,  // 82: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	75,  // 83: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 84: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	24,  // 85: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	76,  // 86: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	77,  // 87: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	55,  // 88: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	24,  // 89: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	48,  // 90: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	59,  // 91: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,   // 92: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	78,  // 93: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,   // 94: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	30,  // 95: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	72,  // 96: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	20,  // 97: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	47,  // 98: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,   // 99: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	75,  // 100: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	79,  // 101: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,   // 102: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,   // 103: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -4353,6 +4787,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_FailRound)(nil),
 		(*DecisionCommand_PinModel)(nil),
 		(*DecisionCommand_SetSaltKey)(nil),
+		(*DecisionCommand_GrantSequences)(nil),
+		(*DecisionCommand_ReportPresumptions)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -4374,14 +4810,14 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[21].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

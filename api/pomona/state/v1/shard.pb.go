@@ -823,9 +823,10 @@ func (x *HoldID) GetSequence() uint64 {
 	return 0
 }
 
-// Reserve may be proposed only after the transaction's opening has committed,
-// and only to a shard that the opening named. A repeated Reserve returns the
-// first answer. One for a decided transaction fails with ERROR_REASON_STALE.
+// Reserve may be proposed only after the transaction's opening, or the grant of
+// its sequence number, has committed, and only to a shard that it named. A
+// repeated Reserve returns the first answer. One for a decided transaction fails
+// with ERROR_REASON_STALE.
 type Reserve struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *HoldID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -834,7 +835,14 @@ type Reserve struct {
 	// Patients of this shard only.
 	PatientSet []byte `protobuf:"bytes,3,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
 	// Empty for a direct transaction.
-	Study         string `protobuf:"bytes,4,opt,name=study,proto3" json:"study,omitempty"`
+	Study string `protobuf:"bytes,4,opt,name=study,proto3" json:"study,omitempty"`
+	// For a direct transaction: a 20-byte hash of its ID. A shard has at most one
+	// hold for each, so a retry never competes with an earlier try.
+	TransactionDigest []byte `protobuf:"bytes,40,opt,name=transaction_digest,json=transactionDigest,proto3" json:"transaction_digest,omitempty"`
+	// The opening may not have committed. If another sequence number has the hold
+	// of transaction_digest, the command fails with ERROR_REASON_CONFLICT. Without
+	// this flag it replaces that hold, which the opening has excluded from a commit.
+	Speculative   bool `protobuf:"varint,41,opt,name=speculative,proto3" json:"speculative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +903,20 @@ func (x *Reserve) GetStudy() string {
 		return x.Study
 	}
 	return ""
+}
+
+func (x *Reserve) GetTransactionDigest() []byte {
+	if x != nil {
+		return x.TransactionDigest
+	}
+	return nil
+}
+
+func (x *Reserve) GetSpeculative() bool {
+	if x != nil {
+		return x.Speculative
+	}
+	return false
 }
 
 // Settle delivers part of a decision group's queue for this shard. Decisions
@@ -977,8 +999,11 @@ type ShardDecision struct {
 	CostUnits []uint64 `protobuf:"varint,2,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
 	// Held patients that are not charged.
 	UnchargedPatientSet []byte `protobuf:"bytes,3,opt,name=uncharged_patient_set,json=unchargedPatientSet,proto3" json:"uncharged_patient_set,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, the decision instead releases the hold of sequence + n for each set
+	// bit n. It ends an expired SequenceGrant.
+	AbortedBitmap []byte `protobuf:"bytes,40,opt,name=aborted_bitmap,json=abortedBitmap,proto3" json:"aborted_bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardDecision) Reset() {
@@ -1028,6 +1053,13 @@ func (x *ShardDecision) GetCostUnits() []uint64 {
 func (x *ShardDecision) GetUnchargedPatientSet() []byte {
 	if x != nil {
 		return x.UnchargedPatientSet
+	}
+	return nil
+}
+
+func (x *ShardDecision) GetAbortedBitmap() []byte {
+	if x != nil {
+		return x.AbortedBitmap
 	}
 	return nil
 }
@@ -1988,24 +2020,27 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x88\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd9\x01\n" +
 	"\aReserve\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x03 \x01(\fR\n" +
 	"patientSet\x12\x14\n" +
-	"\x05study\x18\x04 \x01(\tR\x05study\"\xbb\x01\n" +
+	"\x05study\x18\x04 \x01(\tR\x05study\x12-\n" +
+	"\x12transaction_digest\x18( \x01(\fR\x11transactionDigest\x12 \n" +
+	"\vspeculative\x18) \x01(\bR\vspeculative\"\xbb\x01\n" +
 	"\x06Settle\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12<\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x1e.pomona.state.v1.ShardDecisionR\tdecisions\x12%\n" +
-	"\x0efloor_sequence\x18\x04 \x01(\x04R\rfloorSequence\"~\n" +
+	"\x0efloor_sequence\x18\x04 \x01(\x04R\rfloorSequence\"\xa5\x01\n" +
 	"\rShardDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x122\n" +
-	"\x15uncharged_patient_set\x18\x03 \x01(\fR\x13unchargedPatientSet\"J\n" +
+	"\x15uncharged_patient_set\x18\x03 \x01(\fR\x13unchargedPatientSet\x12%\n" +
+	"\x0eaborted_bitmap\x18( \x01(\fR\rabortedBitmap\"J\n" +
 	"\aResolve\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
 	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\"x\n" +

@@ -1042,6 +1042,27 @@ func (m *Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Speculative {
+		i--
+		if m.Speculative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.TransactionDigest) > 0 {
+		i -= len(m.TransactionDigest)
+		copy(dAtA[i:], m.TransactionDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TransactionDigest)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.Study) > 0 {
 		i -= len(m.Study)
 		copy(dAtA[i:], m.Study)
@@ -1178,6 +1199,15 @@ func (m *ShardDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbortedBitmap) > 0 {
+		i -= len(m.AbortedBitmap)
+		copy(dAtA[i:], m.AbortedBitmap)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbortedBitmap)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.UnchargedPatientSet) > 0 {
 		i -= len(m.UnchargedPatientSet)
@@ -2520,6 +2550,13 @@ func (m *Reserve) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.TransactionDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Speculative {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2568,6 +2605,10 @@ func (m *ShardDecision) SizeVT() (n int) {
 	l = len(m.UnchargedPatientSet)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AbortedBitmap)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5137,6 +5178,60 @@ func (m *Reserve) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Study = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TransactionDigest = append(m.TransactionDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.TransactionDigest == nil {
+				m.TransactionDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speculative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Speculative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5457,6 +5552,40 @@ func (m *ShardDecision) UnmarshalVT(dAtA []byte) error {
 			m.UnchargedPatientSet = append(m.UnchargedPatientSet[:0], dAtA[iNdEx:postIndex]...)
 			if m.UnchargedPatientSet == nil {
 				m.UnchargedPatientSet = []byte{}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortedBitmap", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbortedBitmap = append(m.AbortedBitmap[:0], dAtA[iNdEx:postIndex]...)
+			if m.AbortedBitmap == nil {
+				m.AbortedBitmap = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -15,6 +16,8 @@ const (
 	// maxDigestCount keeps a command, with its prior spends, below 1 MB.
 	maxDigestCount      = 1 << 15
 	maxSerialTokenCount = 256
+	// maxResolvedDigestCount keeps a query, which holds its shard's read lock, below a millisecond.
+	maxResolvedDigestCount = 1 << 11
 )
 
 // shardTokens is the tokens of a request that belong to one shard.
@@ -164,11 +167,19 @@ func (coordinator *Coordinator) resolveLocally(hospital string, batch shardToken
 	if indexes := coordinator.tokens.findIndexes(hospital, batch); indexes != nil {
 		return &pomonav1.ResolvePatientsResponse{PatientIndexes: indexes}
 	}
-	result, err := coordinator.router.QueryLocalShard(batch.shard, makeResolveQuery(hospital, batch))
-	if err != nil || len(result.Resolution.GetUnknownPositions()) > 0 {
-		return nil
+	resolved := &pomonav1.ResolvePatientsResponse{PatientIndexes: make([]patient.Index, 0, len(batch.positions))}
+	for digests := range slices.Chunk(batch.digests, maxResolvedDigestCount*patient.DigestSize) {
+		if len(resolved.PatientIndexes) > 0 {
+			// The scheduler would preempt only after 10 ms, which each step of a small call would wait for.
+			runtime.Gosched()
+		}
+		result, err := coordinator.router.QueryLocalShard(batch.shard, makeResolveQuery(hospital, shardTokens{digests: digests}))
+		if err != nil || len(result.Resolution.GetUnknownPositions()) > 0 {
+			return nil
+		}
+		resolved.PatientIndexes = append(resolved.PatientIndexes, result.Resolution.PatientIndexes...)
 	}
-	return result.Resolution
+	return resolved
 }
 
 func makeResolveQuery(hospital string, batch shardTokens) *statev1.ShardQuery {

@@ -27,11 +27,6 @@ func (coordinator *Coordinator) ReadBudget(ctx context.Context, hospital string,
 	shard := digest.GetShard(coordinator.router.GetLayout().ShardCount)
 	query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{Hospital: hospital, TokenDigest: digest[:], IncludeStatement: includeStatement}}}
 	if includeStatement {
-		// A statement holds the shard's read lock while it reads the disk.
-		if err := coordinator.statementSlot.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer coordinator.statementSlot.Release(1)
 		ctx = router.WithLargeResult(ctx)
 	}
 	for readCount := 1; ; readCount++ {

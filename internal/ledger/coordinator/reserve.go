@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
@@ -23,15 +21,14 @@ import (
 
 // Coordinator is safe for concurrent use. Its errors are API errors.
 type Coordinator struct {
-	router        *router.Router
-	enrollment    *enrollment.Cache
-	tokens        tokenCache
-	statementSlot *semaphore.Weighted
+	router     *router.Router
+	enrollment *enrollment.Cache
+	tokens     tokenCache
 }
 
 // New returns a coordinator whose background work ends with ctx.
 func New(ctx context.Context, router *router.Router) *Coordinator {
-	coordinator := &Coordinator{router: router, statementSlot: semaphore.NewWeighted(1)}
+	coordinator := &Coordinator{router: router}
 	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.GetEnrollment)
 	return coordinator
 }

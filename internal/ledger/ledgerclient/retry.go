@@ -138,7 +138,7 @@ func (call *pendingCall) runPass(ctx context.Context, unavailableCount int) (res
 	sendAlone := func() passResult { return call.tryEachNode(ctx, !isLikelyToSucceed, unavailableCount) }
 	budget := call.client.getBudget(budgetKey{group, reflect.TypeOf(call.request)})
 	response, err := budget.runWithPermit(ctx, isLikelyToSucceed, func() (any, error) {
-		if call.sendInBatch != nil && isLikelyToSucceed && group != 0 {
+		if call.sendInBatch != nil && isLikelyToSucceed {
 			result = call.sendInBatch(ctx, group, sendAlone)
 		} else {
 			result = sendAlone()

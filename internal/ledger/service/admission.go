@@ -21,6 +21,8 @@ const (
 	// A call costs 1, and 1 more for each of these lengths.
 	requestBytesPerCost  = 8 << 10
 	responseBytesPerCost = 32 << 10
+	// statementCost is the cost of a statement, which reads the disk for each study.
+	statementCost = 3
 	// scanCost is the cost of a page of a scan.
 	scanCost = 64
 	// roundCallCost is the cost of a round's call, apart from its bytes.
@@ -137,14 +139,23 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		}
 	case *pomonav1.BatchReadsRequest:
 		for _, batched := range message.Calls {
-			call.Cost++
+			call.Cost += 1 + getStatementCost(batched.GetGetBudget())
 			service.addDownloadCost(&call, batched.GetGetModel())
 		}
+	case *pomonav1.GetBudgetRequest:
+		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:
 		service.addDownloadCost(&call, message)
 	}
 	state.finishCall, err = service.admission.AdmitCall(ctx, call)
 	return call.Cost, err
+}
+
+func getStatementCost(request *pomonav1.GetBudgetRequest) float64 {
+	if request.GetIncludeStatement() {
+		return statementCost
+	}
+	return 0
 }
 
 // addDownloadCost adds the cost of request, which may be nil. A model's size is known from the second call

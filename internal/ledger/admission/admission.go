@@ -73,6 +73,8 @@ type Controller struct {
 
 	mutex                           sync.Mutex // guards the fields below, and all tickets
 	smallPool, largePool, roundPool pool
+	// usage leaves out the calls of rounds.
+	usage tenantUsage
 	// bottleneck is the resource that last exceeded its target.
 	bottleneck pomonav1.Resource
 	backlog    Backlog
@@ -89,6 +91,7 @@ func newControllerForCores(coreCount int) *Controller {
 		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
 		largePool:  newPool(newCostLimit(coreCount, 1), 1),
 		roundPool:  newPool(newCostLimit(coreCount, 4), 2),
+		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
 	}
 }
@@ -107,6 +110,9 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	}
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
+	if request.Priority != PriorityRound {
+		controller.usage[request.Tenant] += request.Cost
+	}
 	if !pool.addTicket(ticket) {
 		return nil, controller.refuseCall(request)
 	}
@@ -165,11 +171,14 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	defer controller.mutex.Unlock()
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
+	controller.roundPool.updateLimit(pressure)
+	if controller.usage.decayCosts(); controller.usage.hasDominantTenant() {
+		pressure *= dominantTargetDivisor
+	}
+	controller.smallPool.updateLimit(pressure)
+	controller.largePool.updateLimit(pressure)
 	if pressure > 1 {
 		controller.bottleneck = resource
-	}
-	for _, pool := range []*pool{&controller.smallPool, &controller.largePool, &controller.roundPool} {
-		pool.updateLimit(pressure)
 	}
 	controller.rounds.updateRate(controller.roundPool.getLongestWait(), controller.roundPool.finishedCost)
 }

@@ -124,6 +124,24 @@ func TestSharesFollowCostAndPriority(t *testing.T) {
 	}
 }
 
+func TestDominantTenantGetsAShortBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 2000
+		node := startSimulatedNode(t, capacity)
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { node.offerLoad(Request{Tenant: "flood", Priority: PriorityNew, Cost: 30}, 3*capacity) })
+		for range 20 {
+			startTime := time.Now()
+			err := node.runCall(Request{Priority: PriorityNew, Cost: 1}, time.Minute)
+			if duration := time.Since(startTime); err != nil || duration > targetLogDelay/3 {
+				t.Errorf("another tenant's call took %v with error %v, expected at most %v", duration, err, targetLogDelay/3)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestRefusalNamesItsResourceAndIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()

@@ -13,7 +13,7 @@ import (
 )
 
 // The targets are delays that callers can afford, and so hold for any hardware and data path.
-var (
+const (
 	// targetSchedulingDelay applies to each of the few dozen goroutine wake-ups of a transaction.
 	targetSchedulingDelay = 4 * time.Millisecond
 	// targetLogDelay is far below a lease's 5 s and a reservation's 3 s wait for a shard.

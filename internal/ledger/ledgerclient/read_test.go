@@ -66,7 +66,6 @@ func TestFrequentReadsShareRequestsIfTheLedgerSupportsIt(t *testing.T) {
 						if err != nil || response.Model.Version != version {
 							t.Errorf("response is %v with error %v, expected version %d", response, err, version)
 						}
-						time.Sleep(50 * time.Millisecond)
 					}
 				})
 			}

@@ -34,7 +34,8 @@ type Queue[Call any] struct {
 	Send func(calls []Call)
 	// MaxDelay bounds the time for which a slow batch blocks later calls.
 	MaxDelay time.Duration
-	// FullBatchLength is the length from which a batch gains more from overlapping the previous one than from growing.
+	// FullBatchLength is the length from which a batch gains more from overlapping the previous one than from
+	// growing. No batch is more than twice as long, because the server runs a batch as one burst.
 	FullBatchLength int
 
 	mutex             sync.Mutex // guards the fields below
@@ -103,7 +104,7 @@ func (queue *Queue[Call]) runBatch(batchID uint64) {
 func (queue *Queue[Call]) takeBatch() []Call {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	length := min(len(queue.calls), MaxBatchLength)
+	length := min(len(queue.calls), 2*queue.FullBatchLength, MaxBatchLength)
 	batch := queue.calls[:length:length]
 	queue.calls, queue.isStarting = append(make([]Call, 0, len(queue.calls)), queue.calls[length:]...), false
 	queue.scheduleBatch()

@@ -1,0 +1,32 @@
+package admission
+
+const (
+	// A tenant is dominant while it has at least dominantShare of the recent cost, and another tenant has some.
+	dominantShare = 0.8
+	// dominantTargetDivisor divides the target delays while a tenant is dominant. A longer backlog makes longer
+	// batches, which then gain throughput for that tenant alone, and cost latency for all others.
+	dominantTargetDivisor = 6
+	// usageDecay multiplies each recent cost at each update, which halves it in 1.4 s.
+	usageDecay = 0.95
+	// minRecentCost is the recent cost below which a tenant is inactive.
+	minRecentCost = 0.1
+)
+
+// tenantUsage maps each active tenant to the decaying sum of the costs that it has offered.
+type tenantUsage map[string]float64
+
+func (usage tenantUsage) decayCosts() {
+	for tenant := range usage {
+		if usage[tenant] *= usageDecay; usage[tenant] < minRecentCost {
+			delete(usage, tenant)
+		}
+	}
+}
+
+func (usage tenantUsage) hasDominantTenant() bool {
+	var totalCost, highestCost float64
+	for _, cost := range usage {
+		totalCost, highestCost = totalCost+cost, max(highestCost, cost)
+	}
+	return len(usage) > 1 && highestCost >= dominantShare*totalCost
+}

@@ -49,6 +49,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
@@ -114,6 +115,10 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	}
 	dialer := configuration.NewDialer()
 	placements := openPlacementCache(configuration, logger)
+	if version := placements.GetClusterVersion(); version > clusterversion.Current {
+		return fmt.Errorf("data_directory %s is at cluster version %d, and this binary has version %d: start a newer release",
+			configuration.Server.DataDirectory, version, clusterversion.Current)
+	}
 	host, err := openHost(configuration, dialer, placements, logger)
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", configuration.Server.DataDirectory, err)

@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -86,6 +89,26 @@ func serveAsFirstVersion(t *testing.T, cluster *ledgertest.Cluster, nodeID uint6
 	return server
 }
 
+func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version uint32) {
+	var record statev1.PlacementCacheRecord
+	for _, configuration := range cluster.Configs {
+		path := filepath.Join(configuration.Server.DataDirectory, "placement.cache")
+		testutil.RequireNoError(t, cachefile.Read(path, 1, &record))
+		record.Placement.ClusterVersion = version
+		testutil.RequireNoError(t, cachefile.Write(path, &record))
+	}
+}
+
+func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1})
+	setCachedClusterVersion(t, cluster, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	testutil.RequireErrorText(t, ledger.RunWithLogger(ctx, cluster.Configs[0], slog.New(slog.DiscardHandler)),
+		"is at cluster version 3, and this binary has version 2")
+}
+
 func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 	t.Parallel()
 	for name, isRemoved := range map[string]bool{"node upgraded": false, "node removed": true} {
@@ -93,13 +116,7 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			t.Parallel()
 			topology := localcluster.Topology{LedgerNodeCount: 4, ReplicaCount: 3, ShardCount: 1, DecisionGroupCount: 1}
 			cluster, ctx := ledgertest.Initialize(t, topology), t.Context()
-			var record statev1.PlacementCacheRecord
-			for _, configuration := range cluster.Configs {
-				path := filepath.Join(configuration.Server.DataDirectory, "placement.cache")
-				testutil.RequireNoError(t, cachefile.Read(path, 1, &record))
-				record.Placement.ClusterVersion = 0
-				testutil.RequireNoError(t, cachefile.Write(path, &record))
-			}
+			setCachedClusterVersion(t, cluster, 0)
 			oldNode := serveAsFirstVersion(t, cluster, 4)
 			cluster.StartNodes(1, 2, 3)
 			operator := cluster.NewClient("operator/admin", 1)

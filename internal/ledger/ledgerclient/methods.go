@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -58,6 +59,11 @@ func (client *Client) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNo
 
 // CreatePolicy calls LedgerService.CreatePolicy.
 func (client *Client) CreatePolicy(ctx context.Context, request *pomonav1.CreatePolicyRequest) (*pomonav1.CreatePolicyResponse, error) {
+	if request.MaxAllowanceShare > 0 && request.MaxAllowanceShare < 1 {
+		if err := client.requireClusterVersion(ctx, "max_allowance_share", 2); err != nil {
+			return nil, err
+		}
+	}
 	return callLedger(ctx, client, stub.CreatePolicy, request, smallCall)
 }
 
@@ -79,7 +85,15 @@ func (client *Client) ListPolicies(ctx context.Context, request *pomonav1.ListPo
 func (client *Client) EnrollPatients(ctx context.Context, request *pomonav1.EnrollPatientsRequest) (*pomonav1.EnrollPatientsResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	return callLedger(ctx, client, stub.EnrollPatients, request, largeCall)
+	response, err := callLedger(ctx, client, stub.EnrollPatients, request, largeCall)
+	// Version 1 records a prior spend only for a new patient. Repeating the call after the upgrade records the rest.
+	spends := request.PriorSpendUnits
+	if err == nil && int(response.EnrolledCount) < len(spends) && slices.Max(spends) > 0 {
+		if err := client.requireClusterVersion(ctx, "prior_spend_units of enrolled patients", 2); err != nil {
+			return nil, err
+		}
+	}
+	return response, err
 }
 
 // ResolvePatients calls LedgerService.ResolvePatients.

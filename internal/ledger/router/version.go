@@ -17,6 +17,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 )
 
 // PeerPathPrefix precedes the path of the peer service. Version 1 checks no caller's version, but serves no
@@ -51,6 +52,16 @@ func (pending *pendingCall) startProposal(group *group, command proto.Message) {
 			pending.startAttempt(group, 0)
 		}()
 	}
+}
+
+// PrepareProposal marshals a command that the caller proposes itself, once the group is at the command's version.
+func (router *Router) PrepareProposal(ctx context.Context, id sharding.GroupID, command proto.Message) ([]byte, error) {
+	encoded := protocodec.MustMarshal(command)
+	version, err := versioned.GetRequiredVersion(command, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return encoded, apierror.FromDetail(router.groups[id].enterVersion(ctx, version))
 }
 
 // EnterClusterVersion brings a group to the cluster version, unless it is known to be there.

@@ -117,6 +117,9 @@ func (replica Replica) advanceClock(ctx context.Context, start clockReading) {
 func (replica Replica) proposeLocally(ctx context.Context, command *statev1.DecisionCommand) error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	_, err := replica.Host.ProposeUrgently(ctx, uint32(replica.ID), statestore.Marshal(command))
+	encoded, err := replica.Router.PrepareProposal(ctx, replica.ID, command)
+	if err == nil {
+		_, err = replica.Host.ProposeUrgently(ctx, uint32(replica.ID), encoded)
+	}
 	return err
 }

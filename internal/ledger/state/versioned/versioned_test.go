@@ -3,6 +3,10 @@ package versioned
 import (
 	"bytes"
 	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,6 +21,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
+
+var commands = []proto.Message{&statev1.CatalogCommand{}, &statev1.ShardCommand{}, &statev1.DecisionCommand{}}
 
 // echoMachine returns each command as its result.
 type echoMachine struct{ statestore.StateMachine }
@@ -111,6 +117,30 @@ func TestOnlyMaintenanceIsProposedAtFirstVersion(t *testing.T) {
 	}
 }
 
+var isRelease = flag.Bool("release", false, "add the current version's fields to released_fields.txt")
+
+func TestWriteReleasedFields(t *testing.T) {
+	if !*isRelease {
+		t.Skip("-release is not set")
+	}
+	lines, versions := []byte(releasedFields), maps.Clone(getReleasedVersions())
+	var addFields func(*Schema)
+	addFields = func(schema *Schema) {
+		for number, field := range schema.fields {
+			if id := (fieldID{schema.name, protowire.Number(number)}); field.version != versions[id] {
+				lines, versions[id] = fmt.Appendln(lines, field.version, schema.name, number), field.version
+			}
+			if field.message != nil {
+				addFields(field.message)
+			}
+		}
+	}
+	for _, command := range commands {
+		addFields(GetSchema(command))
+	}
+	testutil.RequireNoError(t, os.WriteFile("released_fields.txt", lines, 0o644))
+}
+
 func TestReleasedFieldsStayDefined(t *testing.T) {
 	for id := range getReleasedVersions() {
 		message := testutil.Must(protoregistry.GlobalFiles.FindDescriptorByName(id.message))
@@ -118,7 +148,6 @@ func TestReleasedFieldsStayDefined(t *testing.T) {
 			t.Errorf("%s has no field %d, which stored logs contain", id.message, id.number)
 		}
 	}
-	commands := []proto.Message{&statev1.CatalogCommand{}, &statev1.ShardCommand{}, &statev1.DecisionCommand{}}
 	for _, command := range commands {
 		if command.ProtoReflect().Descriptor().Fields().ByNumber(enterVersionNumber) != nil {
 			t.Errorf("%T uses field number %d of VersionCommand", command, enterVersionNumber)

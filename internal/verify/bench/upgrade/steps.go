@@ -116,7 +116,8 @@ func (run *stepRun) rollBackAfterRise() {
 
 	run.expectDiskRefusal(node)
 	run.runAction(func() error { return os.RemoveAll(node.DataDirectory) })
-	run.expectLog(node, oldNodeRefusal, func() { run.runAction(node.Start) })
+	// Without a placement the node only polls its peers, and version 1 does not log a failed poll.
+	run.expectLog(run.LedgerNodes[1], oldNodeRefusal, func() { run.runAction(node.Start) })
 
 	run.stopProcesses((*localcluster.Process).Stop, node)
 	run.runAction(func() error {

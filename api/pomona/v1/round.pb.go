@@ -693,9 +693,13 @@ type CommitAttemptRequest struct {
 	SealedSum         *SealedSum           `protobuf:"bytes,5,opt,name=sealed_sum,json=sealedSum,proto3" json:"sealed_sum,omitempty"`
 	RosterClientCount uint32               `protobuf:"varint,6,opt,name=roster_client_count,json=rosterClientCount,proto3" json:"roster_client_count,omitempty"`
 	// As "hospital/name".
-	Survivors     []string `protobuf:"bytes,7,rep,name=survivors,proto3" json:"survivors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Survivors []string `protobuf:"bytes,7,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// Optional: admitted_patient_set from the attempt's ReserveAttemptResponse, unchanged.
+	// Without it, the ledger reads the set from the shards that have uncharged patients,
+	// and the commit fails with ERROR_REASON_UNAVAILABLE while one of them is down.
+	AdmittedPatientSet []byte `protobuf:"bytes,20,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitAttemptRequest) Reset() {
@@ -773,6 +777,13 @@ func (x *CommitAttemptRequest) GetRosterClientCount() uint32 {
 func (x *CommitAttemptRequest) GetSurvivors() []string {
 	if x != nil {
 		return x.Survivors
+	}
+	return nil
+}
+
+func (x *CommitAttemptRequest) GetAdmittedPatientSet() []byte {
+	if x != nil {
+		return x.AdmittedPatientSet
 	}
 	return nil
 }
@@ -1248,7 +1259,7 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\bpackages\x18\x03 \x03(\v2\x19.pomona.v1.TrusteePackageR\bpackages\"D\n" +
 	"\x0eTrusteePackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12\x18\n" +
-	"\apackage\x18\x02 \x01(\fR\apackage\"\xf3\x02\n" +
+	"\apackage\x18\x02 \x01(\fR\apackage\"\xa5\x03\n" +
 	"\x14CommitAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x122\n" +
 	"\x15uncharged_patient_set\x18\x02 \x01(\fR\x13unchargedPatientSet\x122\n" +
@@ -1257,7 +1268,8 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"sealed_sum\x18\x05 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12.\n" +
 	"\x13roster_client_count\x18\x06 \x01(\rR\x11rosterClientCount\x12\x1c\n" +
-	"\tsurvivors\x18\a \x03(\tR\tsurvivors\"E\n" +
+	"\tsurvivors\x18\a \x03(\tR\tsurvivors\x120\n" +
+	"\x14admitted_patient_set\x18\x14 \x01(\fR\x12admittedPatientSet\"E\n" +
 	"\x15CommitAttemptResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"F\n" +
 	"\x18GetCommittedRoundRequest\x12\x14\n" +

@@ -1045,11 +1045,14 @@ func (x *Reservation) GetPresumed() []*ShardPatients {
 }
 
 type ShardPatients struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	PatientSet    []byte                 `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PatientSet []byte                 `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
+	// These replace patient_set for an attempt, whose sets only the shards store.
+	PatientSetSha256 []byte `protobuf:"bytes,20,opt,name=patient_set_sha256,json=patientSetSha256,proto3" json:"patient_set_sha256,omitempty"`
+	PatientCount     uint64 `protobuf:"varint,21,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardPatients) Reset() {
@@ -1094,6 +1097,20 @@ func (x *ShardPatients) GetPatientSet() []byte {
 		return x.PatientSet
 	}
 	return nil
+}
+
+func (x *ShardPatients) GetPatientSetSha256() []byte {
+	if x != nil {
+		return x.PatientSetSha256
+	}
+	return nil
+}
+
+func (x *ShardPatients) GetPatientCount() uint64 {
+	if x != nil {
+		return x.PatientCount
+	}
+	return 0
 }
 
 // AdvanceClock moves the logical clock forward, and expires the leases,
@@ -1928,6 +1945,10 @@ type Commit struct {
 	StagedUnchargedPatientSet *Blob  `protobuf:"bytes,5,opt,name=staged_uncharged_patient_set,json=stagedUnchargedPatientSet,proto3" json:"staged_uncharged_patient_set,omitempty"`
 	// Required for an attempt.
 	Round *RoundCommit `protobuf:"bytes,6,opt,name=round,proto3" json:"round,omitempty"`
+	// The hashes of the admitted sets that the proposer has found to contain the
+	// uncharged patients, in order of shard. Each shard that has uncharged patients
+	// and was admitted by hash must be here with the same hash.
+	CheckedSets []*ShardPatients `protobuf:"bytes,20,rep,name=checked_sets,json=checkedSets,proto3" json:"checked_sets,omitempty"`
 	// For a direct transaction's access record.
 	Actor          string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
@@ -2006,6 +2027,13 @@ func (x *Commit) GetStagedUnchargedPatientSet() *Blob {
 func (x *Commit) GetRound() *RoundCommit {
 	if x != nil {
 		return x.Round
+	}
+	return nil
+}
+
+func (x *Commit) GetCheckedSets() []*ShardPatients {
+	if x != nil {
+		return x.CheckedSets
 	}
 	return nil
 }
@@ -4284,11 +4312,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12:\n" +
 	"\badmitted\x18\x04 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12:\n" +
-	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"F\n" +
+	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"\x99\x01\n" +
 	"\rShardPatients\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"%\n" +
+	"patientSet\x12,\n" +
+	"\x12patient_set_sha256\x18\x14 \x01(\fR\x10patientSetSha256\x12#\n" +
+	"\rpatient_count\x18\x15 \x01(\x04R\fpatientCount\"%\n" +
 	"\fAdvanceClock\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x04R\x05nowMs\"5\n" +
 	"\x04Blob\x12\x0e\n" +
@@ -4355,7 +4385,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
 	"namedCount\x12'\n" +
 	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\x12:\n" +
-	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\xbf\x03\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x82\x04\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4363,7 +4393,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"cost_units\x18\x03 \x03(\x04R\tcostUnits\x122\n" +
 	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12V\n" +
 	"\x1cstaged_uncharged_patient_set\x18\x05 \x01(\v2\x15.pomona.state.v1.BlobR\x19stagedUnchargedPatientSet\x122\n" +
-	"\x05round\x18\x06 \x01(\v2\x1c.pomona.state.v1.RoundCommitR\x05round\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\v2\x1c.pomona.state.v1.RoundCommitR\x05round\x12A\n" +
+	"\fchecked_sets\x18\x14 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\vcheckedSets\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
 	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\x12:\n" +
 	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x8f\x03\n" +
@@ -4718,51 +4749,52 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	4,   // 61: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
 	8,   // 62: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
 	20,  // 63: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	14,  // 64: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	70,  // 65: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,   // 66: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,   // 67: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	21,  // 68: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,   // 69: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 70: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,   // 71: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	24,  // 72: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	26,  // 73: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	71,  // 74: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	72,  // 75: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	68,  // 76: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 77: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	68,  // 78: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 79: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,   // 80: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	73,  // 81: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	74,  // 82: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	75,  // 83: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 84: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	24,  // 85: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	76,  // 86: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	77,  // 87: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	55,  // 88: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	24,  // 89: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	48,  // 90: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	59,  // 91: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,   // 92: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	78,  // 93: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,   // 94: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	30,  // 95: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	72,  // 96: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	20,  // 97: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	47,  // 98: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,   // 99: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	75,  // 100: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	79,  // 101: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,   // 102: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,   // 103: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	6,   // 64: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	14,  // 65: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	70,  // 66: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	8,   // 67: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	8,   // 68: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	21,  // 69: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	8,   // 70: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 71: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	4,   // 72: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	24,  // 73: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	26,  // 74: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	71,  // 75: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	72,  // 76: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	68,  // 77: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 78: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	68,  // 79: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 80: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,   // 81: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	73,  // 82: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	74,  // 83: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	75,  // 84: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 85: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	24,  // 86: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	76,  // 87: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	77,  // 88: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	55,  // 89: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	24,  // 90: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	48,  // 91: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	59,  // 92: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,   // 93: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	78,  // 94: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,   // 95: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	30,  // 96: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	72,  // 97: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	20,  // 98: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	47,  // 99: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,   // 100: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	75,  // 101: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	79,  // 102: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,   // 103: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,   // 104: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }

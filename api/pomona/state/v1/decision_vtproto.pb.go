@@ -1521,6 +1521,22 @@ func (m *ShardPatients) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PatientCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatientCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.PatientSetSha256) > 0 {
+		i -= len(m.PatientSetSha256)
+		copy(dAtA[i:], m.PatientSetSha256)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PatientSetSha256)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.PatientSet) > 0 {
 		i -= len(m.PatientSet)
 		copy(dAtA[i:], m.PatientSet)
@@ -2412,6 +2428,20 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.CheckedSets) > 0 {
+		for iNdEx := len(m.CheckedSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CheckedSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.WallTimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUnixMs))
@@ -5386,6 +5416,13 @@ func (m *ShardPatients) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PatientSetSha256)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PatientCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatientCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5743,6 +5780,12 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.WallTimeUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUnixMs))
+	}
+	if len(m.CheckedSets) > 0 {
+		for _, e := range m.CheckedSets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Report != nil {
 		l = m.Report.SizeVT()
@@ -9364,6 +9407,59 @@ func (m *ShardPatients) UnmarshalVT(dAtA []byte) error {
 				m.PatientSet = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatientSetSha256", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PatientSetSha256 = append(m.PatientSetSha256[:0], dAtA[iNdEx:postIndex]...)
+			if m.PatientSetSha256 == nil {
+				m.PatientSetSha256 = []byte{}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatientCount", wireType)
+			}
+			m.PatientCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatientCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11808,6 +11904,40 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedSets = append(m.CheckedSets, &ShardPatients{})
+			if err := m.CheckedSets[len(m.CheckedSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)

@@ -163,6 +163,8 @@ type ShardQuery struct {
 	//	*ShardQuery_GetStatistics
 	//	*ShardQuery_GetAllowanceHistogram
 	//	*ShardQuery_ListAccessRecords
+	//	*ShardQuery_GetHold
+	//	*ShardQuery_GetStudySpends
 	Operation     isShardQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +270,24 @@ func (x *ShardQuery) GetListAccessRecords() *ListAccessRecords {
 	return nil
 }
 
+func (x *ShardQuery) GetGetHold() *HoldID {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_GetHold); ok {
+			return x.GetHold
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetGetStudySpends() *GetStudySpends {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_GetStudySpends); ok {
+			return x.GetStudySpends
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Operation interface {
 	isShardQuery_Operation()
 }
@@ -300,6 +320,15 @@ type ShardQuery_ListAccessRecords struct {
 	ListAccessRecords *ListAccessRecords `protobuf:"bytes,30,opt,name=list_access_records,json=listAccessRecords,proto3,oneof"`
 }
 
+type ShardQuery_GetHold struct {
+	// The result is that of the hold's Reserve, or ERROR_REASON_STALE if there is no such hold.
+	GetHold *HoldID `protobuf:"bytes,20,opt,name=get_hold,json=getHold,proto3,oneof"`
+}
+
+type ShardQuery_GetStudySpends struct {
+	GetStudySpends *GetStudySpends `protobuf:"bytes,21,opt,name=get_study_spends,json=getStudySpends,proto3,oneof"`
+}
+
 func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
@@ -313,6 +342,10 @@ func (*ShardQuery_GetStatistics) isShardQuery_Operation() {}
 func (*ShardQuery_GetAllowanceHistogram) isShardQuery_Operation() {}
 
 func (*ShardQuery_ListAccessRecords) isShardQuery_Operation() {}
+
+func (*ShardQuery_GetHold) isShardQuery_Operation() {}
+
+func (*ShardQuery_GetStudySpends) isShardQuery_Operation() {}
 
 // ShardResult answers a command or a query.
 type ShardResult struct {
@@ -334,8 +367,12 @@ type ShardResult struct {
 	Statistics          *ShardStatistics                  `protobuf:"bytes,9,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	AllowanceHistograms *v1.GetAllowanceHistogramResponse `protobuf:"bytes,10,opt,name=allowance_histograms,json=allowanceHistograms,proto3" json:"allowance_histograms,omitempty"`
 	AccessRecords       *v1.ListAccessRecordsResponse     `protobuf:"bytes,30,opt,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a Reserve with stores_delta: the SHA-256 of admitted_patient_set.
+	AdmittedSha256 []byte `protobuf:"bytes,20,opt,name=admitted_sha256,json=admittedSha256,proto3" json:"admitted_sha256,omitempty"`
+	// For Reserve: the shard has no set with base_sha256, and changed nothing.
+	BaseMissing   bool `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -443,6 +480,20 @@ func (x *ShardResult) GetAccessRecords() *v1.ListAccessRecordsResponse {
 		return x.AccessRecords
 	}
 	return nil
+}
+
+func (x *ShardResult) GetAdmittedSha256() []byte {
+	if x != nil {
+		return x.AdmittedSha256
+	}
+	return nil
+}
+
+func (x *ShardResult) GetBaseMissing() bool {
+	if x != nil {
+		return x.BaseMissing
+	}
+	return false
 }
 
 type Enroll struct {
@@ -836,6 +887,14 @@ type Reserve struct {
 	PatientSet []byte `protobuf:"bytes,3,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
 	// Empty for a direct transaction.
 	Study string `protobuf:"bytes,4,opt,name=study,proto3" json:"study,omitempty"`
+	// For a study: the round's charge is stored as a DeltaChargeRecord, and its
+	// admitted set can be the base of a later Reserve.
+	StoresDelta bool `protobuf:"varint,20,opt,name=stores_delta,json=storesDelta,proto3" json:"stores_delta,omitempty"`
+	// Replaces patient_set. docs/formats.md describes the encoding.
+	PatientSetDelta []byte `protobuf:"bytes,21,opt,name=patient_set_delta,json=patientSetDelta,proto3" json:"patient_set_delta,omitempty"`
+	// The base of patient_set_delta: the admitted set of one of the study's holds
+	// or of its latest charged round. Empty means the empty set.
+	BaseSha256 []byte `protobuf:"bytes,22,opt,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
 	// For a direct transaction: a 20-byte hash of its ID. A shard has at most one
 	// hold for each, so a retry never competes with an earlier try.
 	TransactionDigest []byte `protobuf:"bytes,40,opt,name=transaction_digest,json=transactionDigest,proto3" json:"transaction_digest,omitempty"`
@@ -903,6 +962,27 @@ func (x *Reserve) GetStudy() string {
 		return x.Study
 	}
 	return ""
+}
+
+func (x *Reserve) GetStoresDelta() bool {
+	if x != nil {
+		return x.StoresDelta
+	}
+	return false
+}
+
+func (x *Reserve) GetPatientSetDelta() []byte {
+	if x != nil {
+		return x.PatientSetDelta
+	}
+	return nil
+}
+
+func (x *Reserve) GetBaseSha256() []byte {
+	if x != nil {
+		return x.BaseSha256
+	}
+	return nil
 }
 
 func (x *Reserve) GetTransactionDigest() []byte {
@@ -1190,8 +1270,10 @@ type Balance struct {
 	// As in pomona.v1.GetBudgetResponse.
 	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
 	PriorSpendUnbounded   bool   `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The studies that statement omits because one query reads a bounded number of bytes.
+	UnreadStudies []*ChargingStudyRecord `protobuf:"bytes,20,rep,name=unread_studies,json=unreadStudies,proto3" json:"unread_studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -1280,6 +1362,67 @@ func (x *Balance) GetPriorSpendUnbounded() bool {
 	return false
 }
 
+func (x *Balance) GetUnreadStudies() []*ChargingStudyRecord {
+	if x != nil {
+		return x.UnreadStudies
+	}
+	return nil
+}
+
+// GetStudySpends continues a statement as of the GetBalance that began it. The
+// result's balance has only statement.studies and unread_studies.
+type GetStudySpends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PatientIndex  uint32                 `protobuf:"varint,1,opt,name=patient_index,json=patientIndex,proto3" json:"patient_index,omitempty"`
+	Studies       []*ChargingStudyRecord `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStudySpends) Reset() {
+	*x = GetStudySpends{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStudySpends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStudySpends) ProtoMessage() {}
+
+func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStudySpends.ProtoReflect.Descriptor instead.
+func (*GetStudySpends) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetStudySpends) GetPatientIndex() uint32 {
+	if x != nil {
+		return x.PatientIndex
+	}
+	return 0
+}
+
+func (x *GetStudySpends) GetStudies() []*ChargingStudyRecord {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
 type PatientHold struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        *HoldID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1292,7 +1435,7 @@ type PatientHold struct {
 
 func (x *PatientHold) Reset() {
 	*x = PatientHold{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1447,7 @@ func (x *PatientHold) String() string {
 func (*PatientHold) ProtoMessage() {}
 
 func (x *PatientHold) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1460,7 @@ func (x *PatientHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientHold.ProtoReflect.Descriptor instead.
 func (*PatientHold) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PatientHold) GetId() *HoldID {
@@ -1349,7 +1492,7 @@ type GetShardStatistics struct {
 
 func (x *GetShardStatistics) Reset() {
 	*x = GetShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1504,7 @@ func (x *GetShardStatistics) String() string {
 func (*GetShardStatistics) ProtoMessage() {}
 
 func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1517,7 @@ func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardStatistics.ProtoReflect.Descriptor instead.
 func (*GetShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 type ShardStatistics struct {
@@ -1387,7 +1530,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1542,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1555,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatistics) GetPatientCount() uint64 {
@@ -1449,7 +1592,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1604,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1617,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -1537,7 +1680,7 @@ type RecentEnrollment struct {
 
 func (x *RecentEnrollment) Reset() {
 	*x = RecentEnrollment{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1692,7 @@ func (x *RecentEnrollment) String() string {
 func (*RecentEnrollment) ProtoMessage() {}
 
 func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1705,7 @@ func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentEnrollment.ProtoReflect.Descriptor instead.
 func (*RecentEnrollment) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecentEnrollment) GetRequestId() uint64 {
@@ -1600,7 +1743,7 @@ type DecisionCursorRecord struct {
 
 func (x *DecisionCursorRecord) Reset() {
 	*x = DecisionCursorRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1755,7 @@ func (x *DecisionCursorRecord) String() string {
 func (*DecisionCursorRecord) ProtoMessage() {}
 
 func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1768,7 @@ func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionCursorRecord.ProtoReflect.Descriptor instead.
 func (*DecisionCursorRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DecisionCursorRecord) GetDecisionGroup() uint32 {
@@ -1666,7 +1809,7 @@ type HospitalRecord struct {
 
 func (x *HospitalRecord) Reset() {
 	*x = HospitalRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1821,7 @@ func (x *HospitalRecord) String() string {
 func (*HospitalRecord) ProtoMessage() {}
 
 func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1834,7 @@ func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRecord.ProtoReflect.Descriptor instead.
 func (*HospitalRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HospitalRecord) GetHospital() string {
@@ -1713,15 +1856,19 @@ type ChargingStudyRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
 	// From 0, in order of first charge.
-	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	RoundCount    uint64 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The rounds stored as a RecentChargeRecord, and as a DeltaChargeRecord.
+	RoundCount      uint64 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	DeltaRoundCount uint64 `protobuf:"varint,20,opt,name=delta_round_count,json=deltaRoundCount,proto3" json:"delta_round_count,omitempty"`
+	// Of the admitted set of the latest DeltaChargeRecord.
+	AdmittedSha256 []byte `protobuf:"bytes,21,opt,name=admitted_sha256,json=admittedSha256,proto3" json:"admitted_sha256,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChargingStudyRecord) Reset() {
 	*x = ChargingStudyRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1880,7 @@ func (x *ChargingStudyRecord) String() string {
 func (*ChargingStudyRecord) ProtoMessage() {}
 
 func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1893,7 @@ func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingStudyRecord.ProtoReflect.Descriptor instead.
 func (*ChargingStudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChargingStudyRecord) GetStudy() string {
@@ -1770,6 +1917,129 @@ func (x *ChargingStudyRecord) GetRoundCount() uint64 {
 	return 0
 }
 
+func (x *ChargingStudyRecord) GetDeltaRoundCount() uint64 {
+	if x != nil {
+		return x.DeltaRoundCount
+	}
+	return 0
+}
+
+func (x *ChargingStudyRecord) GetAdmittedSha256() []byte {
+	if x != nil {
+		return x.AdmittedSha256
+	}
+	return nil
+}
+
+// DeltaChargeRecord is one round's charge on a shard, or on one of its blocks.
+type DeltaChargeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By policy ID.
+	CostUnits []uint64 `protobuf:"varint,1,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
+	// Its base is the previous round's admitted set, or empty for a page's first round.
+	AdmittedDelta []byte `protobuf:"bytes,2,opt,name=admitted_delta,json=admittedDelta,proto3" json:"admitted_delta,omitempty"`
+	// Its base is empty.
+	UnchargedDelta []byte `protobuf:"bytes,3,opt,name=uncharged_delta,json=unchargedDelta,proto3" json:"uncharged_delta,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeltaChargeRecord) Reset() {
+	*x = DeltaChargeRecord{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeltaChargeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeltaChargeRecord) ProtoMessage() {}
+
+func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeltaChargeRecord.ProtoReflect.Descriptor instead.
+func (*DeltaChargeRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeltaChargeRecord) GetCostUnits() []uint64 {
+	if x != nil {
+		return x.CostUnits
+	}
+	return nil
+}
+
+func (x *DeltaChargeRecord) GetAdmittedDelta() []byte {
+	if x != nil {
+		return x.AdmittedDelta
+	}
+	return nil
+}
+
+func (x *DeltaChargeRecord) GetUnchargedDelta() []byte {
+	if x != nil {
+		return x.UnchargedDelta
+	}
+	return nil
+}
+
+// ChargePageRecord is the charges of consecutive rounds on one block of 65,536 slots.
+type ChargePageRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rounds        []*DeltaChargeRecord   `protobuf:"bytes,1,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargePageRecord) Reset() {
+	*x = ChargePageRecord{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargePageRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargePageRecord) ProtoMessage() {}
+
+func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargePageRecord.ProtoReflect.Descriptor instead.
+func (*ChargePageRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ChargePageRecord) GetRounds() []*DeltaChargeRecord {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
 // RecentChargeRecord is one round's charge on one block of 65,536 slots.
 type RecentChargeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1782,7 +2052,7 @@ type RecentChargeRecord struct {
 
 func (x *RecentChargeRecord) Reset() {
 	*x = RecentChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2064,7 @@ func (x *RecentChargeRecord) String() string {
 func (*RecentChargeRecord) ProtoMessage() {}
 
 func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2077,7 @@ func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChargeRecord.ProtoReflect.Descriptor instead.
 func (*RecentChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecentChargeRecord) GetCostUnits() []uint64 {
@@ -1838,7 +2108,7 @@ type PriorSpendRecord struct {
 
 func (x *PriorSpendRecord) Reset() {
 	*x = PriorSpendRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2120,7 @@ func (x *PriorSpendRecord) String() string {
 func (*PriorSpendRecord) ProtoMessage() {}
 
 func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2133,7 @@ func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
 func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PriorSpendRecord) GetDeclarations() []*PriorSpendDeclaration {
@@ -1901,7 +2171,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2183,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2196,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -1961,7 +2231,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\v2\x18.pomona.state.v1.ReserveH\x00R\areserve\x121\n" +
 	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settle\x12Z\n" +
 	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementReadB\v\n" +
-	"\toperation\"\xa4\x04\n" +
+	"\toperation\"\xa7\x05\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
@@ -1971,8 +2241,10 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eget_enrollment\x18\x04 \x01(\v2\x1f.pomona.v1.GetEnrollmentRequestH\x00R\rgetEnrollment\x12L\n" +
 	"\x0eget_statistics\x18\x05 \x01(\v2#.pomona.state.v1.GetShardStatisticsH\x00R\rgetStatistics\x12a\n" +
 	"\x17get_allowance_histogram\x18\x06 \x01(\v2'.pomona.v1.GetAllowanceHistogramRequestH\x00R\x15getAllowanceHistogram\x12T\n" +
-	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecordsB\v\n" +
-	"\toperation\"\xaf\x05\n" +
+	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x124\n" +
+	"\bget_hold\x18\x14 \x01(\v2\x17.pomona.state.v1.HoldIDH\x00R\agetHold\x12K\n" +
+	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpendsB\v\n" +
+	"\toperation\"\xfb\x05\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -1991,7 +2263,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"statistics\x12[\n" +
 	"\x14allowance_histograms\x18\n" +
 	" \x01(\v2(.pomona.v1.GetAllowanceHistogramResponseR\x13allowanceHistograms\x12K\n" +
-	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\"\x9e\x02\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x12'\n" +
+	"\x0fadmitted_sha256\x18\x14 \x01(\fR\x0eadmittedSha256\x12!\n" +
+	"\fbase_missing\x18\x15 \x01(\bR\vbaseMissing\"\x9e\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -2020,14 +2294,18 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc9\x02\n" +
 	"\aReserve\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x03 \x01(\fR\n" +
 	"patientSet\x12\x14\n" +
-	"\x05study\x18\x04 \x01(\tR\x05study\x12-\n" +
+	"\x05study\x18\x04 \x01(\tR\x05study\x12!\n" +
+	"\fstores_delta\x18\x14 \x01(\bR\vstoresDelta\x12*\n" +
+	"\x11patient_set_delta\x18\x15 \x01(\fR\x0fpatientSetDelta\x12\x1f\n" +
+	"\vbase_sha256\x18\x16 \x01(\fR\n" +
+	"baseSha256\x12-\n" +
 	"\x12transaction_digest\x18( \x01(\fR\x11transactionDigest\x12 \n" +
 	"\vspeculative\x18) \x01(\bR\vspeculative\"\xbb\x01\n" +
 	"\x06Settle\x12%\n" +
@@ -2048,7 +2326,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\x84\x03\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xd1\x03\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -2058,7 +2336,11 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\tstatement\x18\x06 \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
-	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\"k\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x12K\n" +
+	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\"u\n" +
+	"\x0eGetStudySpends\x12#\n" +
+	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12>\n" +
+	"\astudies\x18\x02 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\astudies\"k\n" +
 	"\vPatientHold\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2092,12 +2374,21 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eHospitalRecord\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"d\n" +
+	"patientSet\"\xb9\x01\n" +
 	"\x13ChargingStudyRecord\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\x04R\n" +
-	"roundCount\"T\n" +
+	"roundCount\x12*\n" +
+	"\x11delta_round_count\x18\x14 \x01(\x04R\x0fdeltaRoundCount\x12'\n" +
+	"\x0fadmitted_sha256\x18\x15 \x01(\fR\x0eadmittedSha256\"\x82\x01\n" +
+	"\x11DeltaChargeRecord\x12\x1d\n" +
+	"\n" +
+	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12%\n" +
+	"\x0eadmitted_delta\x18\x02 \x01(\fR\radmittedDelta\x12'\n" +
+	"\x0funcharged_delta\x18\x03 \x01(\fR\x0eunchargedDelta\"N\n" +
+	"\x10ChargePageRecord\x12:\n" +
+	"\x06rounds\x18\x01 \x03(\v2\".pomona.state.v1.DeltaChargeRecordR\x06rounds\"T\n" +
 	"\x12RecentChargeRecord\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
@@ -2124,7 +2415,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
@@ -2141,29 +2432,32 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*Resolve)(nil),                          // 12: pomona.state.v1.Resolve
 	(*GetBalance)(nil),                       // 13: pomona.state.v1.GetBalance
 	(*Balance)(nil),                          // 14: pomona.state.v1.Balance
-	(*PatientHold)(nil),                      // 15: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 16: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 17: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 18: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 19: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 20: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 21: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 22: pomona.state.v1.ChargingStudyRecord
-	(*RecentChargeRecord)(nil),               // 23: pomona.state.v1.RecentChargeRecord
-	(*PriorSpendRecord)(nil),                 // 24: pomona.state.v1.PriorSpendRecord
-	(*PriorSpendDeclaration)(nil),            // 25: pomona.state.v1.PriorSpendDeclaration
-	(*v1.ListBudgetsRequest)(nil),            // 26: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 27: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 28: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 29: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 30: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 31: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 32: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 33: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 34: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 35: pomona.v1.ListAccessRecordsResponse
-	(*v1.Policy)(nil),                        // 36: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 37: pomona.v1.Statement
+	(*GetStudySpends)(nil),                   // 15: pomona.state.v1.GetStudySpends
+	(*PatientHold)(nil),                      // 16: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 17: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 18: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 19: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 20: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 21: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 22: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 23: pomona.state.v1.ChargingStudyRecord
+	(*DeltaChargeRecord)(nil),                // 24: pomona.state.v1.DeltaChargeRecord
+	(*ChargePageRecord)(nil),                 // 25: pomona.state.v1.ChargePageRecord
+	(*RecentChargeRecord)(nil),               // 26: pomona.state.v1.RecentChargeRecord
+	(*PriorSpendRecord)(nil),                 // 27: pomona.state.v1.PriorSpendRecord
+	(*PriorSpendDeclaration)(nil),            // 28: pomona.state.v1.PriorSpendDeclaration
+	(*v1.ListBudgetsRequest)(nil),            // 29: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 30: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 31: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 32: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 33: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 34: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 35: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 36: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 37: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 38: pomona.v1.ListAccessRecordsResponse
+	(*v1.Policy)(nil),                        // 39: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 40: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -2173,38 +2467,43 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
 	12, // 5: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
 	13, // 6: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	26, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	27, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	16, // 9: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	28, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	29, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	30, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	17, // 9: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	31, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
 	7,  // 11: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	29, // 12: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	30, // 13: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	31, // 14: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 15: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	32, // 16: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	33, // 17: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	17, // 18: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	34, // 19: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	35, // 20: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	36, // 21: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 22: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 23: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 24: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 25: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 26: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	36, // 27: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	15, // 28: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	37, // 29: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	8,  // 30: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	36, // 31: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	19, // 32: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	25, // 33: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	8,  // 12: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	15, // 13: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	32, // 14: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	33, // 15: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	34, // 16: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 17: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	35, // 18: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	36, // 19: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	18, // 20: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	37, // 21: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	38, // 22: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	39, // 23: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 24: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 25: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 26: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 27: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 28: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	39, // 29: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	16, // 30: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	40, // 31: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	23, // 32: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	23, // 33: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	8,  // 34: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	39, // 35: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	20, // 36: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	24, // 37: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	28, // 38: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -2227,6 +2526,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_GetStatistics)(nil),
 		(*ShardQuery_GetAllowanceHistogram)(nil),
 		(*ShardQuery_ListAccessRecords)(nil),
+		(*ShardQuery_GetHold)(nil),
+		(*ShardQuery_GetStudySpends)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -2235,7 +2536,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

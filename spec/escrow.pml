@@ -11,6 +11,12 @@
  * soon as its message could have been sent, and stays enabled. That covers loss,
  * duplication, reordering, and coordinators that crash or run concurrently.
  *
+ * A transaction is opened before it reserves, or in parallel under a sequence
+ * number that the group has GRANTED to one coordinator, its owner. The parallel
+ * opening PRESUMES that every shard admits its patient. If all do, the owner
+ * answers the caller at once, and tells the group later. With SHARED_KEY,
+ * sequence numbers 0 and 1 are two tries of one idempotency key.
+ *
  * Each DEFECT_* macro removes one rule. spec/check requires each to fail.
  */
 
@@ -24,7 +30,7 @@
 #define PAIR_COUNT (TRANSACTION_COUNT * SHARD_COUNT)
 #define PAIR(sequence, shard) ((sequence) * SHARD_COUNT + (shard))
 
-mtype = { UNOPENED, OPEN, RESERVED, COMMITTED, ABORTED, NO_HOLD, DENIED, HELD };
+mtype = { UNOPENED, GRANTED, PRESUMED, OPEN, RESERVED, COMMITTED, ABORTED, NO_HOLD, DENIED, HELD, NO_OWNER, WAITING, ANSWERED };
 
 /* The decision group. A transaction is named by its sequence number. */
 mtype state[TRANSACTION_COUNT] = UNOPENED;
@@ -45,13 +51,29 @@ byte shard_floor[SHARD_COUNT];
 /* The shard has answered a Reserve of the open transaction by admitting its patient. */
 bool has_answered[PAIR_COUNT];
 
+/* The owner of a presumption. NO_OWNER includes one that has retracted it. */
+mtype owner[TRANSACTION_COUNT] = NO_OWNER;
+
+/* The sequence number to which the group has bound the shared key. */
+#define UNBOUND 255
+byte bound_sequence = UNBOUND;
+#ifdef SHARED_KEY
+#define SHARES_KEY(sequence) (sequence < 2)
+#else
+#define SHARES_KEY(sequence) false
+#endif
+#define MAY_OPEN(sequence) (!SHARES_KEY(sequence) || bound_sequence == UNBOUND)
+#define HAS_RIVAL_HOLD(sequence, shard) (SHARES_KEY(sequence) && hold[PAIR(1 - sequence, shard)] != NO_HOLD)
+
 /* The sum of all charges that were ever committed, which the invariants compare against. */
 byte committed[SHARD_COUNT];
 
 /* Scratch variables, which are not part of the state. */
 hidden byte each_shard, each_sequence, held_units;
 
-#define IS_UNDECIDED(sequence) (state[sequence] == OPEN || state[sequence] == RESERVED)
+#define IS_RESERVING(sequence) (state[sequence] == GRANTED || state[sequence] == PRESUMED || state[sequence] == OPEN)
+#define IS_UNDECIDED(sequence) (IS_RESERVING(sequence) || state[sequence] == RESERVED)
+#define ON_ALL_SHARDS(flags, sequence) (flags[PAIR(sequence, 0)] && flags[PAIR(sequence, 1)])
 
 inline check_invariants() {
   for (each_shard : 0 .. SHARD_COUNT - 1) {
@@ -66,8 +88,20 @@ inline check_invariants() {
   }
 }
 
+inline open(sequence, opened_state) {
+  state[sequence] = opened_state;
+  bound_sequence = (SHARES_KEY(sequence) -> sequence : bound_sequence)
+}
+
+inline confirm(sequence) {
+  is_admitted[PAIR(sequence, 0)] = true;
+  is_admitted[PAIR(sequence, 1)] = true;
+  state[sequence] = RESERVED
+}
+
 inline decide(sequence, final_state) {
   state[sequence] = final_state;
+  owner[sequence] = NO_OWNER;
   queue[queue_length] = sequence;
   queue_length++;
   for (each_shard : 0 .. SHARD_COUNT - 1) {
@@ -90,12 +124,22 @@ inline reserve(sequence, shard) {
 #ifndef DEFECT_LATE_RESERVE
   :: is_remembered[PAIR(sequence, shard)] -> skip
 #endif
+#ifndef DEFECT_UNOPENED_TRY_SUPERSEDES
+  :: HAS_RIVAL_HOLD(sequence, shard) && bound_sequence != sequence -> skip
+#endif
   :: else ->
+    /* The group has bound the key to this sequence number, so the other try can never commit. */
+    if
+    :: HAS_RIVAL_HOLD(sequence, shard) ->
+      remaining[shard] = remaining[shard] + (hold[PAIR(1 - sequence, shard)] == HELD -> RESERVED_COST : 0);
+      hold[PAIR(1 - sequence, shard)] = NO_HOLD
+    :: else -> skip
+    fi;
     if
     :: remaining[shard] >= RESERVED_COST ->
       remaining[shard] = remaining[shard] - RESERVED_COST;
       hold[PAIR(sequence, shard)] = HELD;
-      has_answered[PAIR(sequence, shard)] = (state[sequence] == OPEN)
+      has_answered[PAIR(sequence, shard)] = IS_RESERVING(sequence)
     :: else -> hold[PAIR(sequence, shard)] = DENIED
     fi
   fi;
@@ -104,6 +148,8 @@ inline reserve(sequence, shard) {
 
 /* Charges the admitted patients at actual_cost, except those in uncharged_mask. */
 inline commit(sequence, actual_cost, uncharged_mask) {
+  /* The admitted set is the one that the caller saw. */
+  assert(owner[sequence] != ANSWERED || ON_ALL_SHARDS(is_admitted, sequence));
   for (each_shard : 0 .. SHARD_COUNT - 1) {
 #ifdef DEFECT_COMMIT_BEYOND_ADMITTED
     is_admitted[PAIR(sequence, each_shard)] = true;
@@ -122,7 +168,30 @@ active proctype coordinators() {
       select (sequence : 0 .. TRANSACTION_COUNT - 1);
       select (shard : 0 .. SHARD_COUNT - 1);
       if
-      :: sequence == next_sequence -> state[sequence] = OPEN; next_sequence++
+      :: sequence == next_sequence && MAY_OPEN(sequence) -> open(sequence, OPEN); next_sequence++
+      :: sequence == next_sequence && sequence < 2 -> state[sequence] = GRANTED; next_sequence++
+      :: state[sequence] == GRANTED && MAY_OPEN(sequence) -> open(sequence, PRESUMED); owner[sequence] = WAITING
+#ifdef DEFECT_OPEN_AFTER_GRANT_EXPIRY
+      :: state[sequence] == ABORTED && queue_length < TRANSACTION_COUNT && MAY_OPEN(sequence) -> open(sequence, OPEN)
+#endif
+#ifdef DEFECT_ANSWER_BEFORE_HOLDS
+      :: owner[sequence] == WAITING -> owner[sequence] = ANSWERED
+#endif
+      :: owner[sequence] == WAITING && ON_ALL_SHARDS(has_answered, sequence) -> owner[sequence] = ANSWERED
+      :: state[sequence] == PRESUMED && owner[sequence] == ANSWERED -> confirm(sequence)
+#ifdef DEFECT_COMMIT_UNCONFIRMED
+      :: state[sequence] == PRESUMED -> confirm(sequence)
+#endif
+      /* Only the owner knows that it has not answered, so only it may retract, and leave a shard out. */
+      :: state[sequence] == PRESUMED && owner[sequence] == WAITING -> owner[sequence] = NO_OWNER; state[sequence] = OPEN
+#ifdef DEFECT_ANY_COORDINATOR_RETRACTS
+      :: state[sequence] == PRESUMED -> state[sequence] = OPEN
+#endif
+      /* Another coordinator needs the answer of every shard. */
+      :: state[sequence] == PRESUMED && hold[PAIR(sequence, 0)] != NO_HOLD && hold[PAIR(sequence, 1)] != NO_HOLD ->
+        is_admitted[PAIR(sequence, 0)] = has_answered[PAIR(sequence, 0)];
+        is_admitted[PAIR(sequence, 1)] = has_answered[PAIR(sequence, 1)];
+        state[sequence] = RESERVED
       :: state[sequence] != UNOPENED -> d_step { reserve(sequence, shard); skip }
       :: state[sequence] == OPEN && has_answered[PAIR(sequence, shard)] -> is_admitted[PAIR(sequence, shard)] = true
       :: state[sequence] == OPEN -> state[sequence] = RESERVED
@@ -147,12 +216,16 @@ active proctype coordinators() {
   od
 }
 
-/* Abort and expiry are the same entry, and may come at any time. */
+/* Abort and expiry, also of a granted sequence number, are the same entry, and may come at any time. */
 active [TRANSACTION_COUNT] proctype expiry() {
   byte sequence = _pid - 1;
 #ifndef DEFECT_NO_EXPIRY
 end:
+#ifdef DEFECT_NO_GRANT_EXPIRY
+  atomic { IS_UNDECIDED(sequence) && state[sequence] != GRANTED -> d_step { decide(sequence, ABORTED); skip } }
+#else
   atomic { IS_UNDECIDED(sequence) -> d_step { decide(sequence, ABORTED); skip } }
+#endif
 #endif
 }
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
@@ -16,35 +16,40 @@ import (
 const maxParallelProposalCount = 8
 
 // Staging collects the large values that one command refers to. Its zero value is empty.
-type Staging struct{ chunks []*statev1.DecisionCommand }
+type Staging struct{ Chunks []*statev1.DecisionCommand }
 
 // AddBlob returns the reference to value, which is nil if value is empty.
 func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 	blob, chunks := decision.SplitBlob(1+rand.Uint64N(math.MaxUint64), value)
-	staging.chunks = append(staging.chunks, chunks...)
+	staging.Chunks = append(staging.Chunks, chunks...)
 	return blob
 }
 
 // ProposeStaged replicates the staged values, and then command.
-func (coordinator *Coordinator) ProposeStaged(ctx context.Context, id sharding.GroupID, staging *Staging, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
-	if err := coordinator.proposeAll(ctx, id, staging.chunks); err != nil {
+func (protocol *Protocol) ProposeStaged(
+	ctx context.Context, id sharding.GroupID, staging *Staging, command *statev1.DecisionCommand,
+) (*statev1.DecisionResult, error) {
+	if err := protocol.proposeAll(ctx, id, staging.Chunks); err != nil {
 		return nil, err
 	}
-	return coordinator.router.ProposeDecision(ctx, id, command)
+	return protocol.proposeDecision(ctx, id, command)
 }
 
 // proposeAll proposes commands in any order.
-func (coordinator *Coordinator) proposeAll(ctx context.Context, id sharding.GroupID, commands []*statev1.DecisionCommand) error {
-	if len(commands) == 0 {
-		return nil
+func (protocol *Protocol) proposeAll(
+	ctx context.Context, id sharding.GroupID, commands []*statev1.DecisionCommand,
+) error {
+	for batch := range slices.Chunk(commands, maxParallelProposalCount) {
+		calls := make([]router.Call, len(batch))
+		for index, command := range batch {
+			calls[index] = makeDecisionCall(id, command)
+		}
+		protocol.environment.RunCalls(ctx, calls)
+		for _, call := range calls {
+			if call.Err != nil {
+				return call.Err
+			}
+		}
 	}
-	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(maxParallelProposalCount)
-	for _, command := range commands {
-		running.Go(func() error {
-			_, err := coordinator.router.ProposeDecision(ctx, id, command)
-			return err
-		})
-	}
-	return running.Wait()
+	return nil
 }

@@ -19,65 +19,66 @@ const (
 	maxBalanceReadCount   = 3
 )
 
-// ReadBudget reads a patient's balance from its shard, and asks the decision
-// groups what became of its holds. A hold that stays unresolved counts as
-// reserved, which can only lower the remaining allowance.
-func (coordinator *Coordinator) ReadBudget(ctx context.Context, hospital string, token patient.Token, includeStatement bool) (*pomonav1.GetBudgetResponse, error) {
-	digest := token.GetDigest()
-	shard := digest.GetShard(coordinator.router.GetLayout().ShardCount)
-	query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{Hospital: hospital, TokenDigest: digest[:], IncludeStatement: includeStatement}}}
+// ReadBudget is [Protocol.ReadBalance] for a token.
+func (coordinator *Coordinator) ReadBudget(
+	ctx context.Context, hospital string, token patient.Token, includeStatement bool,
+) (*pomonav1.GetBudgetResponse, error) {
 	if includeStatement {
 		ctx = router.WithLargeResult(ctx)
 	}
+	digest := token.GetDigest()
+	query := &statev1.GetBalance{Hospital: hospital, TokenDigest: digest[:], IncludeStatement: includeStatement}
+	return coordinator.ReadBalance(ctx, digest.GetShard(coordinator.layout.ShardCount), query)
+}
+
+// ReadBalance reads a patient's balance from its shard, and asks the decision
+// groups what became of its holds. A hold that stays unresolved counts as
+// reserved, which can only lower the remaining allowance.
+func (protocol *Protocol) ReadBalance(
+	ctx context.Context, shard uint32, query *statev1.GetBalance,
+) (*pomonav1.GetBudgetResponse, error) {
+	request := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}}
 	for readCount := 1; ; readCount++ {
-		result, err := coordinator.router.QueryShard(ctx, shard, query)
-		if err != nil {
+		result := &statev1.ShardResult{}
+		call := router.Call{GroupID: sharding.MakeShardID(shard), IsQuery: true, Request: request, Result: result}
+		if err := protocol.runCall(ctx, call); err != nil {
 			return nil, err
 		}
-		budget, isOutdated := SummarizeBalance(result.Balance, coordinator.resolveHolds(ctx, result.Balance))
+		budget, isOutdated := summarizeBalance(result.Balance, protocol.resolveHolds(ctx, result.Balance))
 		if !isOutdated || readCount == maxBalanceReadCount {
 			return budget, nil
 		}
 	}
 }
 
-// HoldQuery asks one decision group about consecutive holds of a balance.
-type HoldQuery struct {
-	GroupID        sharding.GroupID
-	FirstHoldIndex int
-	Query          *statev1.ResolveHolds
-}
-
-// ListHoldQueries returns one query for each decision group with a hold in balance.
-func ListHoldQueries(balance *statev1.Balance) (queries []HoldQuery) {
+// resolveHolds returns one element for each hold, which is nil if its group did not answer.
+func (protocol *Protocol) resolveHolds(ctx context.Context, balance *statev1.Balance) []*statev1.HoldResolution {
+	var calls []router.Call
+	var firstHoldIndexes []int
+	var query *statev1.ResolveHolds
 	for index, hold := range balance.Holds {
-		if id := sharding.MakeDecisionGroupID(hold.Id.DecisionGroup); index == 0 || queries[len(queries)-1].GroupID != id {
-			queries = append(queries, HoldQuery{id, index, &statev1.ResolveHolds{PatientIndex: balance.PatientIndex, PolicyId: balance.Policy.Id}})
+		if id := sharding.MakeDecisionGroupID(hold.Id.DecisionGroup); index == 0 || calls[len(calls)-1].GroupID != id {
+			query = &statev1.ResolveHolds{PatientIndex: balance.PatientIndex, PolicyId: balance.Policy.Id}
+			firstHoldIndexes, calls = append(firstHoldIndexes, index), append(calls, router.Call{
+				GroupID: id, IsQuery: true, Timeout: holdResolutionTimeout, Result: &statev1.DecisionResult{},
+				Request: &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ResolveHolds{ResolveHolds: query}},
+			})
 		}
-		query := queries[len(queries)-1].Query
 		query.Sequences = append(query.Sequences, hold.Id.Sequence)
 	}
-	return queries
-}
-
-// resolveHolds returns one element for each hold, which is nil if its group did not answer.
-func (coordinator *Coordinator) resolveHolds(ctx context.Context, balance *statev1.Balance) []*statev1.HoldResolution {
-	queries := ListHoldQueries(balance)
-	ctx, cancel := context.WithTimeout(ctx, holdResolutionTimeout)
-	defer cancel()
+	protocol.environment.RunCalls(ctx, calls)
 	resolutions := make([]*statev1.HoldResolution, len(balance.Holds))
-	runInParallel(len(queries), func(index int) {
-		current := queries[index]
-		if result, err := coordinator.router.QueryDecisions(ctx, current.GroupID, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ResolveHolds{ResolveHolds: current.Query}}); err == nil {
-			copy(resolutions[current.FirstHoldIndex:], result.Resolutions)
+	for index, call := range calls {
+		if call.Err == nil {
+			copy(resolutions[firstHoldIndexes[index]:], call.Result.(*statev1.DecisionResult).Resolutions)
 		}
-	})
+	}
 	return resolutions
 }
 
-// SummarizeBalance combines balance with one resolution, possibly nil, for each of its
+// summarizeBalance combines balance with one resolution, possibly nil, for each of its
 // holds. It reports isOutdated if the shard has settled a hold since balance was read.
-func SummarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResolution) (budget *pomonav1.GetBudgetResponse, isOutdated bool) {
+func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResolution) (budget *pomonav1.GetBudgetResponse, isOutdated bool) {
 	budget = &pomonav1.GetBudgetResponse{Policy: balance.Policy, RemainingUnits: balance.RemainingUnits, ConsentWithdrawn: balance.ConsentWithdrawn, Statement: balance.Statement}
 	for index, hold := range balance.Holds {
 		state := resolutions[index].GetState()

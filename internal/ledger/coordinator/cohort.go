@@ -77,11 +77,31 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 
 // EncodePatients returns the set of the confirmed patients.
 func (cohort *Cohort) EncodePatients() []byte {
-	var sets []patient.PackedSet
-	for _, shard := range slices.Sorted(maps.Keys(cohort.PatientsByShard)) {
-		sets = append(sets, cohort.PatientsByShard[shard])
+	return cohort.encodeUnion(slices.Sorted(maps.Keys(cohort.PatientsByShard)))
+}
+
+// encodeUnion returns the set of the patients of shards, which are in ascending order.
+func (cohort *Cohort) encodeUnion(shards []uint32) []byte {
+	sets := make([]patient.PackedSet, len(shards))
+	for index, shard := range shards {
+		sets[index] = cohort.PatientsByShard[shard]
 	}
 	return patient.EncodeUnion(sets...)
+}
+
+// encodeShards returns the patients of each of shards that has any.
+func (cohort *Cohort) encodeShards(shards []uint32) []*statev1.ShardPatients {
+	parts := make([]*statev1.ShardPatients, 0, len(shards))
+	for _, shard := range shards {
+		if patients := cohort.PatientsByShard[shard]; !patients.IsEmpty() {
+			parts = append(parts, &statev1.ShardPatients{Shard: shard, PatientSet: patients.Encode()})
+		}
+	}
+	return parts
+}
+
+func (cohort *Cohort) countShards() int {
+	return len(cohort.PatientsByShard) + len(cohort.UnavailableShards)
 }
 
 func (cohort *Cohort) listNamedShards() []uint32 {
@@ -93,7 +113,7 @@ func (cohort *Cohort) listNamedShards() []uint32 {
 // CheckMajority returns a retryable error if more than half of the cohort's
 // shards are not among availableCount.
 func (cohort *Cohort) CheckMajority(availableCount int) error {
-	if shardCount := len(cohort.PatientsByShard) + len(cohort.UnavailableShards); 2*availableCount < shardCount {
+	if shardCount := cohort.countShards(); 2*availableCount < shardCount {
 		return apierror.New(apierror.Unavailable, "only %d of the patients' %d shards answered in time", availableCount, shardCount)
 	}
 	return nil

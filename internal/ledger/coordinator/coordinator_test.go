@@ -61,7 +61,7 @@ func TestSummarizeBalanceReturnsOnlyDecidedRefunds(t *testing.T) {
 		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}, provisional, true},
 		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_DECIDED, ChargedUnits: 25}, &pomonav1.GetBudgetResponse{Policy: policy, CommittedUnits: 35, RemainingUnits: 65}, false},
 	} {
-		budget, isOutdated := SummarizeBalance(balance, []*statev1.HoldResolution{testCase.resolution})
+		budget, isOutdated := summarizeBalance(balance, []*statev1.HoldResolution{testCase.resolution})
 		if !proto.Equal(budget, testCase.expected) || isOutdated != testCase.expectedOutdated {
 			t.Errorf("resolution %v: budget is %v and isOutdated %t, expected %v and %t", testCase.resolution, budget, isOutdated, testCase.expected, testCase.expectedOutdated)
 		}

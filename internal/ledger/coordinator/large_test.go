@@ -49,13 +49,13 @@ func TestSetsLargerThanOneCommandAreAdmittedAndCommitted(t *testing.T) {
 		uncharged.Or(makeSpacedSet(shard, 10))
 	}
 	const admittedCount = 3 * 640_000
-	admits := MakeAdmitCommands(subject, answers, admittedCount, decision.ChunkSize)
+	admits := makeAdmitCommands(subject, answers, admittedCount, decision.ChunkSize)
 	var staging Staging
 	blob := staging.AddBlob(patient.EncodeSet(uncharged))
-	if len(admits) != 2 || len(staging.chunks) != 2 {
-		t.Fatalf("there are %d admits and %d chunks, expected 2 of each", len(admits), len(staging.chunks))
+	if len(admits) != 2 || len(staging.Chunks) != 2 {
+		t.Fatalf("there are %d admits and %d chunks, expected 2 of each", len(admits), len(staging.Chunks))
 	}
-	for _, command := range []*statev1.DecisionCommand{admits[0], admits[0], admits[1], admits[0], staging.chunks[1], staging.chunks[0], staging.chunks[1]} {
+	for _, command := range []*statev1.DecisionCommand{admits[0], admits[0], admits[1], admits[0], staging.Chunks[1], staging.Chunks[0], staging.Chunks[1]} {
 		applyCommand(command)
 	}
 	outcome := applyCommand(&statev1.Commit{Subject: subject, StagedUnchargedPatientSet: blob}).Outcome

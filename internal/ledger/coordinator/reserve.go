@@ -1,6 +1,6 @@
 // Package coordinator runs the operations that span Raft groups or log entries:
 // reserving on the shards, staging large values, and reading a budget. It keeps
-// no state of its own, so any node can repeat what another began.
+// no durable state, so any node can repeat what another began.
 package coordinator
 
 import (
@@ -21,6 +21,7 @@ import (
 
 // Coordinator is safe for concurrent use. Its errors are API errors.
 type Coordinator struct {
+	*Protocol
 	router     *router.Router
 	enrollment *enrollment.Cache
 	tokens     tokenCache
@@ -29,11 +30,12 @@ type Coordinator struct {
 // New returns a coordinator whose background work ends with ctx.
 func New(ctx context.Context, router *router.Router) *Coordinator {
 	coordinator := &Coordinator{router: router}
+	coordinator.Protocol = NewProtocol(nodeEnvironment{router, ctx}, router.GetLayout())
 	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.GetEnrollment)
 	return coordinator
 }
 
-// Reservation is the state of a transaction after [Coordinator.Reserve].
+// Reservation is the state of a transaction after [Protocol.Reserve].
 type Reservation struct {
 	Outcome *pomonav1.Outcome
 	// AdmittedPatientSet is empty once the transaction has ended.
@@ -46,48 +48,63 @@ type Reservation struct {
 // decision group's latest description of it. A shard that is down, or that does
 // not answer within shardTimeout, is left out. If that is most of the cohort's
 // shards, the cause is more likely load or this node, so the error is retryable.
-func (coordinator *Coordinator) Reserve(ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration) (*Reservation, error) {
-	described := opened
-	if opened.Outcome.GetState() == pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
-		answers, err := coordinator.reserveOnShards(ctx, id, opened, cohort, shardTimeout)
-		if err != nil {
-			return nil, err
-		}
-		subject := decision.MakeTransactionSubject(opened.Outcome.GetTransaction())
-		if attempt := opened.Outcome.GetAttempt(); attempt != nil {
-			subject = decision.MakeAttemptSubject(attempt)
-		}
-		// A rejection has an outcome if the transaction has ended meanwhile.
-		if described, err = coordinator.admitAnswers(ctx, id, subject, answers, cohort.NamedCount); err != nil && described.Outcome == nil {
-			return nil, err
-		}
-		RestoreReservation(described, opened, answers)
+func (protocol *Protocol) Reserve(
+	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration,
+) (*Reservation, error) {
+	if opened.Outcome.GetState() != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
+		return describeReservation(opened, cohort)
 	}
-	return describeReservation(described, cohort)
+	calls := appendReserveCalls(nil, cohort.encodeShards(opened.Reservation.Shards), shardTimeout, &statev1.Reserve{
+		Id:                &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
+		CostUnits:         opened.Reservation.CostUnits,
+		Study:             opened.Outcome.GetAttempt().GetStudy(),
+		TransactionDigest: hashTransactionID(opened.Outcome.GetTransaction()),
+	})
+	protocol.environment.RunCalls(ctx, calls)
+	answers, err := collectAnswers(calls, cohort)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.admitAnswers(ctx, id, opened, answers, cohort)
 }
 
-// reserveOnShards returns the answers in order of shard.
-func (coordinator *Coordinator) reserveOnShards(ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, timeout time.Duration) ([]*statev1.ShardPatients, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	shards := slices.DeleteFunc(slices.Clone(opened.Reservation.GetShards()), func(shard uint32) bool { return cohort.PatientsByShard[shard].IsEmpty() })
-	commands := make([]*statev1.ShardCommand, len(shards))
-	for index, shard := range shards {
-		commands[index] = MakeReserveCommand(id, opened, cohort.PatientsByShard[shard])
-	}
-	results, errs := coordinator.router.ProposeToShards(ctx, shards, commands)
-	answers := make([]*statev1.ShardPatients, 0, len(shards))
-	for index, err := range errs {
-		if err == nil {
-			answers = append(answers, &statev1.ShardPatients{Shard: shards[index], PatientSet: results[index].AdmittedPatientSet})
-			continue
+// appendReserveCalls appends one call for each of parts, whose command is template with the part's patients.
+func appendReserveCalls(
+	calls []router.Call, parts []*statev1.ShardPatients, timeout time.Duration, template *statev1.Reserve,
+) []router.Call {
+	messages := make([]struct {
+		command   statev1.ShardCommand
+		operation statev1.ShardCommand_Reserve
+		reserve   statev1.Reserve
+		result    statev1.ShardResult
+	}, len(parts))
+	for index, part := range parts {
+		current := &messages[index]
+		current.reserve = statev1.Reserve{
+			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet, Study: template.Study,
+			TransactionDigest: template.TransactionDigest, Speculative: template.Speculative,
 		}
-		if apierror.GetReason(err) == apierror.Stale {
+		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
+		calls = append(calls, router.Call{
+			GroupID: sharding.MakeShardID(part.Shard), Request: &current.command, Timeout: timeout, Result: &current.result,
+		})
+	}
+	return calls
+}
+
+// collectAnswers returns the admitted patients of each Reserve call that succeeded.
+func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatients, error) {
+	answers := make([]*statev1.ShardPatients, 0, len(calls))
+	for _, call := range calls {
+		switch {
+		case call.Err == nil:
+			admitted := call.Result.(*statev1.ShardResult).AdmittedPatientSet
+			answers = append(answers, &statev1.ShardPatients{Shard: call.GroupID.GetIndex(), PatientSet: admitted})
+		case apierror.GetReason(call.Err) == apierror.Stale:
 			// The transaction is decided, and Admit will return its outcome.
 			return nil, nil
-		}
-		if !isShardUnavailable(err) {
-			return nil, err
+		case !isShardUnavailable(call.Err):
+			return nil, call.Err
 		}
 	}
 	return answers, cohort.CheckMajority(len(answers))
@@ -99,20 +116,9 @@ func isShardUnavailable(err error) bool {
 	return apierror.IsRetryable(err) && apierror.GetReason(err) != apierror.Overloaded
 }
 
-// MakeReserveCommand returns the command that reserves patients, all of one shard,
-// for a transaction that decision group id has opened.
-func MakeReserveCommand(id sharding.GroupID, opened *statev1.DecisionResult, patients patient.PackedSet) *statev1.ShardCommand {
-	return &statev1.ShardCommand{Operation: &statev1.ShardCommand_Reserve{Reserve: &statev1.Reserve{
-		Id:         &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
-		CostUnits:  opened.Reservation.CostUnits,
-		PatientSet: patients.Encode(),
-		Study:      opened.Outcome.GetAttempt().GetStudy(),
-	}}}
-}
-
-// MakeAdmitCommands returns the commands that record answers, each with one answer or
+// makeAdmitCommands returns the commands that record answers, each with one answer or
 // at most maxBatchBytes of sets. The last is final, and must follow the others.
-func MakeAdmitCommands(subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64, maxBatchBytes int) (commands []*statev1.DecisionCommand) {
+func makeAdmitCommands(subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64, maxBatchBytes int) (commands []*statev1.DecisionCommand) {
 	for _, batch := range batchAnswers(answers, maxBatchBytes) {
 		commands = append(commands, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Admit{Admit: &statev1.Admit{Subject: subject, Admitted: batch}}})
 	}
@@ -124,25 +130,30 @@ func MakeAdmitCommands(subject *statev1.Subject, answers []*statev1.ShardPatient
 	return commands
 }
 
-// RestoreReservation completes the result of a final Admit that did not repeat answers.
-func RestoreReservation(admitted, opened *statev1.DecisionResult, answers []*statev1.ShardPatients) {
-	if reservation := opened.Reservation; admitted.AdmittedAsAnswered {
-		admitted.Reservation = &statev1.Reservation{Sequence: reservation.Sequence, CostUnits: reservation.CostUnits, Shards: reservation.Shards, Admitted: answers}
-	}
-}
-
-// admitAnswers records answers, and fixes the admitted set.
-func (coordinator *Coordinator) admitAnswers(ctx context.Context, id sharding.GroupID, subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64) (*statev1.DecisionResult, error) {
-	commands := MakeAdmitCommands(subject, answers, namedCount, decision.ChunkSize)
+// admitAnswers records answers, which are in order of shard, and fixes the admitted set.
+func (protocol *Protocol) admitAnswers(
+	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, answers []*statev1.ShardPatients,
+	cohort *Cohort,
+) (*Reservation, error) {
+	commands := makeAdmitCommands(decision.MakeSubject(opened.Outcome), answers, cohort.NamedCount, protocol.MaxAdmitBytes)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
 	// If the transaction has ended, the final command says so too, with the outcome.
-	if err := coordinator.proposeAll(ctx, id, earlier); err != nil && apierror.GetReason(err) != apierror.Stale {
-		return &statev1.DecisionResult{}, err
+	if err := protocol.proposeAll(ctx, id, earlier); err != nil && apierror.GetReason(err) != apierror.Stale {
+		return nil, err
 	}
 	if len(earlier) > 0 {
 		ctx = router.WithLargeResult(ctx)
 	}
-	return coordinator.router.ProposeDecision(ctx, id, final)
+	final.GetAdmit().Report = protocol.findReport(id, opened.Outcome.GetTransaction())
+	admitted, err := protocol.proposeDecision(ctx, id, final)
+	// A rejection has an outcome if the transaction has ended meanwhile.
+	if err != nil && admitted.Outcome == nil {
+		return nil, err
+	}
+	if admitted.AdmittedAsAnswered {
+		admitted.Reservation = &statev1.Reservation{Admitted: answers}
+	}
+	return describeReservation(admitted, cohort)
 }
 
 // batchAnswers returns at least one batch. Each has one answer, or at most

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -98,18 +99,39 @@ func (router *Router) ProposeToShard(ctx context.Context, shard uint32, command 
 	return callGroup(ctx, router, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.ShardResult{})
 }
 
-// ProposeToShards proposes each command to the shard at the same position, in
-// parallel, and returns a result and an error for each.
-func (router *Router) ProposeToShards(ctx context.Context, shards []uint32, commands []*statev1.ShardCommand) ([]*statev1.ShardResult, []error) {
-	calls, results, errs := make([]*pendingCall, len(shards)), make([]*statev1.ShardResult, len(shards)), make([]error, len(shards))
-	for index, shard := range shards {
-		calls[index] = router.startCall(ctx, sharding.MakeShardID(shard), peerv1.CallKind_CALL_KIND_PROPOSE, commands[index])
-	}
+// Call is one command or linearizable query of [Router.RunCalls].
+type Call struct {
+	GroupID sharding.GroupID
+	IsQuery bool
+	Request proto.Message
+	// Timeout is zero if only the context bounds the call.
+	Timeout time.Duration
+	// Result must be empty. RunCalls decodes the answer into it, and sets Err.
+	Result machineResult
+	Err    error
+}
+
+// RunCalls runs calls in parallel, and waits for all of them.
+func (router *Router) RunCalls(ctx context.Context, calls []Call) {
+	pending := make([]*pendingCall, len(calls))
+	callCtx, timeout := ctx, time.Duration(0)
 	for index, call := range calls {
-		results[index] = &statev1.ShardResult{}
-		errs[index] = call.waitForResult(results[index])
+		if call.Timeout == 0 {
+			callCtx = ctx
+		} else if call.Timeout != timeout {
+			var cancel context.CancelFunc
+			callCtx, cancel = context.WithTimeout(ctx, call.Timeout)
+			defer cancel()
+		}
+		kind := peerv1.CallKind_CALL_KIND_PROPOSE
+		if call.IsQuery {
+			kind = peerv1.CallKind_CALL_KIND_QUERY
+		}
+		pending[index], timeout = router.startCall(callCtx, call.GroupID, kind, call.Request), call.Timeout
 	}
-	return results, errs
+	for index := range calls {
+		calls[index].Err = pending[index].waitForResult(calls[index].Result)
+	}
 }
 
 // QueryShard runs a linearizable query.

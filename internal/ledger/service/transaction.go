@@ -24,9 +24,6 @@ import (
 const (
 	maxKeyLength          = 200
 	maxTransactionTimeout = decision.MaxTransactionTimeoutMs * time.Millisecond
-	// transactionShardTimeout is how long a direct transaction waits for a shard.
-	// It covers an election.
-	transactionShardTimeout = 3 * time.Second
 )
 
 // findTransaction returns the caller's transaction with this key, and its group.
@@ -81,7 +78,7 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
 	}
-	opened, err := service.router.ProposeDecision(ctx, group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: &statev1.OpenTransaction{
+	reservation, err := service.coordinator.ReserveTransaction(ctx, group, &statev1.OpenTransaction{
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
@@ -89,11 +86,7 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),
 		Actor:          getActor(ctx),
-	}}})
-	if err != nil {
-		return nil, err
-	}
-	reservation, err := service.coordinator.Reserve(ctx, group, opened, cohort, transactionShardTimeout)
+	}, cohort)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +120,7 @@ func (service *Service) selectCohort(ctx context.Context, field string, selectio
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transactionShardTimeout)
+	ctx, cancel := context.WithTimeout(ctx, coordinator.TransactionShardTimeout)
 	defer cancel()
 	return service.coordinator.SelectTokens(ctx, getHospital(ctx), tokens)
 }
@@ -179,8 +172,7 @@ func (service *Service) proposeCommit(ctx context.Context, group sharding.GroupI
 	} else {
 		commit.UnchargedPatientSet = unchargedPatientSet
 	}
-	result, err := service.coordinator.ProposeStaged(ctx, group, staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Commit{Commit: commit}})
-	return result.GetOutcome(), err
+	return service.coordinator.Commit(ctx, group, staging, commit)
 }
 
 // ReleaseBudget implements LedgerService.
@@ -201,8 +193,8 @@ func (service *Service) GetTransaction(ctx context.Context, request *pomonav1.Ge
 	if err != nil {
 		return nil, err
 	}
-	result, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id))
-	return &pomonav1.GetTransactionResponse{Transaction: result.Outcome}, err
+	outcome, err := service.coordinator.GetTransaction(ctx, group, id)
+	return &pomonav1.GetTransactionResponse{Transaction: outcome}, err
 }
 
 // getOutcome's result includes the admitted set of an undecided transaction.

@@ -13,6 +13,9 @@ const (
 	readPath     = "replication/replica/read.go"
 	recoveryPath = "replication/replica/recovery.go"
 	receiverPath = "replication/replica/receiver.go"
+
+	decidePath      = "ledger/state/decision/decide.go"
+	transactionPath = "ledger/coordinator/transaction.go"
 )
 
 var (
@@ -64,6 +67,29 @@ var defects = []defect{
 	}, []check{benchmarkRun}},
 	{"earlier_attempt_not_aborted", "ledger/state/decision/open.go", []string{
 		`group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")`, "",
+	}, ledgerChecks},
+	{"answer_before_holds", transactionPath, []string{
+		" && slices.EqualFunc(answers, presumed, hasSamePatients)", " || slices.Contains(answers, nil)",
+	}, ledgerChecks},
+	{"answer_before_opening", transactionPath, []string{
+		"opened.OpenedAsPresumed && ", "",
+		"outcome := opened.Outcome",
+		"outcome := &pomonav1.Outcome{Subject: &pomonav1.Outcome_Transaction{Transaction: open.Id}, CostUnits: open.CostUnits}",
+	}, ledgerChecks},
+	{"commit_of_unconfirmed_presumption", decidePath, []string{
+		"if outcome.State != stateReserved {",
+		"if len(reservation.Presumed) > 0 { admitPresumed(transaction) }\nif outcome.State != stateReserved {",
+	}, ledgerChecks},
+	{"admit_omits_presumed_shard", decidePath, []string{
+		"len(command.AnsweredShards) < len(reservation.Presumed)", "false",
+	}, ledgerChecks},
+	{"grant_never_expires", "ledger/state/decision/group.go", []string{"group.expireGrants()", ""}, ledgerChecks},
+	{"grant_not_flushed", "ledger/state/decision/storage.go", []string{"group.grants.Flush()", ""}, ledgerChecks},
+	{"losing_try_not_released", "ledger/state/decision/presumption.go", []string{
+		"group.releaseOnShards(command.Shards, &statev1.ShardDecision{Sequence: sequence})", "",
+	}, ledgerChecks},
+	{"unopened_try_supersedes", "ledger/state/budget/reserve.go", []string{
+		"other != nil && command.Speculative", "false",
 	}, ledgerChecks},
 	{"read_refunds_unresolved_hold", "ledger/coordinator/budget.go", []string{
 		"state == statev1.HoldState_HOLD_STATE_DECIDED", "state != statev1.HoldState_HOLD_STATE_UNDECIDED",

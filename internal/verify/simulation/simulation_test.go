@@ -140,7 +140,12 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		read/budget_provisional_false read/budget_provisional_true read/model
 		rejected/commit_after_OUTCOME_STATE_ABORTED rejected/commit_after_OUTCOME_STATE_EXPIRED rejected/different_commit
 		rejected/not_lease_holder rejected/release reserve/between_decision_and_delivery reserve/late_refused reserve/repeated
-		round/ended_again round/failed round/released round/released_by_successor settle/repeated settle/shard_left_out`)
+		round/ended_again round/failed round/released round/released_by_successor settle/repeated settle/shard_left_out
+		client_fault/coordinator_crash expired/grant_with_hold open/grant_expired_false open/grant_expired_true
+		rejected/admit_omits_presumed_shard rejected/commit_after_OUTCOME_STATE_OPEN
+		report/confirmed_false_attached_false report/confirmed_false_attached_true
+		report/confirmed_true_attached_false report/confirmed_true_attached_true
+		reserve/other_try_refused reserve/other_try_superseded`)
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

@@ -17,7 +17,12 @@ const (
 
 	// maxFilteredCount is the size up to which a hold has a useful filter.
 	maxFilteredCount = 16
+
+	// TransactionDigestSize is the length of a Reserve command's transaction_digest.
+	TransactionDigestSize = 20
 )
+
+type transactionDigest [TransactionDigestSize]byte
 
 // hold is the allowance that one transaction has reserved on the shard.
 type hold struct {
@@ -79,12 +84,42 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 		return reject(apierror.UnknownPatient, "patient_set has index %d, which is not enrolled on shard %d", unknown.Minimum(), shard.id)
 	}
 
+	if rejection := shard.supersedeOtherTry(command); rejection != nil {
+		return rejection
+	}
+
 	// The hold's set shares memory with its record.
 	held := named
 	if admitted := shard.debit(named.Subtract(shard.withdrawn), command.CostUnits); admitted.CountMembers() != named.CountMembers() {
 		command.PatientSet = admitted.Encode()
 		held = patient.OpenPackedSet(command.PatientSet)
 	}
-	shard.holds.Set(key, newHold(command, held))
+	added := newHold(command, held)
+	shard.holds.Set(key, added)
+	shard.indexHold(added)
 	return &statev1.ShardResult{AdmittedPatientSet: command.PatientSet}
+}
+
+// supersedeOtherTry keeps the tries of one direct transaction from competing for a patient's allowance. The
+// decision group binds a transaction to one sequence number for good, and a command that is not speculative
+// carries that number. So the group has decided that a hold under any other is never charged.
+func (shard *Shard) supersedeOtherTry(command *statev1.Reserve) (rejection *statev1.ShardResult) {
+	switch size := len(command.TransactionDigest); {
+	case size == 0:
+		return nil
+	case size != TransactionDigestSize:
+		return reject(apierror.InvalidArgument, "transaction_digest has %d bytes, expected %d", size, TransactionDigestSize)
+	}
+	other := shard.holdsByTransaction[transactionDigest(command.TransactionDigest)]
+	if other != nil && command.Speculative {
+		return reject(apierror.Conflict, "the transaction has a hold with sequence %d", other.record.Id.GetSequence())
+	}
+	shard.releaseHold(other)
+	return nil
+}
+
+func (shard *Shard) indexHold(held *hold) {
+	if digest := held.record.TransactionDigest; len(digest) == TransactionDigestSize {
+		shard.holdsByTransaction[transactionDigest(digest)] = held
+	}
 }

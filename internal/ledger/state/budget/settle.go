@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -56,13 +57,20 @@ func (shard *Shard) settle(command *statev1.Settle) *statev1.ShardResult {
 	}
 
 	for offset, decision := range decisions {
+		if len(decision.AbortedBitmap) > 0 {
+			for sequence := range sequenceset.Iterate(decision.Sequence, decision.AbortedBitmap) {
+				shard.releaseHold(shard.holds.Get(makeHoldKey(command.DecisionGroup, sequence)))
+				cursor.decided.Add(sequence)
+			}
+			continue
+		}
 		key := makeHoldKey(command.DecisionGroup, decision.Sequence)
 		if ended := shard.holds.Get(key); ended != nil {
 			shard.refundHold(ended, decision.CostUnits, unchargedSets[offset])
 			if ended.record.Study != "" && len(decision.CostUnits) > 0 {
 				shard.recordStudyCharge(ended.record.Study, ended.admitted, decision)
 			}
-			shard.holds.Delete(key)
+			shard.deleteHold(ended)
 		}
 		cursor.decided.Add(decision.Sequence)
 	}
@@ -71,6 +79,21 @@ func (shard *Shard) settle(command *statev1.Settle) *statev1.ShardResult {
 	cursor.decided.RemoveRange(0, cursor.floorSequence)
 	shard.cursors.Set(uint64(command.DecisionGroup), cursor)
 	return &statev1.ShardResult{Cursor: cursor.position}
+}
+
+// releaseHold ends released, which may be nil, with no charge.
+func (shard *Shard) releaseHold(released *hold) {
+	if released != nil {
+		shard.refundHold(released, nil, patient.PackedSet{})
+		shard.deleteHold(released)
+	}
+}
+
+func (shard *Shard) deleteHold(ended *hold) {
+	shard.holds.Delete(makeHoldKey(ended.record.Id.GetDecisionGroup(), ended.record.Id.GetSequence()))
+	if digest := ended.record.TransactionDigest; len(digest) == TransactionDigestSize {
+		delete(shard.holdsByTransaction, transactionDigest(digest))
+	}
 }
 
 // validateDecision checks that a charge lies within its hold, and returns the

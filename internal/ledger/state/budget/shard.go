@@ -56,6 +56,8 @@ type Shard struct {
 	holds             *statestore.Table[uint64, *hold]
 	studies           *statestore.Table[string, *statev1.ChargingStudyRecord]
 	cursors           *statestore.Table[uint64, *decisionCursor]
+	// holdsByTransaction indexes the holds that have a transaction_digest.
+	holdsByTransaction map[transactionDigest]*hold
 
 	// declarers has the patients whose prior spend each hospital has declared. itemized and withExcess are as in
 	// priorspend.go.

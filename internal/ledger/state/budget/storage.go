@@ -131,6 +131,10 @@ func (shard *Shard) load() (err error) {
 	if shard.holds, err = statestore.OpenTable(shard.store, holdCodec); err != nil {
 		return err
 	}
+	shard.holdsByTransaction = map[transactionDigest]*hold{}
+	for held := range shard.holds.IterateUnordered() {
+		shard.indexHold(held)
+	}
 	if shard.cursors, err = statestore.OpenTable(shard.store, cursorCodec); err != nil {
 		return err
 	}

@@ -115,7 +115,11 @@ func (group *Group) readAccessRecord(
 			panic(fmt.Sprintf("decision group %d: access record %d is corrupt: %v", group.id, sequence, err))
 		}
 	} else if undecided.Actor != "" {
-		record.Actor, record.AdmittedPatientSet = undecided.Actor, encodeUnion(undecided.Reservation.Admitted)
+		visible := undecided.Reservation.Presumed
+		if len(visible) == 0 {
+			visible = undecided.Reservation.Admitted
+		}
+		record.Actor, record.AdmittedPatientSet = undecided.Actor, encodeUnion(visible)
 	}
 	return record
 }

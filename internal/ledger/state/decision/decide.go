@@ -15,12 +15,17 @@ import (
 // admit records shards' answers to Reserve. A shard always repeats its first
 // answer, so concurrent coordinators of one transaction cannot disagree on it.
 func (group *Group) admit(command *statev1.Admit) *statev1.DecisionResult {
+	group.applyReport(command.Subject, command.Report)
 	key := makeSubjectKey(command.Subject)
 	transaction := group.transactions.Get(key)
 	if transaction == nil {
 		return group.rejectEnded(command.Subject)
 	}
 	outcome, reservation := transaction.Outcome, transaction.Reservation
+	if command.Final && len(command.AnsweredShards) < len(reservation.Presumed) {
+		return reject(apierror.Unavailable, "%s may be reserved on shards %v, of which only %v answered",
+			describeSubject(outcome), reservation.Shards, command.AnsweredShards)
+	}
 	if outcome.State == stateOpen {
 		patientCounts, rejection := countAdmitted(command.Admitted, reservation.Shards)
 		if rejection != nil {
@@ -33,14 +38,13 @@ func (group *Group) admit(command *statev1.Admit) *statev1.DecisionResult {
 			}
 		}
 		if command.Final {
-			outcome.State, outcome.NamedCount = stateReserved, command.NamedCount
+			outcome.State, outcome.NamedCount, reservation.Presumed = stateReserved, command.NamedCount, nil
 		}
 		group.transactions.Set(key, transaction)
 	}
 	if !command.Final {
 		return &statev1.DecisionResult{}
 	}
-	isOfShard := func(answer *statev1.ShardPatients, shard uint32) bool { return answer.Shard == shard }
 	if len(command.AnsweredShards) > 0 && slices.EqualFunc(reservation.Admitted, command.AnsweredShards, isOfShard) {
 		return &statev1.DecisionResult{Outcome: outcome, AdmittedAsAnswered: true}
 	}
@@ -75,13 +79,18 @@ func findShardPatients(sorted []*statev1.ShardPatients, shard uint32) (position 
 // commit charges the admitted patients, less the uncharged ones, at a cost no
 // higher than the reserved one. It cannot name a patient outside the holds.
 func (group *Group) commit(command *statev1.Commit) *statev1.DecisionResult {
+	group.applyReport(command.Subject, command.Report)
 	transaction := group.transactions.Get(makeSubjectKey(command.Subject))
 	if transaction == nil {
 		return group.repeatCommit(command)
 	}
 	outcome, reservation := transaction.Outcome, transaction.Reservation
 	if outcome.State != stateReserved {
-		return reject(apierror.Stale, "%s has no reservation to commit", describeSubject(outcome))
+		rejection := reject(apierror.Stale, "%s has no reservation to commit", describeSubject(outcome))
+		if len(reservation.Presumed) > 0 {
+			rejection.Outcome, rejection.Reservation = outcome, reservation
+		}
+		return rejection
 	}
 	if (outcome.GetAttempt() != nil) != (command.Round != nil) {
 		return reject(apierror.InvalidArgument, "round must be set for an attempt, and only for an attempt")
@@ -208,6 +217,10 @@ func (group *Group) expireTransactions() {
 }
 
 func (group *Group) endWithoutCharge(transaction *statev1.TransactionRecord, state pomonav1.OutcomeState, reason string) {
+	if len(transaction.Reservation.Presumed) > 0 {
+		// The caller may have seen the presumed set, so the access log must have it.
+		admitPresumed(transaction)
+	}
 	transaction.Outcome.State, transaction.Outcome.Reason = state, reason
 	group.decide(transaction, nil, nil)
 }
@@ -229,7 +242,11 @@ func (group *Group) decide(transaction *statev1.TransactionRecord, unchargedBySh
 	record := &pomonav1.AuditRecord{Outcome: outcome, RequestDigest: transaction.RequestDigest, CommitDigest: commitDigest}
 	group.appendHistory(group.saltDigests(record))
 	group.transactions.Delete(makeSubjectKey(outcome))
-	delete(group.undecided, reservation.Sequence)
+	group.markDecided(reservation.Sequence)
+}
+
+func (group *Group) markDecided(sequence uint64) {
+	delete(group.undecided, sequence)
 	for group.floorSequence < group.nextSequence && !group.isUndecided(group.floorSequence) {
 		group.floorSequence++
 	}

@@ -15,7 +15,9 @@
 //  5. The decision joins the permanent history, and one queue per shard. It
 //     leaves a queue when the shard has confirmed that it settled the hold.
 //
-// A commit is therefore complete once this group has it: a shard that is down
+// A small direct transaction shortens steps 1 to 3 to one; see presumption.go.
+//
+// A commit is complete once this group has it: a shard that is down
 // keeps the allowance held, and can neither block nor split the charge.
 //
 // A round's commit also stores the masked sum, so that any aggregator can
@@ -48,8 +50,9 @@ type Group struct {
 	nowMs uint64
 
 	// transactions holds the undecided transactions by subject key, and
-	// undecided holds their sequence numbers. floorSequence is the lowest of
-	// those, or nextSequence if there is none.
+	// undecided holds their sequence numbers and the unopened ones of grants.
+	// floorSequence is the lowest of those, or nextSequence if there is none.
+	grants        *statestore.Table[uint64, *statev1.SequenceGrant]
 	transactions  *statestore.Table[string, *statev1.TransactionRecord]
 	undecided     map[uint64]struct{}
 	floorSequence uint64
@@ -84,7 +87,8 @@ func isStorable(command *statev1.DecisionCommand) bool {
 	case *statev1.DecisionCommand_OpenTransaction:
 		id := operation.OpenTransaction.Id
 		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id) &&
-			utf8.ValidString(operation.OpenTransaction.Actor)
+			utf8.ValidString(operation.OpenTransaction.Actor) &&
+			!slices.ContainsFunc(operation.OpenTransaction.Presumption.GetPatients(), protocodec.HasUnknownFields)
 	case *statev1.DecisionCommand_Admit:
 		return hasValidStrings(operation.Admit.Subject) && !slices.ContainsFunc(operation.Admit.Admitted, protocodec.HasUnknownFields)
 	case *statev1.DecisionCommand_Commit:
@@ -112,6 +116,10 @@ func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionR
 		return group.openAttempt(operation.OpenAttempt)
 	case *statev1.DecisionCommand_Admit:
 		return group.admit(operation.Admit)
+	case *statev1.DecisionCommand_GrantSequences:
+		return group.grantSequences(operation.GrantSequences)
+	case *statev1.DecisionCommand_ReportPresumptions:
+		return group.reportPresumptions(operation.ReportPresumptions)
 	case *statev1.DecisionCommand_SetSaltKey:
 		return group.setSaltKey(operation.SetSaltKey)
 	case *statev1.DecisionCommand_Commit:
@@ -187,6 +195,7 @@ func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.Decisio
 	group.nowMs = max(group.nowMs, command.NowMs)
 	group.expireLeases()
 	group.expireTransactions()
+	group.expireGrants()
 	group.expireStagedBlobs()
 	return &statev1.DecisionResult{}
 }

@@ -17,6 +17,24 @@ const (
 )
 
 func (group *Group) openTransaction(command *statev1.OpenTransaction) *statev1.DecisionResult {
+	group.applyReport(MakeTransactionSubject(command.Id), command.Report)
+	if command.Presumption != nil {
+		if rejection := validatePresumption(command); rejection != nil {
+			return rejection
+		}
+		// Otherwise the command is repeated, or its grant has expired and it gets a new sequence number.
+		if group.claimSequence(command.Presumption.Sequence) {
+			return group.openPresumed(command)
+		}
+	}
+	if result := group.checkOpening(command); result != nil {
+		return result
+	}
+	return describeTransaction(group.addDirectTransaction(command, group.newReservation(command.Shards)))
+}
+
+// checkOpening returns the result of a command that opens no transaction, or nil.
+func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.DecisionResult {
 	named := MakeTransactionSubject(command.Id)
 	if command.Id.GetKey() == "" {
 		return reject(apierror.InvalidArgument, "key is empty")
@@ -30,19 +48,22 @@ func (group *Group) openTransaction(command *statev1.OpenTransaction) *statev1.D
 	if command.TimeoutMs == 0 || command.TimeoutMs > MaxTransactionTimeoutMs {
 		return reject(apierror.InvalidArgument, "timeout is %d ms, expected 1 to %d", command.TimeoutMs, MaxTransactionTimeoutMs)
 	}
-	if rejection := validateShards(command.Shards); rejection != nil {
-		return rejection
-	}
 	if group.transactions.Len() >= MaxUndecidedCount {
 		return reject(apierror.Overloaded, "decision group %d has %d undecided transactions", group.id, group.transactions.Len())
 	}
+	return validateShards(command.Shards)
+}
+
+func (group *Group) addDirectTransaction(
+	command *statev1.OpenTransaction, reservation *statev1.Reservation,
+) *statev1.TransactionRecord {
 	transaction := group.addTransaction(&pomonav1.Outcome{
 		Subject:        &pomonav1.Outcome_Transaction{Transaction: command.Id},
 		OpenTimeUnixMs: command.WallTimeUnixMs,
 		CostUnits:      command.CostUnits,
-	}, command.RequestDigest, command.Shards, command.TimeoutMs)
+	}, command.RequestDigest, reservation, command.TimeoutMs)
 	transaction.Actor = command.Actor
-	return describeTransaction(transaction)
+	return transaction
 }
 
 // openAttempt starts the next attempt of a study's current round, and aborts
@@ -86,7 +107,7 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 			Subject:        &pomonav1.Outcome_Attempt{Attempt: getLatestAttemptID(study)},
 			OpenTimeUnixMs: command.WallTimeUnixMs,
 			CostUnits:      costUnits,
-		}, nil, command.Shards, command.TimeoutMs)
+		}, nil, group.newReservation(command.Shards), command.TimeoutMs)
 	}
 	result := describeTransaction(transaction)
 	result.OpenedAttempt = &pomonav1.OpenAttemptResponse{
@@ -133,24 +154,29 @@ func validateShards(shards []uint32) *statev1.DecisionResult {
 	return nil
 }
 
-// addTransaction opens a transaction on those of shards whose queue has room.
+// newReservation has a new sequence number, and those of shards whose queue is not full.
 // Leaving a shard out bounds its queue however long it is down.
-func (group *Group) addTransaction(outcome *pomonav1.Outcome, requestDigest []byte, shards []uint32, timeoutMs uint64) *statev1.TransactionRecord {
-	outcome.State = stateOpen
+func (group *Group) newReservation(shards []uint32) *statev1.Reservation {
+	reservation := &statev1.Reservation{Sequence: group.allocateSequence()}
+	for _, shard := range shards {
+		if !group.queues[shard].isFull() {
+			reservation.Shards = append(reservation.Shards, shard)
+		}
+	}
+	return reservation
+}
+
+func (group *Group) addTransaction(
+	outcome *pomonav1.Outcome, requestDigest []byte, reservation *statev1.Reservation, timeoutMs uint64,
+) *statev1.TransactionRecord {
+	outcome.State, reservation.CostUnits = stateOpen, outcome.CostUnits
 	transaction := &statev1.TransactionRecord{
 		Outcome:       outcome,
-		Reservation:   &statev1.Reservation{Sequence: group.nextSequence, CostUnits: outcome.CostUnits},
+		Reservation:   reservation,
 		RequestDigest: requestDigest,
 		OpenMs:        group.nowMs,
 		DeadlineMs:    group.nowMs + timeoutMs,
 	}
-	for _, shard := range shards {
-		if !group.queues[shard].isFull() {
-			transaction.Reservation.Shards = append(transaction.Reservation.Shards, shard)
-		}
-	}
-	group.undecided[group.nextSequence] = struct{}{}
-	group.nextSequence++
 	group.transactions.Set(makeSubjectKey(outcome), transaction)
 	return transaction
 }

@@ -1,7 +1,10 @@
 package decision
 
 import (
+	"slices"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -20,6 +23,8 @@ type shardQueue struct {
 	cursor              uint64
 	decisions           []*statev1.ShardDecision
 	decisionsBySequence map[uint64]*statev1.ShardDecision
+	// expiredGrants has the decisions with an aborted_bitmap, in order. They are not in decisionsBySequence.
+	expiredGrants []*statev1.ShardDecision
 	// The store has the positions from storedCursor up to, and not including, storedEnd.
 	storedCursor, storedEnd uint64
 }
@@ -34,14 +39,28 @@ func (queue *shardQueue) addDecision(decision *statev1.ShardDecision) {
 	if queue.decisionsBySequence == nil {
 		queue.decisionsBySequence = map[uint64]*statev1.ShardDecision{}
 	}
-	queue.decisionsBySequence[decision.Sequence] = decision
+	if len(decision.AbortedBitmap) > 0 {
+		queue.expiredGrants = append(queue.expiredGrants, decision)
+	} else {
+		queue.decisionsBySequence[decision.Sequence] = decision
+	}
 	queue.decisions = append(queue.decisions, decision)
+}
+
+func (queue *shardQueue) hasExpiredGrant(sequence uint64) bool {
+	return slices.ContainsFunc(queue.expiredGrants, func(decision *statev1.ShardDecision) bool {
+		return sequenceset.Contains(decision.Sequence, decision.AbortedBitmap, sequence)
+	})
 }
 
 // advanceCursor discards the decisions before cursor, which must not be past the end.
 func (queue *shardQueue) advanceCursor(cursor uint64) {
 	for ; queue.cursor < cursor; queue.cursor++ {
-		delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
+		if len(queue.decisions[0].AbortedBitmap) > 0 {
+			queue.expiredGrants = queue.expiredGrants[1:]
+		} else {
+			delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
+		}
 		queue.decisions[0] = nil
 		queue.decisions = queue.decisions[1:]
 	}
@@ -106,7 +125,7 @@ func (group *Group) GetSettlement(shard uint32, cursor uint64) *statev1.Settle {
 	for position, sizeBytes := firstPosition, 0; position < min(queue.getEnd(), firstPosition+maxSettlementLength) && sizeBytes < maxSettlementBytes; position++ {
 		decision := queue.decisions[position-queue.cursor]
 		settle.Decisions = append(settle.Decisions, decision)
-		sizeBytes += len(decision.UnchargedPatientSet) + 8*len(decision.CostUnits)
+		sizeBytes += len(decision.UnchargedPatientSet) + len(decision.AbortedBitmap) + 8*len(decision.CostUnits)
 	}
 	return settle
 }
@@ -125,6 +144,8 @@ func (group *Group) resolveHolds(query *statev1.ResolveHolds) *statev1.DecisionR
 			if !patient.OpenPackedSet(decision.UnchargedPatientSet).Contains(query.PatientIndex) {
 				resolution.ChargedUnits = getUnits(decision.CostUnits, int(query.PolicyId))
 			}
+		} else if queue.hasExpiredGrant(sequence) {
+			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
 		}
 		result.Resolutions = append(result.Resolutions, resolution)
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -16,6 +17,7 @@ import (
 //
 //	"#"                     DecisionGroupRecord
 //	"t" subject key         TransactionRecord
+//	"g" first sequence:8    SequenceGrant (cluster version 2)
 //	"q" shard:1 position:7  QueuedDecisionRecord
 //	"s" study name          StudyRecord
 //	"l" incarnation:8       LeaseRecord
@@ -38,6 +40,7 @@ const (
 var (
 	transactionCodec = statestore.NewMessageCodec('t', statestore.AppendStringKey,
 		func(row *statev1.TransactionRecord) string { return makeSubjectKey(row.Outcome) })
+	grantCodec = statestore.NewMessageCodec('g', statestore.AppendIntegerKey, (*statev1.SequenceGrant).GetFirstSequence)
 	studyCodec = statestore.NewMessageCodec('s', statestore.AppendStringKey,
 		func(row *statev1.StudyRecord) string { return row.Definition.GetName() })
 	leaseCodec = statestore.NewMessageCodec('l', statestore.AppendIntegerKey,
@@ -66,12 +69,13 @@ func (group *Group) load() error {
 	if header.FormatVersion != formatVersion {
 		return fmt.Errorf("format version is %d, and this release reads %d", header.FormatVersion, formatVersion)
 	}
-	var tableErrors [5]error
+	var tableErrors [6]error
 	group.transactions, tableErrors[0] = statestore.OpenTable(group.store, transactionCodec)
 	tableErrors[1] = group.loadQueues(header.Cursors)
 	group.studies, tableErrors[2] = statestore.OpenTable(group.store, studyCodec)
 	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
 	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
+	group.grants, tableErrors[5] = statestore.OpenTable(group.store, grantCodec)
 	if err := errors.Join(tableErrors[:]...); err != nil {
 		return err
 	}
@@ -80,8 +84,14 @@ func (group *Group) load() error {
 	group.historyLength, group.historyHeadSHA256 = header.HistoryLength, header.HistoryHeadSha256
 	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
 	for transaction := range group.transactions.IterateUnordered() {
-		sequence := transaction.Reservation.GetSequence()
-		group.undecided[sequence] = struct{}{}
+		group.undecided[transaction.Reservation.GetSequence()] = struct{}{}
+	}
+	for grant := range group.grants.IterateUnordered() {
+		for sequence := range sequenceset.Iterate(grant.FirstSequence, grant.UnopenedBitmap) {
+			group.undecided[sequence] = struct{}{}
+		}
+	}
+	for sequence := range group.undecided {
 		group.floorSequence = min(group.floorSequence, sequence)
 	}
 	return nil
@@ -140,6 +150,7 @@ func (group *Group) Flush() {
 	}
 	group.store.Set([]byte(headerKey), statestore.Marshal(header))
 	group.transactions.Flush()
+	group.grants.Flush()
 	group.studies.Flush()
 	group.leases.Flush()
 	group.stagedBlobs.Flush()

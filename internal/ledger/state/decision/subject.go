@@ -42,6 +42,14 @@ func MakeTransactionSubject(transaction *pomonav1.TransactionID) *statev1.Subjec
 	return &statev1.Subject{Kind: &statev1.Subject_Transaction{Transaction: transaction}}
 }
 
+// MakeSubject returns the subject of outcome.
+func MakeSubject(outcome *pomonav1.Outcome) *statev1.Subject {
+	if attempt := outcome.GetAttempt(); attempt != nil {
+		return MakeAttemptSubject(attempt)
+	}
+	return MakeTransactionSubject(outcome.GetTransaction())
+}
+
 // makeSubjectKey returns a key that is unique to named. A study's attempts sort
 // by round and attempt.
 //

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// stateGranted is the state of a sequence number that no opening has named.
+	stateGranted   = pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED
 	stateOpen      = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
 	stateReserved  = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED
 	stateCommitted = pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED
@@ -56,10 +58,12 @@ func (enrolled *patientAccount) getUnheldUnits() uint64 {
 type groupAccount struct {
 	nowMs uint64
 	// transactions is indexed by sequence number.
-	transactions, undecided []*transaction
-	leaseDeadlinesMs        map[uint64]uint64
-	unconfirmedCount        uint64
-	study                   studyAccount
+	transactions, undecided, granted []*transaction
+	// triesByDigest has the sequence numbers under which each direct transaction has reserved.
+	triesByDigest    map[string][]*transaction
+	leaseDeadlinesMs map[uint64]uint64
+	unconfirmedCount uint64
+	study            studyAccount
 }
 
 type transaction struct {
@@ -76,6 +80,11 @@ type transaction struct {
 	chargedUnits map[*patientAccount]uint64
 	commitDigest []byte
 	maskedSum    []byte
+	digest       string
+	// presumed is nil unless a presumption stands.
+	presumed    []*statev1.ShardPatients
+	hasAnswer   bool
+	firstAnswer []patient.Index
 }
 
 type hold struct {
@@ -84,7 +93,7 @@ type hold struct {
 }
 
 func (opened *transaction) isDecided() bool {
-	return opened.state != stateOpen && opened.state != stateReserved
+	return opened.state != stateGranted && opened.state != stateOpen && opened.state != stateReserved
 }
 
 func (opened *transaction) String() string {
@@ -102,6 +111,7 @@ type studyAccount struct {
 func newAccount(run *simulation.Simulation) *account {
 	account := &account{run: run, blobsByID: map[uint64][]byte{}}
 	for group := range account.groups {
+		account.groups[group].triesByDigest = map[string][]*transaction{}
 		account.groups[group].leaseDeadlinesMs = map[uint64]uint64{}
 		account.groups[group].study.commitsByRound = map[uint64]*transaction{}
 	}

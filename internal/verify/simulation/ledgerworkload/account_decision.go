@@ -23,6 +23,9 @@ func queryMachine(machine statestore.StateMachine, operation proto.Message) *sta
 func (account *account) checkDecisionCommand(groupIndex uint32, encodedCommand, encodedResult []byte, machine statestore.StateMachine) error {
 	command, result := mustUnmarshal(encodedCommand, &statev1.DecisionCommand{}), mustUnmarshal(encodedResult, &statev1.DecisionResult{})
 	group := &account.groups[groupIndex]
+	if err := account.applyReports(group, command); err != nil {
+		return err
+	}
 	if result.AdmittedAsAnswered {
 		// The stored sets take the place of those that the result omits.
 		result.Reservation = queryMachine(machine, command.GetAdmit().Subject).Reservation
@@ -47,6 +50,8 @@ func (account *account) countRejection(command *statev1.DecisionCommand, result 
 	switch reason := result.Error.Reason; {
 	case reason == apierror.InvalidArgument, reason == apierror.NotFound:
 		return fmt.Errorf("{%v} was rejected: %v", command, result.Error)
+	case command.GetAdmit() != nil && reason == apierror.Unavailable:
+		account.run.IncrementCounter("rejected/admit_omits_presumed_shard")
 	case reason == apierror.Unavailable:
 		account.run.IncrementCounter("rejected/blob_expired")
 	case reason == apierror.NotLeaseHolder:
@@ -66,11 +71,13 @@ func (account *account) applyDecisionCommand(groupIndex uint32, command *statev1
 	switch operation := command.Operation.(type) {
 	case *statev1.DecisionCommand_AdvanceClock:
 		group.nowMs = max(group.nowMs, operation.AdvanceClock.NowMs)
+		account.expireGrants(group)
+	case *statev1.DecisionCommand_GrantSequences:
+		return account.applyGrant(groupIndex, operation.GrantSequences.SequenceCount, result.Grant)
 	case *statev1.DecisionCommand_RenewLease:
 		group.leaseDeadlinesMs[operation.RenewLease.Request.Incarnation] = group.nowMs + decision.LeaseDurationMs
 	case *statev1.DecisionCommand_OpenTransaction:
-		open := operation.OpenTransaction
-		return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, deadlineMs: group.nowMs + open.TimeoutMs}, result)
+		return account.applyOpenTransaction(groupIndex, operation.OpenTransaction, result)
 	case *statev1.DecisionCommand_OpenAttempt:
 		open := operation.OpenAttempt
 		return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, deadlineMs: group.nowMs + open.TimeoutMs, incarnation: open.Request.Incarnation}, result)
@@ -107,7 +114,7 @@ func (group *groupAccount) findTransaction(subject *statev1.Subject) *transactio
 
 func (account *account) applyOpen(opened *transaction, result *statev1.DecisionResult) error {
 	group := &account.groups[opened.group]
-	opened.subject, opened.state = makeSubject(result.Outcome), stateOpen
+	opened.subject, opened.state = decision.MakeSubject(result.Outcome), stateOpen
 	if existing := group.findTransaction(opened.subject); existing != nil {
 		account.run.IncrementCounter(fmt.Sprint("open/repeated_decided_", existing.isDecided()))
 		if result.Outcome.State != existing.state {
@@ -147,7 +154,7 @@ func (account *account) applyAdmit(opened *transaction, command *statev1.Admit, 
 	if isReported != opened.isAdmitted {
 		return fmt.Errorf("%v reports the admitted shards %v, expected %v", opened, isReported, opened.isAdmitted)
 	}
-	return nil
+	return opened.checkAnswer(opened.listAdmitted())
 }
 
 func (account *account) applyCommit(opened *transaction, command *statev1.Commit) error {

@@ -6,6 +6,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -71,7 +72,19 @@ func (account *account) applyEnroll(shardID uint32, command *statev1.Enroll) {
 
 func (account *account) applyReserve(shard uint32, command *statev1.Reserve, result *statev1.ShardResult) error {
 	opened := account.groups[command.Id.DecisionGroup].transactions[command.Id.Sequence]
+	group := &account.groups[command.Id.DecisionGroup]
+	if opened.digest == "" && len(command.TransactionDigest) > 0 {
+		opened.digest = string(command.TransactionDigest)
+		group.triesByDigest[opened.digest] = append(group.triesByDigest[opened.digest], opened)
+	}
+	if opened.subject == nil {
+		opened.reservedUnits = command.CostUnits
+	}
+	otherTry := group.findOtherTry(shard, opened)
 	switch {
+	case result.Error.GetReason() == apierror.Conflict && otherTry != nil && command.Speculative:
+		account.run.IncrementCounter("reserve/other_try_refused")
+		return nil
 	case result.Error.GetReason() == apierror.Stale && opened.isDecided():
 		account.run.IncrementCounter("reserve/late_refused")
 		return nil
@@ -81,7 +94,13 @@ func (account *account) applyReserve(shard uint32, command *statev1.Reserve, res
 		return fmt.Errorf("a late reserve for %v was accepted, and no decision will end its hold", opened)
 	case opened.holds[shard] != nil:
 		account.run.IncrementCounter("reserve/repeated")
+	case otherTry != nil && opened.subject == nil:
+		return fmt.Errorf("a reserve without an opening was accepted beside the hold of %v", otherTry)
 	default:
+		if otherTry != nil {
+			account.run.IncrementCounter("reserve/other_try_superseded")
+			account.endHold(shard, otherTry)
+		}
 		opened.holds[shard] = account.addHold(shard, opened, decodeIndexes(command.PatientSet))
 	}
 	return opened.holds[shard].comparePatients(result.AdmittedPatientSet)
@@ -111,6 +130,9 @@ func (account *account) addHold(shard uint32, opened *transaction, named []patie
 }
 
 func (held *hold) comparePatients(encodedSet []byte) error {
+	if held == nil {
+		return fmt.Errorf("the patients %#x are admitted without a hold", decodeIndexes(encodedSet))
+	}
 	var expected []patient.Index
 	for _, enrolled := range held.patients {
 		expected = append(expected, enrolled.index)
@@ -123,8 +145,15 @@ func (held *hold) comparePatients(encodedSet []byte) error {
 
 // applySettle takes only the sequence numbers from command, and the charges from the account.
 func (account *account) applySettle(shard uint32, command *statev1.Settle) error {
+	var sequences []uint64
 	for _, delivered := range command.Decisions {
-		decided := account.groups[command.DecisionGroup].transactions[delivered.Sequence]
+		if len(delivered.AbortedBitmap) == 0 {
+			sequences = append(sequences, delivered.Sequence)
+		}
+		sequences = slices.AppendSeq(sequences, sequenceset.Iterate(delivered.Sequence, delivered.AbortedBitmap))
+	}
+	for _, sequence := range sequences {
+		decided := account.groups[command.DecisionGroup].transactions[sequence]
 		if !decided.isDecided() {
 			return fmt.Errorf("%v is settled before its decision", decided)
 		}
@@ -139,12 +168,16 @@ func (account *account) applySettle(shard uint32, command *statev1.Settle) error
 		if decided.state == stateCommitted && !decided.isAdmitted[shard] {
 			account.run.IncrementCounter("settle/shard_left_out")
 		}
-		for _, enrolled := range decided.holds[shard].patients {
-			enrolled.heldUnits -= decided.reservedUnits[enrolled.policyID]
-			enrolled.settledUnits += decided.chargedUnits[enrolled]
-		}
-		decided.holds[shard] = nil
-		account.shards[shard].holdCount--
+		account.endHold(shard, decided)
 	}
 	return nil
+}
+
+func (account *account) endHold(shard uint32, ended *transaction) {
+	for _, enrolled := range ended.holds[shard].patients {
+		enrolled.heldUnits -= ended.reservedUnits[enrolled.policyID]
+		enrolled.settledUnits += ended.chargedUnits[enrolled]
+	}
+	ended.holds[shard] = nil
+	account.shards[shard].holdCount--
 }

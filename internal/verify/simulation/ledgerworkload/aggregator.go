@@ -6,6 +6,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
 
 const (
@@ -124,7 +126,7 @@ func (aggregator *aggregator) runAttempt(group uint32) {
 		CostUnits: aggregator.drawCosts(), Shards: allShards, TimeoutMs: attemptTimeoutMs,
 	}
 	aggregator.proposeDecision(group, open, func(opened *statev1.DecisionResult) {
-		aggregator.reserveCohort(group, opened, aggregator.drawCohort(), func(reserved *statev1.DecisionResult) {
+		aggregator.reserveCohort(group, opened, aggregator.drawCohort(), func(reserved *coordinator.Reservation) {
 			attempt := reserved.Outcome.GetAttempt()
 			if aggregator.drawClientFault("early_release", 1) {
 				aggregator.releaseModel(group, attempt)
@@ -133,7 +135,7 @@ func (aggregator *aggregator) runAttempt(group uint32) {
 			run.Schedule(trainingTime, func() {
 				aggregator.runWhenAwake(func() {
 					if aggregator.drawClientFault("attempt_aborted", 1) {
-						aggregator.proposeDecision(group, &statev1.Abort{Subject: makeSubject(reserved.Outcome)}, ignoreResult)
+						aggregator.proposeDecision(group, &statev1.Abort{Subject: decision.MakeSubject(reserved.Outcome)}, ignoreResult)
 						return
 					}
 					aggregator.commitReservation(group, reserved, func() {

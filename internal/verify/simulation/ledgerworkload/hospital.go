@@ -1,13 +1,20 @@
 package ledgerworkload
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
@@ -56,32 +63,62 @@ func (workload *workload) enrollPatients(shard uint32) {
 // startTransaction may run the same transaction through a second coordinator, at once or much later.
 func (workload *workload) startTransaction(group uint32) {
 	run := workload.run
-	cohort, isHealed := workload.drawCohort(), !run.HasFaults()
+	patients, costUnits := workload.drawCohort(), workload.drawCosts()
+	if run.DrawChance(0.5) {
+		// Only a transaction that denies nobody is answered from its presumption.
+		costUnits = []uint64{1, 1}
+		for _, index := range patients.ToArray() {
+			enrolled := workload.account.shards[patient.GetShard(index)].patients[patient.GetSlot(index)]
+			if enrolled.isWithdrawn || enrolled.getUnheldUnits() == 0 {
+				patients.Remove(index)
+			}
+		}
+	}
+	cohort, isHealed := makeCohort(patients), !run.HasFaults()
 	open := &statev1.OpenTransaction{
-		Id: &pomonav1.TransactionID{Key: fmt.Sprint(workload.makeID())}, CostUnits: workload.drawCosts(), Shards: allShards,
+		Id: &pomonav1.TransactionID{Key: fmt.Sprint(workload.makeID())}, CostUnits: costUnits,
+		Shards:    slices.Sorted(maps.Keys(cohort.PatientsByShard)),
 		TimeoutMs: []uint64{300, 2000, 2000, 5000}[run.Random.IntN(4)],
 	}
 	if run.DrawChance(0.01) {
 		open.TimeoutMs = decision.MaxTransactionTimeoutMs
 	}
 	coordinateTransaction := func() {
-		workload.proposeDecision(group, open, func(opened *statev1.DecisionResult) {
-			workload.reserveCohort(group, opened, cohort, func(reserved *statev1.DecisionResult) {
-				// Some transactions are aborted, some committed, and for some the two race.
-				choice := run.Random.IntN(10)
-				if choice < 3 {
-					workload.runStep(func() {
-						workload.proposeDecision(group, &statev1.Abort{Subject: makeSubject(reserved.Outcome)}, ignoreResult)
-					})
-				}
-				if choice > 0 {
-					workload.commitReservation(group, reserved, func() { workload.hasCommitted[group] = workload.hasCommitted[group] || isHealed })
-				}
-			})
+		workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
+			id := sharding.MakeDecisionGroupID(group)
+			reserved, err := protocol.ReserveTransaction(ctx, id, proto.CloneOf(open), cohort)
+			if !workload.checkReservation(group, reserved, err) {
+				return
+			}
+			// Some transactions are aborted, some committed, and for some the two race.
+			choice := run.Random.IntN(10)
+			if choice < 3 {
+				workload.runStep(func() {
+					workload.proposeDecision(group, &statev1.Abort{Subject: decision.MakeSubject(reserved.Outcome)}, ignoreResult)
+				})
+			}
+			if choice > 0 {
+				workload.commitReservation(group, reserved, func() {
+					workload.hasCommitted[group] = workload.hasCommitted[group] || isHealed
+				})
+			}
+			if run.DrawChance(0.1) {
+				workload.readReservedTransaction(group, open.Id)
+			}
 		})
 	}
 	coordinateTransaction()
 	if workload.drawClientFault("second_coordinator", 4) {
 		run.Schedule(workload.drawStall()/time.Duration(1+run.Random.IntN(2)*100), coordinateTransaction)
 	}
+}
+
+// readReservedTransaction reads a transaction whose caller has seen its admitted set.
+func (workload *workload) readReservedTransaction(group uint32, id *pomonav1.TransactionID) {
+	workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
+		outcome, err := protocol.GetTransaction(ctx, sharding.MakeDecisionGroupID(group), id)
+		if outcome.GetState() == stateOpen || err != nil && !apierror.IsRetryable(err) {
+			workload.run.Fail(fmt.Errorf("reserved transaction {%v} reads {%v}, with error %q", id, outcome, fmt.Sprint(err)))
+		}
+	})
 }

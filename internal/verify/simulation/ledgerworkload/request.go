@@ -99,10 +99,6 @@ func (workload *workload) proposeToShard(shard uint32, operation proto.Message, 
 	workload.sendRequest(workload.run.Propose, shard, statestoretest.MarshalOperation(&statev1.ShardCommand{}, operation), decodeResult(done))
 }
 
-func (workload *workload) queryShard(shard uint32, operation proto.Message, done func(*statev1.ShardResult)) {
-	workload.sendRequest(workload.run.Query, shard, statestoretest.MarshalOperation(&statev1.ShardQuery{}, operation), decodeResult(done))
-}
-
 func (workload *workload) proposeDecision(group uint32, operation proto.Message, done func(*statev1.DecisionResult)) {
 	workload.sendRequest(workload.run.Propose, shardCount+group, statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation), decodeResult(done))
 }

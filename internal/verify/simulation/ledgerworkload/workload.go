@@ -3,6 +3,7 @@
 //
 // Hospitals enroll, withdraw, read and run direct transactions (hospital.go), aggregators
 // run rounds (aggregator.go), and leaders advance clocks and deliver decisions (duties.go).
+// Reservations, commits and budget reads run the product's coordinator.Protocol (process.go).
 // All of them crash, stall and repeat requests while the faults last (request.go).
 //
 // An account follows the committed commands of every group (account.go, account_shard.go
@@ -33,7 +34,7 @@ const (
 
 // MakeConfig returns the run of a seed.
 func MakeConfig(seed uint64) simulation.Config {
-	config := simulation.Config{Seed: seed, Workload: &workload{}, FaultDuration: 15 * time.Second}
+	config := simulation.Config{Seed: seed, Workload: &workload{tasks: map[*task]struct{}{}}, FaultDuration: 15 * time.Second}
 	if seed%16 == 0 {
 		// A staged blob expires only after 30 s.
 		config.FaultDuration = time.Minute
@@ -53,6 +54,9 @@ type workload struct {
 	// clientFaultProbability applies to each request and to each step between requests.
 	clientFaultProbability float64
 	lastID                 uint64
+	// processes are the coordinators, and tasks their blocked calls.
+	processes [decisionGroupCount]*process
+	tasks     map[*task]struct{}
 
 	// healTime is zero until the faults stop. The arrays mark the decision groups whose
 	// transactions and rounds have succeeded since then.
@@ -96,6 +100,11 @@ func (workload *workload) IsFinished() bool {
 		}
 	}
 	workload.hasFinished = workload.isDraining() && workload.pendingRequestCount == 0 && workload.account.isSettled()
+	if workload.hasFinished {
+		for blocked := range workload.tasks {
+			blocked.stop()
+		}
+	}
 	return workload.hasFinished
 }
 

@@ -1,0 +1,142 @@
+package ledgerworkload
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// callTimeout stands for the deadline of a call's context.
+const callTimeout = 25 * time.Second
+
+// errTaskStopped unwinds the stack of a task that will never be resumed.
+var errTaskStopped = errors.New("the task is stopped")
+
+// process is the [coordinator.Environment] of one incarnation of a ledger node. It runs each blocking call of
+// the product's protocol as a task: a coroutine that simulation events resume. Only one coroutine or event runs
+// at a time, so the seed determines the run.
+type process struct {
+	*workload
+	protocol   *coordinator.Protocol
+	hasCrashed bool
+}
+
+type task struct {
+	resume func() (struct{}, bool)
+	stop   func()
+	yield  func(struct{}) bool
+}
+
+type taskKey struct{}
+
+func (workload *workload) newProcess() *process {
+	created := &process{workload: workload}
+	layout := sharding.Layout{ShardCount: shardCount, DecisionGroupCount: decisionGroupCount}
+	created.protocol = coordinator.NewProtocol(created, layout)
+	created.protocol.MaxAdmitBytes = workload.run.Random.IntN(100)
+	return created
+}
+
+// drawProcess usually returns the same process for a group, as a client that follows the leader does. A crash
+// loses the process's tasks, grants and reports.
+func (workload *workload) drawProcess(group uint32) *process {
+	index := int(group)
+	if workload.run.DrawChance(0.25) {
+		index = workload.run.Random.IntN(len(workload.processes))
+	}
+	if current := workload.processes[index]; current == nil {
+		workload.processes[index] = workload.newProcess()
+	} else if workload.drawClientFault("coordinator_crash", 0.25) {
+		current.hasCrashed, workload.processes[index] = true, workload.newProcess()
+	}
+	return workload.processes[index]
+}
+
+// startTask runs steps on a process until it first blocks.
+func (workload *workload) startTask(group uint32, steps func(context.Context, *coordinator.Protocol)) {
+	drawn := workload.drawProcess(group)
+	drawn.runTask(func(ctx context.Context) { steps(ctx, drawn.protocol) })
+}
+
+func (process *process) runTask(steps func(context.Context)) {
+	running := &task{}
+	running.resume, running.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			delete(process.tasks, running)
+			if recovered := recover(); recovered != nil && recovered != any(errTaskStopped) {
+				panic(recovered)
+			}
+		}()
+		running.yield = yield
+		steps(context.WithValue(context.Background(), taskKey{}, running))
+	})
+	process.tasks[running] = struct{}{}
+	process.resumeTask(running)
+}
+
+func (process *process) resumeTask(waiting *task) {
+	if process.hasCrashed || process.hasFinished {
+		waiting.stop()
+	} else {
+		waiting.resume()
+	}
+}
+
+// GetTime implements [coordinator.Environment].
+func (process *process) GetTime() time.Time { return time.Unix(0, 0).Add(process.run.GetTime()) }
+
+// ScheduleTask implements [coordinator.Environment].
+func (process *process) ScheduleTask(delay time.Duration, steps func(context.Context)) {
+	process.run.Schedule(delay, func() { process.runTask(steps) })
+}
+
+// RunCalls implements [coordinator.Environment]. Each call may be lost, delayed past its timeout, or repeated.
+func (process *process) RunCalls(ctx context.Context, calls []router.Call) {
+	waiting, pendingCount := ctx.Value(taskKey{}).(*task), len(calls)
+	for index := range calls {
+		process.startCall(&calls[index], func() {
+			if pendingCount--; pendingCount == 0 {
+				process.resumeTask(waiting)
+			}
+		})
+	}
+	if len(calls) > 0 && !waiting.yield(struct{}{}) {
+		panic(errTaskStopped)
+	}
+}
+
+// startCall calls done once, in a later event.
+func (process *process) startCall(call *router.Call, done func()) {
+	isDone := false
+	finish := func(result []byte, err error) {
+		if isDone {
+			return
+		}
+		if isDone = true; err != nil {
+			call.Err = apierror.New(apierror.Unavailable, "%v", err)
+		} else {
+			call.Err = apierror.FromDetail(mustUnmarshal(result, call.Result).GetError())
+		}
+		done()
+	}
+	send, groupID, timeout := process.run.Propose, call.GroupID.GetIndex(), callTimeout
+	if call.IsQuery {
+		send = process.run.Query
+	}
+	if call.GroupID == sharding.MakeDecisionGroupID(groupID) {
+		groupID += shardCount
+	}
+	if call.Timeout != 0 {
+		timeout = call.Timeout
+	}
+	process.run.Schedule(timeout, func() { finish(nil, context.DeadlineExceeded) })
+	request := statestore.Marshal(call.Request)
+	process.runStep(func() { process.sendRequest(send, groupID, request, finish) })
+}

@@ -25,17 +25,7 @@ func (set PackedSet) IterateBitmaps() iter.Seq2[Index, *Bitmap] {
 
 // GetBitmap returns the members in the block of index as a read-only bitmap, however they are stored.
 func (set PackedSet) GetBitmap(index Index) *Bitmap {
-	block := set.SelectBlock(index)
-	for _, bitmap := range block.IterateBitmaps() {
-		return bitmap
-	}
-	bitmap := new(Bitmap)
-	for batch := range block.IterateBatches(new(make([]Index, 0, block.CountMembers()))) {
-		for _, member := range batch {
-			bitmap[member%BlockSlotCount/8] |= 1 << (member % 8)
-		}
-	}
-	return bitmap
+	return set.viewBitmap(set.findBlock(uint16(index>>keyShift)), new(Bitmap))
 }
 
 // OmitBitmaps returns the members that [PackedSet.IterateBitmaps] does not cover.

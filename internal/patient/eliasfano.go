@@ -1,0 +1,130 @@
+package patient
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+)
+
+// An Elias-Fano list holds ascending 16-bit offsets in about half a bit each above their entropy. Each offset
+// is split into lowBitCount low bits and a bucket number. Bits are in little-endian order, and both parts are
+// padded to whole bytes. The length of the list, which is stored elsewhere, determines the layout.
+//
+//	the low bits of each offset
+//	a bit vector, in which the offset at position p sets bit p + bucket number
+type listLayout struct {
+	lowBitCount   uint
+	lowSize, size int
+}
+
+// listPadding lets the coders read and write whole words at the end of a list.
+const listPadding = 8
+
+var errInvalidList = errors.New("a block of the delta has offsets that are out of order or miscounted")
+
+func computeListLayout(length int) listLayout {
+	if length == 0 {
+		return listLayout{}
+	}
+	lowBitCount := bits.Len(uint(BlockSlotCount/length)) - 1
+	lowSize := (length*lowBitCount + 7) / 8
+	return listLayout{uint(lowBitCount), lowSize, lowSize + (length+BlockSlotCount>>lowBitCount+7)/8}
+}
+
+func appendEliasFano(encoded []byte, offsets []uint16) []byte {
+	layout, start := computeListLayout(len(offsets)), len(encoded)
+	encoded = append(encoded, make([]byte, layout.size+listPadding)...)
+	packLowBits(encoded[start:], offsets, layout.lowBitCount)
+	packBuckets(encoded[start+layout.lowSize:], offsets, layout.lowBitCount)
+	return encoded[:start+layout.size]
+}
+
+// packLowBits stores its accumulator after every offset, which is faster than a branch on whether it is full.
+func packLowBits(packed []byte, offsets []uint16, lowBitCount uint) {
+	var pendingBits, pendingCount, byteIndex uint
+	lowMask := uint(1)<<lowBitCount - 1
+	for _, offset := range offsets {
+		pendingBits |= uint(offset) & lowMask << (pendingCount % 8)
+		binary.LittleEndian.PutUint32(packed[byteIndex:byteIndex+4], uint32(pendingBits))
+		pendingCount = pendingCount%8 + lowBitCount
+		byteIndex, pendingBits = byteIndex+pendingCount/8, pendingBits>>(pendingCount&24)
+	}
+}
+
+func packBuckets(vector []byte, offsets []uint16, lowBitCount uint) {
+	for position, offset := range offsets {
+		bit := uint(position) + uint(offset)>>(lowBitCount%32)
+		vector[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+// decodeEliasFano appends the length offsets in data, which must have the size of their layout.
+func decodeEliasFano(offsets []uint16, data []byte, length int) ([]uint16, error) {
+	layout, start := computeListLayout(length), len(offsets)
+	var buffer [bitmapSize]byte
+	copy(buffer[:], data)
+	vector := buffer[layout.lowSize:][:(layout.size-layout.lowSize+7)&^7]
+	if int(countBits(vector)) != length {
+		return nil, errInvalidList
+	}
+	offsets = appendSetBits(offsets, vector, length)
+	if !addLowBits(offsets[start:], &buffer, layout.lowBitCount) {
+		return nil, errInvalidList
+	}
+	return offsets, nil
+}
+
+// addLowBits replaces each set bit of the vector by its offset, and reports whether those ascend within a block.
+func addLowBits(setBits []uint16, packed *[bitmapSize]byte, lowBitCount uint) bool {
+	lowMask, lowestAllowed, signs := 1<<lowBitCount-1, 0, 0
+	for position, bit := range setBits {
+		lowStart := uint(position) * lowBitCount
+		low := int(binary.LittleEndian.Uint32(packed[lowStart/8:lowStart/8+4])>>(lowStart%8)) & lowMask
+		offset := (int(bit)-position)<<(lowBitCount%32) | low
+		setBits[position], signs, lowestAllowed = uint16(offset), signs|(offset-lowestAllowed), offset+1
+	}
+	return signs >= 0 && lowestAllowed <= BlockSlotCount
+}
+
+// searchEliasFano reports whether the list has offset. It skips the earlier buckets a byte at a time.
+func searchEliasFano(data []byte, length int, offset uint16) bool {
+	layout, position := computeListLayout(length), 0
+	bucket := int(offset) >> layout.lowBitCount
+	for byteIndex, setBits := range data[layout.lowSize:] {
+		if next := position + bits.OnesCount8(setBits); 8*(byteIndex+1)-next < bucket {
+			position = next
+			continue
+		}
+		for ; setBits != 0 && position < length; setBits, position = setBits&(setBits-1), position+1 {
+			var word [4]byte
+			lowStart := uint(position) * layout.lowBitCount
+			copy(word[:], data[lowStart/8:])
+			low := int(binary.LittleEndian.Uint32(word[:])>>(lowStart%8)) & (1<<layout.lowBitCount - 1)
+			if value := (8*byteIndex+bits.TrailingZeros8(setBits)-position)<<layout.lowBitCount | low; value >= int(offset) {
+				return value == int(offset)
+			}
+		}
+	}
+	return false
+}
+
+// appendSetBits appends the positions of the bitCount set bits of bitmap, which consists of whole words. It writes
+// four positions at a time, valid or not, because a loop over single bits mispredicts its end in most words.
+func appendSetBits(positions []uint16, bitmap []byte, bitCount int) []uint16 {
+	end := len(positions)
+	positions = slices.Grow(positions, bitCount+4)[:end+bitCount+4]
+	for first := uint16(0); len(bitmap) >= 8; bitmap, first = bitmap[8:], first+64 {
+		word, next := binary.LittleEndian.Uint64(bitmap), end
+		for end += bits.OnesCount64(word); next < end; next += 4 {
+			second := word & (word - 1)
+			third := second & (second - 1)
+			fourth := third & (third - 1)
+			group := positions[next : next+4]
+			group[0], group[1] = first+uint16(bits.TrailingZeros64(word)), first+uint16(bits.TrailingZeros64(second))
+			group[2], group[3] = first+uint16(bits.TrailingZeros64(third)), first+uint16(bits.TrailingZeros64(fourth))
+			word = fourth & (fourth - 1)
+		}
+	}
+	return positions[:end]
+}

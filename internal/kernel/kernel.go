@@ -1,6 +1,7 @@
 // Package kernel holds the loops that run once per coordinate: mask expansion,
 // vector addition, the Hadamard transform, conversions between integers and
-// floats, and the fast path of the noise sampler.
+// floats, and the fast path of the noise sampler. It also holds the ledger's
+// passes over balances.
 //
 // Every function has a portable implementation, which defines its result. Built
 // for amd64 with GOEXPERIMENT=simd, a function first passes its arguments to a
@@ -19,7 +20,7 @@ type instructionSet int
 
 const (
 	portable instructionSet = iota
-	// avx2VAES accelerates all but DequantizeValues.
+	// avx2VAES accelerates all but DequantizeValues and the passes over balances.
 	avx2VAES
 	// avx512VAES accelerates every function.
 	avx512VAES

@@ -18,3 +18,5 @@ func dequantizeValuesSIMD([]float64, []uint32, float64) int                  { r
 func drawSamplesSIMD(*AliasTable, []uint32, []uint64, []byte, []byte) int    { return 0 }
 func sumSquaredDifferencesSIMD(_ *[normLaneCount]float64, _, _ []uint32) int { return 0 }
 func countEqualSIMD(_, _ []uint32) (int, int)                                { return 0, 0 }
+func debitBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int            { return 0 }
+func creditBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int           { return 0 }

@@ -47,9 +47,11 @@ func (set PackedSet) FilterBitmaps(clearBits func(firstIndex Index, bitmap *Bitm
 	}
 	filtered := OpenPackedSet(set.Encode())
 	var running sync.WaitGroup
-	for parts := range slices.Chunk(filtered.containers, parallelBlockCount) {
+	ownCount := min(parallelBlockCount, len(filtered.containers))
+	for parts := range slices.Chunk(filtered.containers[ownCount:], parallelBlockCount) {
 		running.Go(func() { PackedSet{filtered.encoded, parts}.filterInPlace(clearBits) })
 	}
+	PackedSet{filtered.encoded, filtered.containers[:ownCount]}.filterInPlace(clearBits)
 	running.Wait()
 	filtered.containers = slices.DeleteFunc(filtered.containers, func(part container) bool { return part.count == 0 })
 	return filtered

@@ -1,0 +1,37 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+	"testing"
+)
+
+func TestDebitAndCreditBalances(t *testing.T) {
+	runWithEachSet(t, func(t *testing.T) {
+		random := newRandom()
+		drawUnits := func() uint64 { return []uint64{0, 1, 2, 3, 1 << 63, math.MaxUint64}[random.IntN(6)] }
+		for _, length := range listLengths() {
+			for _, policyCount := range []int{2, 15, 16, 256} {
+				var costs CostTable
+				copy(costs[:], drawSlice(policyCount, drawUnits))
+				initial := drawSlice(length, drawUnits)
+				policyIDs := drawSlice(length, func() uint8 { return uint8(random.IntN(policyCount + 20)) })
+				balances, expected := slices.Clone(initial), slices.Clone(initial)
+				bitmap, expectedBitmap := make([]byte, length/64*8+16), make([]byte, length/64*8+16)
+				for index := range length {
+					bit := byte(random.IntN(2)) << (index % 8)
+					bitmap[index/8] |= bit
+					if cost := costs[policyIDs[index]]; bit != 0 && cost > 0 && cost <= initial[index] {
+						expected[index] -= cost
+						expectedBitmap[index/8] |= bit
+					}
+				}
+				DebitBalances(balances, policyIDs, &costs, bitmap)
+				requireIdentical(t, "debited balances", balances, expected)
+				requireIdentical(t, "debited bits", bitmap, expectedBitmap)
+				CreditBalances(balances, policyIDs, &costs, bitmap)
+				requireIdentical(t, "credited balances", balances, initial)
+			}
+		}
+	})
+}

@@ -17,6 +17,7 @@ func BenchmarkBalancePasses(b *testing.B) {
 	named, admitted, uncharged := patient.NewSet(), patient.NewSet(), patient.NewSet()
 	for index := range shards {
 		shards[index].policyIDs, shards[index].remainingUnits = make([]uint8, slotCount), make([]uint64, slotCount)
+		shards[index].withExcess = patient.NewSet()
 	}
 	for slot := range uint32(slotCount) {
 		hasRoom, isNamed := random.IntN(100) >= 6, random.IntN(14) < 3

@@ -140,6 +140,121 @@ func (x *AwaitAttemptResponse) GetStudyState() StudyState {
 	return StudyState_STUDY_STATE_UNSPECIFIED
 }
 
+type AwaitModelRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Study      string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	MinVersion uint64                 `protobuf:"varint,2,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// For a relay: the lease holder that the ledger named to the caller.
+	AggregatorAddress string `protobuf:"bytes,3,opt,name=aggregator_address,json=aggregatorAddress,proto3" json:"aggregator_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AwaitModelRequest) Reset() {
+	*x = AwaitModelRequest{}
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitModelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitModelRequest) ProtoMessage() {}
+
+func (x *AwaitModelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitModelRequest.ProtoReflect.Descriptor instead.
+func (*AwaitModelRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AwaitModelRequest) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *AwaitModelRequest) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *AwaitModelRequest) GetAggregatorAddress() string {
+	if x != nil {
+		return x.AggregatorAddress
+	}
+	return ""
+}
+
+type AwaitModelResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest version, without its sum_sha256. Unset if the wait timed out or
+	// the study is not running.
+	Model         *ModelVersion `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	StudyState    StudyState    `protobuf:"varint,2,opt,name=study_state,json=studyState,proto3,enum=pomona.v1.StudyState" json:"study_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitModelResponse) Reset() {
+	*x = AwaitModelResponse{}
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitModelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitModelResponse) ProtoMessage() {}
+
+func (x *AwaitModelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitModelResponse.ProtoReflect.Descriptor instead.
+func (*AwaitModelResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AwaitModelResponse) GetModel() *ModelVersion {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
+func (x *AwaitModelResponse) GetStudyState() StudyState {
+	if x != nil {
+		return x.StudyState
+	}
+	return StudyState_STUDY_STATE_UNSPECIFIED
+}
+
 // AttemptAnnouncement describes an attempt that clients can join.
 type AttemptAnnouncement struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -159,7 +274,7 @@ type AttemptAnnouncement struct {
 
 func (x *AttemptAnnouncement) Reset() {
 	*x = AttemptAnnouncement{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[2]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +286,7 @@ func (x *AttemptAnnouncement) String() string {
 func (*AttemptAnnouncement) ProtoMessage() {}
 
 func (x *AttemptAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[2]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +299,7 @@ func (x *AttemptAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptAnnouncement.ProtoReflect.Descriptor instead.
 func (*AttemptAnnouncement) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttemptAnnouncement) GetAttempt() *AttemptID {
@@ -248,7 +363,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[3]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +375,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[3]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +388,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinRequest) GetAttempt() *AttemptID {
@@ -330,7 +445,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[4]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +457,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[4]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +470,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinResponse) GetNeedsSignedKey() bool {
@@ -397,7 +512,7 @@ type GetClientKeysRequest struct {
 
 func (x *GetClientKeysRequest) Reset() {
 	*x = GetClientKeysRequest{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[5]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +524,7 @@ func (x *GetClientKeysRequest) String() string {
 func (*GetClientKeysRequest) ProtoMessage() {}
 
 func (x *GetClientKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[5]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +537,7 @@ func (x *GetClientKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClientKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetClientKeysRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetClientKeysRequest) GetAttempt() *AttemptID {
@@ -449,7 +564,7 @@ type GetClientKeysResponse struct {
 
 func (x *GetClientKeysResponse) Reset() {
 	*x = GetClientKeysResponse{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[6]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +576,7 @@ func (x *GetClientKeysResponse) String() string {
 func (*GetClientKeysResponse) ProtoMessage() {}
 
 func (x *GetClientKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[6]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +589,7 @@ func (x *GetClientKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClientKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetClientKeysResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetClientKeysResponse) GetSignedKeys() [][]byte {
@@ -504,7 +619,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[7]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +631,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[7]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +644,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UploadHeader) GetAttempt() *AttemptID {
@@ -557,7 +672,7 @@ type Contributor struct {
 
 func (x *Contributor) Reset() {
 	*x = Contributor{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[8]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +684,7 @@ func (x *Contributor) String() string {
 func (*Contributor) ProtoMessage() {}
 
 func (x *Contributor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[8]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +697,7 @@ func (x *Contributor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contributor.ProtoReflect.Descriptor instead.
 func (*Contributor) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Contributor) GetClientIndex() uint32 {
@@ -614,7 +729,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +741,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +754,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadResponse) GetAdded() bool {
@@ -676,7 +791,7 @@ type UploadReceipt struct {
 
 func (x *UploadReceipt) Reset() {
 	*x = UploadReceipt{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +803,7 @@ func (x *UploadReceipt) String() string {
 func (*UploadReceipt) ProtoMessage() {}
 
 func (x *UploadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +816,7 @@ func (x *UploadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReceipt.ProtoReflect.Descriptor instead.
 func (*UploadReceipt) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadReceipt) GetSumId() uint64 {
@@ -729,6 +844,15 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x12aggregator_address\x18\x03 \x01(\tR\x11aggregatorAddress\"\x92\x01\n" +
 	"\x14AwaitAttemptResponse\x12B\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x1e.pomona.v1.AttemptAnnouncementR\fannouncement\x126\n" +
+	"\vstudy_state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\n" +
+	"studyState\"y\n" +
+	"\x11AwaitModelRequest\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12\x1f\n" +
+	"\vmin_version\x18\x02 \x01(\x04R\n" +
+	"minVersion\x12-\n" +
+	"\x12aggregator_address\x18\x03 \x01(\tR\x11aggregatorAddress\"{\n" +
+	"\x12AwaitModelResponse\x12-\n" +
+	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x126\n" +
 	"\vstudy_state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\n" +
 	"studyState\"\xd5\x02\n" +
 	"\x13AttemptAnnouncement\x12.\n" +
@@ -771,9 +895,11 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x18.pomona.v1.UploadReceiptR\areceipt\"o\n" +
 	"\rUploadReceipt\x12\x15\n" +
 	"\x06sum_id\x18\x01 \x01(\x04R\x05sumId\x12G\n" +
-	"\x12fallback_time_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x10fallbackTimeLeft2\xf1\x01\n" +
+	"\x12fallback_time_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x10fallbackTimeLeft2\xbc\x02\n" +
 	"\x11AggregatorService\x12O\n" +
-	"\fAwaitAttempt\x12\x1e.pomona.v1.AwaitAttemptRequest\x1a\x1f.pomona.v1.AwaitAttemptResponse\x127\n" +
+	"\fAwaitAttempt\x12\x1e.pomona.v1.AwaitAttemptRequest\x1a\x1f.pomona.v1.AwaitAttemptResponse\x12I\n" +
+	"\n" +
+	"AwaitModel\x12\x1c.pomona.v1.AwaitModelRequest\x1a\x1d.pomona.v1.AwaitModelResponse\x127\n" +
 	"\x04Join\x12\x16.pomona.v1.JoinRequest\x1a\x17.pomona.v1.JoinResponse\x12R\n" +
 	"\rGetClientKeys\x12\x1f.pomona.v1.GetClientKeysRequest\x1a .pomona.v1.GetClientKeysResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
@@ -789,52 +915,58 @@ func file_pomona_v1_aggregator_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_aggregator_proto_rawDescData
 }
 
-var file_pomona_v1_aggregator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pomona_v1_aggregator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_pomona_v1_aggregator_proto_goTypes = []any{
 	(*AwaitAttemptRequest)(nil),   // 0: pomona.v1.AwaitAttemptRequest
 	(*AwaitAttemptResponse)(nil),  // 1: pomona.v1.AwaitAttemptResponse
-	(*AttemptAnnouncement)(nil),   // 2: pomona.v1.AttemptAnnouncement
-	(*JoinRequest)(nil),           // 3: pomona.v1.JoinRequest
-	(*JoinResponse)(nil),          // 4: pomona.v1.JoinResponse
-	(*GetClientKeysRequest)(nil),  // 5: pomona.v1.GetClientKeysRequest
-	(*GetClientKeysResponse)(nil), // 6: pomona.v1.GetClientKeysResponse
-	(*UploadHeader)(nil),          // 7: pomona.v1.UploadHeader
-	(*Contributor)(nil),           // 8: pomona.v1.Contributor
-	(*UploadResponse)(nil),        // 9: pomona.v1.UploadResponse
-	(*UploadReceipt)(nil),         // 10: pomona.v1.UploadReceipt
-	(*AttemptID)(nil),             // 11: pomona.v1.AttemptID
-	(StudyState)(0),               // 12: pomona.v1.StudyState
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*ModelVersion)(nil),          // 14: pomona.v1.ModelVersion
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*AwaitModelRequest)(nil),     // 2: pomona.v1.AwaitModelRequest
+	(*AwaitModelResponse)(nil),    // 3: pomona.v1.AwaitModelResponse
+	(*AttemptAnnouncement)(nil),   // 4: pomona.v1.AttemptAnnouncement
+	(*JoinRequest)(nil),           // 5: pomona.v1.JoinRequest
+	(*JoinResponse)(nil),          // 6: pomona.v1.JoinResponse
+	(*GetClientKeysRequest)(nil),  // 7: pomona.v1.GetClientKeysRequest
+	(*GetClientKeysResponse)(nil), // 8: pomona.v1.GetClientKeysResponse
+	(*UploadHeader)(nil),          // 9: pomona.v1.UploadHeader
+	(*Contributor)(nil),           // 10: pomona.v1.Contributor
+	(*UploadResponse)(nil),        // 11: pomona.v1.UploadResponse
+	(*UploadReceipt)(nil),         // 12: pomona.v1.UploadReceipt
+	(*AttemptID)(nil),             // 13: pomona.v1.AttemptID
+	(StudyState)(0),               // 14: pomona.v1.StudyState
+	(*ModelVersion)(nil),          // 15: pomona.v1.ModelVersion
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
 }
 var file_pomona_v1_aggregator_proto_depIdxs = []int32{
-	11, // 0: pomona.v1.AwaitAttemptRequest.after:type_name -> pomona.v1.AttemptID
-	2,  // 1: pomona.v1.AwaitAttemptResponse.announcement:type_name -> pomona.v1.AttemptAnnouncement
-	12, // 2: pomona.v1.AwaitAttemptResponse.study_state:type_name -> pomona.v1.StudyState
-	11, // 3: pomona.v1.AttemptAnnouncement.attempt:type_name -> pomona.v1.AttemptID
-	13, // 4: pomona.v1.AttemptAnnouncement.scheduled_start:type_name -> google.protobuf.Timestamp
-	14, // 5: pomona.v1.AttemptAnnouncement.model:type_name -> pomona.v1.ModelVersion
-	15, // 6: pomona.v1.AttemptAnnouncement.join_time_left:type_name -> google.protobuf.Duration
-	15, // 7: pomona.v1.AttemptAnnouncement.upload_time_left:type_name -> google.protobuf.Duration
-	11, // 8: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
-	15, // 9: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
-	11, // 10: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
-	11, // 11: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
-	8,  // 12: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
-	10, // 13: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
-	15, // 14: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
-	0,  // 15: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
-	3,  // 16: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
-	5,  // 17: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
-	1,  // 18: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
-	4,  // 19: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
-	6,  // 20: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 0: pomona.v1.AwaitAttemptRequest.after:type_name -> pomona.v1.AttemptID
+	4,  // 1: pomona.v1.AwaitAttemptResponse.announcement:type_name -> pomona.v1.AttemptAnnouncement
+	14, // 2: pomona.v1.AwaitAttemptResponse.study_state:type_name -> pomona.v1.StudyState
+	15, // 3: pomona.v1.AwaitModelResponse.model:type_name -> pomona.v1.ModelVersion
+	14, // 4: pomona.v1.AwaitModelResponse.study_state:type_name -> pomona.v1.StudyState
+	13, // 5: pomona.v1.AttemptAnnouncement.attempt:type_name -> pomona.v1.AttemptID
+	16, // 6: pomona.v1.AttemptAnnouncement.scheduled_start:type_name -> google.protobuf.Timestamp
+	15, // 7: pomona.v1.AttemptAnnouncement.model:type_name -> pomona.v1.ModelVersion
+	17, // 8: pomona.v1.AttemptAnnouncement.join_time_left:type_name -> google.protobuf.Duration
+	17, // 9: pomona.v1.AttemptAnnouncement.upload_time_left:type_name -> google.protobuf.Duration
+	13, // 10: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
+	17, // 11: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
+	13, // 12: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
+	13, // 13: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
+	10, // 14: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
+	12, // 15: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
+	17, // 16: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
+	0,  // 17: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
+	2,  // 18: pomona.v1.AggregatorService.AwaitModel:input_type -> pomona.v1.AwaitModelRequest
+	5,  // 19: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
+	7,  // 20: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
+	1,  // 21: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
+	3,  // 22: pomona.v1.AggregatorService.AwaitModel:output_type -> pomona.v1.AwaitModelResponse
+	6,  // 23: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
+	8,  // 24: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_aggregator_proto_init() }
@@ -850,7 +982,7 @@ func file_pomona_v1_aggregator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_aggregator_proto_rawDesc), len(file_pomona_v1_aggregator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,9 +33,13 @@ const (
 // expectedRolesByServer lists the allowed roles of each method or path. The ledger's own tests
 // compare its table with an independent one.
 var expectedRolesByServer = map[identity.Role]map[string]string{
-	identity.RoleAggregator: {"AwaitAttempt": "client relay", "Join": "client", "JoinBatch": "relay", "GetClientKeys": "client relay", modelCall: "client relay", uploadCall: "client relay"},
+	identity.RoleAggregator: {
+		"AwaitAttempt": "client relay", "AwaitModel": "client relay", "Join": "client", "JoinBatch": "relay",
+		"GetClientKeys": "client relay", modelCall: "client relay", uploadCall: "client relay",
+	},
 	identity.RoleRelay: {
-		"AwaitAttempt": "client", "Join": "client", "GetClientKeys": "client", "ConnectStudy": "client", "AwaitSum": "client",
+		"AwaitAttempt": "client", "AwaitModel": "client",
+		"Join": "client", "GetClientKeys": "client", "ConnectStudy": "client", "AwaitSum": "client",
 		"ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
 	},
 	identity.RoleTrustee: {"GetNonce": "aggregator", "AddClientKeys": "aggregator", "PrepareRound": "aggregator", "RevealShares": "aggregator"},

@@ -14,7 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -164,37 +163,6 @@ func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(conte
 		return errLeaseMoved
 	}
 	return err
-}
-
-// FetchModel returns the announced version. The agents of a site share one download for all attempts of a round.
-func (attempt *Attempt) FetchModel(ctx context.Context) (*model.Model, error) {
-	fetched, err := attempt.announcement.download.JoinCall(ctx, attempt.downloadModel)
-	return fetched, attempt.wrapError("fetch the model", err)
-}
-
-func (attempt *Attempt) downloadModel(ctx context.Context) (*model.Model, error) {
-	spec, version := attempt.feed.spec, attempt.announcement.GetModel()
-	if version.GetVersion() == 0 && !bytes.Equal(version.GetSha256(), spec.GetInitialWeightsSha256()) {
-		return nil, fmt.Errorf("version 0 has SHA-256 %x, expected the approved %x", version.GetSha256(), spec.GetInitialWeightsSha256())
-	}
-	// Retries are most frequent when the aggregators are already short of capacity.
-	if previous := attempt.feed.downloaded.Load(); previous != nil && previous.hash == attempt.announcement.modelHash {
-		return previous.model, nil
-	}
-	file := modelFilePool.Get().(*[]byte)
-	defer modelFilePool.Put(file)
-	err := attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
-		*file, err = roundwire.FetchModelInto(ctx, *file, server.vectors.Client, server.address, spec.GetName(), version)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	decoded, err := attempt.agent.shared.decodeModel(spec, attempt.announcement.modelHash, *file)
-	if err == nil {
-		attempt.feed.downloaded.Store(&hashedModel{attempt.announcement.modelHash, decoded})
-	}
-	return decoded, err
 }
 
 // Join names patients under a fresh nonce, and waits for the assignment. When it returns, every

@@ -32,22 +32,24 @@ var (
 	errNotServed = apierror.New(apierror.Unavailable, "no aggregator runs the study")
 )
 
-// feed follows one study for one site: its lease holder and its latest announcement. It makes calls
-// only while an agent waits for it.
+// feed follows one study for one site: its lease holder and its latest announcement. It polls for
+// attempts only while an agent waits for it.
 type feed struct {
 	site    *site
 	spec    *studyspec.Spec
 	study   secagg.Study
 	buffers *bufferPool
 	polls   flight.Flight[struct{}]
-	// downloaded is the model that this site downloaded last.
-	downloaded atomic.Pointer[hashedModel]
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder
 	// needsLookup is set once a call to holder has failed.
 	needsLookup bool
 	latest      *announcement
+	// download is of the latest version that this site has requested.
+	download *modelDownload
+	// cancelPrefetch is set once a prefetch has started.
+	cancelPrefetch context.CancelFunc
 	// stopWatch is set while pendingCallCount is positive.
 	pendingCallCount int
 	stopWatch        func()

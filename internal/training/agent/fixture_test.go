@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,6 +44,10 @@ type fixture struct {
 	address    string
 	otherKeys  []*identity.ClientKey
 	uploads    chan receivedUpload
+	// releases answers AwaitModel.
+	releases chan *pomonav1.ModelVersion
+	// releasedFiles maps a version in a URL to its file. Any other version gets weights.
+	releasedFiles sync.Map
 
 	// A test may change these fields before its first call.
 	weights        []byte
@@ -82,6 +85,7 @@ func newFixture(t *testing.T, samplingRate float64) *fixture {
 
 func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fixture {
 	fixture := &fixture{t: t, deployment: identitytest.NewDeployment(t, identity.DeploymentOptions{}), uploadWindow: time.Minute, uploads: make(chan receivedUpload, 16)}
+	fixture.releases = make(chan *pomonav1.ModelVersion)
 	weights, err := model.New([]model.Tensor{{Name: "weight", Shape: []int{parameterCount}}})
 	mustSucceed(t, err)
 	fixture.weights = weights.EncodeSafetensors()
@@ -115,6 +119,7 @@ func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fi
 		Handler:  mux,
 		Permissions: transport.Permissions{
 			pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  clients,
+			pomonav1connect.AggregatorServiceAwaitModelProcedure:    clients,
 			pomonav1connect.AggregatorServiceJoinProcedure:          clients,
 			pomonav1connect.AggregatorServiceGetClientKeysProcedure: clients,
 			roundwire.ModelPattern:                                  clients,
@@ -179,6 +184,17 @@ func (fixture *fixture) AwaitAttempt(ctx context.Context, request *pomonav1.Awai
 		}
 	}
 	return nil, apierror.New(apierror.NotLeaseHolder, "lease lost")
+}
+
+func (fixture *fixture) AwaitModel(
+	ctx context.Context, _ *pomonav1.AwaitModelRequest,
+) (*pomonav1.AwaitModelResponse, error) {
+	select {
+	case version := <-fixture.releases:
+		return &pomonav1.AwaitModelResponse{Model: version, StudyState: pomonav1.StudyState_STUDY_STATE_RUNNING}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest) (*pomonav1.JoinResponse, error) {
@@ -250,10 +266,13 @@ func (fixture *fixture) GetClientKeys(_ context.Context, request *pomonav1.GetCl
 	return response, nil
 }
 
-func (fixture *fixture) serveModel(writer http.ResponseWriter, _ *http.Request) {
+func (fixture *fixture) serveModel(writer http.ResponseWriter, request *http.Request) {
+	file := fixture.weights
+	if released, found := fixture.releasedFiles.Load(request.PathValue("version")); found {
+		file = released.([]byte)
+	}
 	fixture.downloadCount.Add(1)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(fixture.weights)))
-	_, _ = writer.Write(fixture.weights)
+	roundwire.ServeModel(writer, request, file)
 }
 
 func (fixture *fixture) serveUpload(writer http.ResponseWriter, request *http.Request) {

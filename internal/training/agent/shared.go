@@ -67,9 +67,11 @@ type Ledger interface {
 // site is one hospital's agents in a process. It calls out with the options of the first of them.
 // Hospitals share no call, so that one that is cut off cannot stall another.
 type site struct {
-	hospital      string
-	agentCount    int
-	ledger        Ledger
+	hospital   string
+	agentCount int
+	ledger     Ledger
+	// lifetime is canceled by stopFollowing, when the last agent closes.
+	lifetime      context.Context
 	stopFollowing context.CancelFunc
 	// watch carries the feeds' long polls. One connection for the whole site can afford frequent pings.
 	watch  *connection
@@ -88,7 +90,10 @@ func (shared *Shared) acquireSite(options Options) *site {
 		if options.FollowIdentity != nil {
 			go options.FollowIdentity(ctx)
 		}
-		shared.sites[hospital] = &site{hospital: hospital, ledger: options.Ledger, stopFollowing: stopFollowing, watch: newConnection(watchClient, options), relays: newRelaySet(options)}
+		shared.sites[hospital] = &site{
+			hospital: hospital, ledger: options.Ledger, lifetime: ctx, stopFollowing: stopFollowing,
+			watch: newConnection(watchClient, options), relays: newRelaySet(options),
+		}
 	}
 	shared.sites[hospital].agentCount++
 	return shared.sites[hospital]

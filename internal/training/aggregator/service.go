@@ -3,7 +3,6 @@ package aggregator
 import (
 	"context"
 	"net/http"
-	"strconv"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +16,7 @@ import (
 
 var permissions = transport.Permissions{
 	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.AggregatorServiceAwaitModelProcedure:    {identity.RoleClient, identity.RoleRelay},
 	pomonav1connect.AggregatorServiceJoinProcedure:          {identity.RoleClient},
 	pomonav1connect.JoinBatchServiceJoinBatchProcedure:      {identity.RoleRelay},
 	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient, identity.RoleRelay},
@@ -102,20 +102,4 @@ func (aggregator *aggregator) GetClientKeys(_ context.Context, request *pomonav1
 		response.SignedKeys[position] = admission.members[clientIndex].key.Signed
 	}
 	return response, nil
-}
-
-// serveModel sends the version that the study's attempt in progress trains from.
-func (aggregator *aggregator) serveModel(writer http.ResponseWriter, request *http.Request) {
-	study, version := request.PathValue("study"), request.PathValue("version")
-	runner, err := aggregator.findRunner(study)
-	if err != nil {
-		transport.WriteError(writer, request, err)
-		return
-	}
-	status, _ := runner.broadcaster.getStatus()
-	if status.attempt == nil || version != strconv.FormatUint(status.attempt.model.metadata.GetVersion(), 10) {
-		transport.WriteError(writer, request, apierror.New(apierror.Stale, "no attempt in progress trains from version %.24q of study %q", version, study))
-		return
-	}
-	roundwire.WriteBody(writer, status.attempt.model.file)
 }

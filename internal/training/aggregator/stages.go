@@ -87,7 +87,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 // runAttempt takes an open attempt through its commit, and returns what GetCommittedRound would.
 // After an error the caller must call abortAttempt.
 func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*pomonav1.GetCommittedRoundResponse, error) {
-	runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = attempt })
+	runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt, status.model = attempt, attempt.model })
 	defer runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = nil })
 	trustees, err := runner.aggregator.trustees.getCurrentClients()
 	if err != nil {

@@ -12,6 +12,8 @@ type studyStatus struct {
 	state pomonav1.StudyState
 	// attempt is nil between attempts.
 	attempt *attempt
+	// model is the version that the current round trains from, or nil until it is loaded.
+	model *modelVersion
 	// isLeaseConfirmed is false while the study may have moved to another aggregator.
 	isLeaseConfirmed bool
 	hasRunnerStopped bool

@@ -1,20 +1,13 @@
 package relay
 
 import (
-	"bytes"
-	"context"
-	"net/http"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
@@ -25,7 +18,9 @@ type attempt struct {
 	id                                    *pomonav1.AttemptID
 	announcement                          *pomonav1.AttemptAnnouncement
 	joinDeadline, announcedUploadDeadline time.Time
-	download                              atomic.Pointer[flight.Flight[[]byte]]
+	model                                 *cachedModel
+	// release is the long poll for the version that the round produces.
+	release flight.Flight[*pomonav1.AwaitModelResponse]
 
 	mutex sync.Mutex // guards the fields below, and the mutable ones of each member, joinBatch and sum
 	// openBatch has not been sent yet.
@@ -42,10 +37,12 @@ type attempt struct {
 	isForwarding bool
 }
 
-// newAttempt reuses the download of previous, which may be nil, for a retry with the same model.
-func newAttempt(study *study, holder *leaseHolder, announcement *pomonav1.AttemptAnnouncement, previous *attempt) *attempt {
+func newAttempt(
+	study *study, holder *leaseHolder, announcement *pomonav1.AttemptAnnouncement, model *cachedModel,
+) *attempt {
 	now := time.Now()
-	attempt := &attempt{
+	return &attempt{
+		model:                   model,
 		study:                   study,
 		holder:                  holder,
 		id:                      announcement.GetAttempt(),
@@ -55,17 +52,6 @@ func newAttempt(study *study, holder *leaseHolder, announcement *pomonav1.Attemp
 		membersByName:           map[string]*member{},
 		sumsByID:                map[uint64]*sum{},
 	}
-	if previous != nil && previous.holder == holder && bytes.Equal(previous.announcement.GetModel().GetSha256(), announcement.GetModel().GetSha256()) {
-		attempt.download.Store(previous.download.Load())
-	} else {
-		attempt.resetDownload()
-	}
-	return attempt
-}
-
-// resetDownload frees any cached model. The next request for it downloads it again.
-func (attempt *attempt) resetDownload() {
-	attempt.download.Store(&flight.Flight[[]byte]{IsCached: true})
 }
 
 // announceAttempt returns the announcement with the time that is left now.
@@ -73,29 +59,4 @@ func (attempt *attempt) announceAttempt() *pomonav1.AttemptAnnouncement {
 	announcement := proto.CloneOf(attempt.announcement)
 	announcement.JoinTimeLeft, announcement.UploadTimeLeft = roundwire.ComputeTimeLeft(attempt.joinDeadline), roundwire.ComputeTimeLeft(attempt.announcedUploadDeadline)
 	return announcement
-}
-
-func (relay *relay) serveModel(writer http.ResponseWriter, request *http.Request) {
-	file, err := relay.getModel(request.Context(), request.PathValue("study"), request.PathValue("version"))
-	if err != nil {
-		transport.WriteError(writer, request, err)
-		return
-	}
-	roundwire.WriteBody(writer, file)
-}
-
-func (relay *relay) getModel(ctx context.Context, name, version string) ([]byte, error) {
-	for _, attempt := range relay.listAttempts(name) {
-		if version == strconv.FormatUint(attempt.announcement.GetModel().GetVersion(), 10) {
-			return attempt.download.Load().JoinCall(ctx, attempt.downloadModel)
-		}
-	}
-	return nil, apierror.New(apierror.Unavailable, "the relay knows no attempt that trains from version %.24q of study %.80q", version, name)
-}
-
-// downloadModel uses at most half of the time left, so that the clients can still try themselves.
-func (attempt *attempt) downloadModel(ctx context.Context) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Until(attempt.announcedUploadDeadline)/2)
-	defer cancel()
-	return roundwire.FetchModel(ctx, attempt.study.relay.vectors, attempt.holder.address, attempt.study.name, attempt.announcement.GetModel())
 }

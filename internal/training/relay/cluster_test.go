@@ -26,6 +26,7 @@ func TestRelayOnCluster(t *testing.T) {
 	cluster := startCluster(t)
 	t.Run("one vector each way", cluster.testOneVectorEachWay)
 	t.Run("model is freed at the first upload", cluster.testModelIsFreed)
+	t.Run("model is prefetched once", cluster.testModelIsPrefetched)
 	t.Run("second relay", cluster.testSecondRelay)
 	t.Run("sum overlaps a direct upload", cluster.testOverlap)
 	t.Run("killed while forwarding", cluster.testKillWhileForwarding)
@@ -99,6 +100,23 @@ func (cluster *testCluster) testModelIsFreed(t *testing.T) {
 	}
 	study.runClients(study.clients, (*testClient).sendUpload)
 	study.checkRelease(study.clients)
+}
+
+// No client awaits round 2 until the relay has version 1, so the download precedes the attempt.
+func (cluster *testCluster) testModelIsPrefetched(t *testing.T) {
+	_, modelsBefore := cluster.countVectors(t)
+	study := cluster.createStudyOfRounds(t, 2, 2*testTimeout, cluster.Relays[0])
+	study.runClients(study.clients, (*testClient).sealUpdate)
+	study.runClients(study.clients, (*testClient).sendUpload)
+	for models := 0; models < modelsBefore+2; _, models = cluster.countVectors(t) {
+		mustSucceed(t, transport.Sleep(study.ctx, 10*time.Millisecond))
+	}
+	study.runClients(study.clients, (*testClient).awaitAttempt)
+	study.runClients(study.clients, (*testClient).sealUpdate)
+	study.checkRoutes(false)
+	if _, models := cluster.countVectors(t); models != modelsBefore+2 {
+		t.Errorf("the relay received %d models for two rounds, expected 2", models-modelsBefore)
+	}
 }
 
 func (cluster *testCluster) testSecondRelay(t *testing.T) {

@@ -123,7 +123,6 @@ func (function roundTripFunction) RoundTrip(request *http.Request) (*http.Respon
 	return function(request)
 }
 
-// testStudy has one round.
 type testStudy struct {
 	*testCluster
 	t       *testing.T
@@ -132,8 +131,14 @@ type testStudy struct {
 	clients []*testClient
 }
 
-// createStudy gives the clients of hospital 0 the relays.
+// createStudy creates a study of one round, and gives the clients of hospital 0 the relays.
 func (cluster *testCluster) createStudy(t *testing.T, uploadTimeout time.Duration, relays ...*localcluster.Process) *testStudy {
+	return cluster.createStudyOfRounds(t, 1, uploadTimeout, relays...)
+}
+
+func (cluster *testCluster) createStudyOfRounds(
+	t *testing.T, roundCount uint64, uploadTimeout time.Duration, relays ...*localcluster.Process,
+) *testStudy {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster.studyCount++
@@ -141,7 +146,8 @@ func (cluster *testCluster) createStudy(t *testing.T, uploadTimeout time.Duratio
 	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}})
 	mustSucceed(t, err)
 	approval, err := cluster.operator.SubmitStudy(ctx, &pomonav1.StudySpec{
-		Name: study.name, RoundCount: 1, ClipNorm: 1, NoiseMultiplier: 5, SamplingRate: 1, MaxAllowanceShare: 1, MaxDropout: new(0.3),
+		Name: study.name, RoundCount: roundCount,
+		ClipNorm: 1, NoiseMultiplier: 5, SamplingRate: 1, MaxAllowanceShare: 1, MaxDropout: new(0.3),
 		MaxCohortSize: clientCount, ClientCount: clientCount, JoinTimeout: durationpb.New(uploadTimeout * 3 / 4), UploadTimeout: durationpb.New(uploadTimeout),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1},
 	}, model, client.AllowNoisyRounds())

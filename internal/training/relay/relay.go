@@ -5,7 +5,8 @@
 // request until the aggregator's own answer has come back, and sends it directly after any failure.
 //
 //	study.go     the lease holder, and the one long poll for its attempts
-//	attempt.go   one announced attempt, and its model
+//	attempt.go   one announced attempt
+//	model.go     the one download of each model version
 //	join.go      batches of joins
 //	keys.go      the cache of signed keys
 //	sum.go       sums of masked vectors, and when they are forwarded
@@ -36,6 +37,7 @@ const shutdownTimeout = 50 * time.Millisecond
 
 var permissions = transport.Permissions{
 	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  {identity.RoleClient},
+	pomonav1connect.AggregatorServiceAwaitModelProcedure:    {identity.RoleClient},
 	pomonav1connect.AggregatorServiceJoinProcedure:          {identity.RoleClient},
 	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient},
 	pomonav1connect.RelayServiceConnectStudyProcedure:       {identity.RoleClient},

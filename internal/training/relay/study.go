@@ -34,6 +34,8 @@ type study struct {
 	// previous is kept because the next attempt can open before a client has asked for its sum.
 	latest, previous *attempt
 	expiry           *time.Timer
+	// model is the latest version that an announcement or AwaitModel has named.
+	model *cachedModel
 }
 
 // leaseHolder is an aggregator that the ledger named for one study.
@@ -171,10 +173,13 @@ func (study *study) addAttempt(holder *leaseHolder, announcement *pomonav1.Attem
 	if study.latest != nil && roundwire.CompareAttempts(announcement.GetAttempt(), study.latest.id) <= 0 {
 		return nil
 	}
-	added := newAttempt(study, holder, announcement, study.latest)
+	model, isNew := study.addModelLocked(holder, announcement.GetModel())
+	added := newAttempt(study, holder, announcement, model)
 	study.latest, study.previous = added, study.latest
-	// The download starts before any client asks for it. After a failure, their requests repeat it.
-	go func() { _, _ = added.download.Load().JoinCall(study.relay.lifetime, added.downloadModel) }()
+	if isNew {
+		// The download starts before any client asks for it. After a failure, their requests repeat it.
+		go func() { _, _ = added.fetchModel(study.relay.lifetime) }()
+	}
 	if study.expiry != nil {
 		study.expiry.Stop()
 	}
@@ -183,6 +188,7 @@ func (study *study) addAttempt(holder *leaseHolder, announcement *pomonav1.Attem
 		defer study.mutex.Unlock()
 		if study.latest == added {
 			study.latest, study.previous = nil, nil
+			study.model.freeFile()
 		}
 	})
 	return study.previous

@@ -133,7 +133,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			return nil, apierror.New(apierror.Stale, "uploads have closed for %s", roundwire.FormatAttemptID(attempt.id))
 		case open == nil:
 			// Clients fetch the model while they join, so it is rarely needed once one has trained.
-			attempt.resetDownload()
+			attempt.model.freeFile()
 			open = &sum{id: rand.Uint64(), vector: slices.Clone(vector), done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open
 		case open.shareBytes >= maxShareBytes:

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -21,22 +23,46 @@ const ModelPattern = http.MethodGet + " " + modelPathPrefix + "{study}/models/{v
 // FetchModel downloads an announced version's safetensors file once from the server at host:port,
 // and checks its hash. client comes from transport.Dialer.NewVectorClient.
 func FetchModel(ctx context.Context, client *http.Client, address, study string, version *pomonav1.ModelVersion) ([]byte, error) {
-	return FetchModelInto(ctx, nil, client, address, study, version)
+	return ResumeModel(ctx, nil, client, address, study, version)
 }
 
-// FetchModelInto is FetchModel, and returns the file in buffer if that has the capacity.
-func FetchModelInto(ctx context.Context, buffer []byte, client *http.Client, address, study string, version *pomonav1.ModelVersion) ([]byte, error) {
-	modelURL := fmt.Sprintf("%s%s/models/%d", transport.FormatURL(address)+modelPathPrefix, url.PathEscape(study), version.GetVersion())
+// ResumeModel is FetchModel for a file of which prefix has been received, and appends the rest to prefix.
+// With an error it returns the prefix for the next call, which may go to another server.
+func ResumeModel(
+	ctx context.Context, prefix []byte, client *http.Client, address, study string, version *pomonav1.ModelVersion,
+) ([]byte, error) {
+	modelURL := fmt.Sprintf("%s%s/models/%d",
+		transport.FormatURL(address)+modelPathPrefix, url.PathEscape(study), version.GetVersion())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, modelURL, nil)
 	if err != nil {
-		return nil, err
+		return prefix, err
 	}
-	weights, err := fetchBody(buffer, client, request, model.MaxEncodedSize)
+	if len(prefix) > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", len(prefix)))
+	}
+	file, err := fetchBody(prefix, client, request, model.MaxEncodedSize)
 	if err != nil {
-		return nil, err
+		return file, err
 	}
-	if hash := sha256.Sum256(weights); !bytes.Equal(hash[:], version.GetSha256()) {
-		return nil, fmt.Errorf("version %d of study %q has SHA-256 %x, expected %x", version.GetVersion(), study, hash, version.GetSha256())
+	if hash := sha256.Sum256(file); !bytes.Equal(hash[:], version.GetSha256()) {
+		return file[:0], fmt.Errorf("version %d of study %q has SHA-256 %x, expected %x",
+			version.GetVersion(), study, hash, version.GetSha256())
 	}
-	return weights, nil
+	return file, nil
+}
+
+// ServeModel answers a request for ModelPattern with file, or with the requested range of it.
+func ServeModel(writer http.ResponseWriter, request *http.Request, file []byte) {
+	if request.Header.Get("Range") == "" {
+		// StreamModel would copy the file through a buffer.
+		WriteBody(writer, file)
+		return
+	}
+	StreamModel(writer, request, bytes.NewReader(file))
+}
+
+// StreamModel is ServeModel for a file that is not in memory. A read error truncates the response.
+func StreamModel(writer http.ResponseWriter, request *http.Request, file io.ReadSeeker) {
+	writer.Header().Set("Content-Type", ContentType)
+	http.ServeContent(deadlineWriter{writer}, request, "", time.Time{}, file)
 }

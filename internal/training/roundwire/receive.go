@@ -121,12 +121,24 @@ func receiveUpload(request *http.Request, body *uploadBody, buffers *BufferPool,
 func WriteBody(writer http.ResponseWriter, body []byte) {
 	writer.Header().Set("Content-Type", ContentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	controller := http.NewResponseController(writer)
-	for part := range slices.Chunk(body, responsePartBytes) {
-		// Either call fails only if the client is gone.
+	// The write fails only if the client is gone.
+	_, _ = deadlineWriter{writer}.Write(body)
+}
+
+// deadlineWriter renews the write deadline for every responsePartBytes.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (writer deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
+	controller := http.NewResponseController(writer.ResponseWriter)
+	for part := range slices.Chunk(data, responsePartBytes) {
+		// This fails only on a closed connection, and so does the write.
 		_ = controller.SetWriteDeadline(time.Now().Add(responsePartTimeout))
-		_, _ = writer.Write(part)
+		byteCount, err := writer.ResponseWriter.Write(part)
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
+		}
 	}
+	return writtenBytes, nil
 }
 
 // uploadBody reads a request's body, and fails if the sender stops making progress.

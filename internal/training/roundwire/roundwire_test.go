@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -135,4 +136,46 @@ func TestFetchModelChecksHash(t *testing.T) {
 	if _, err := FetchModel(t.Context(), client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil || !strings.Contains(err.Error(), "SHA-256") {
 		t.Errorf("error is %v, expected a hash mismatch", err)
 	}
+}
+
+func TestInterruptedDownloadResumes(t *testing.T) {
+	file := bytes.Repeat([]byte("0123456789"), 10_000)
+	const prefixLength = 30_001
+	for name, testCase := range map[string]struct {
+		acceptsRange  bool
+		expectedBytes int
+	}{"server accepts Range": {true, len(file)}, "server ignores Range": {false, prefixLength + len(file)}} {
+		var traffic TrafficCounter
+		server := roundTripFunction(func(request *http.Request) (*http.Response, error) {
+			if !testCase.acceptsRange {
+				request.Header.Del("Range")
+			}
+			recorder := httptest.NewRecorder()
+			ServeModel(recorder, request, file)
+			if traffic.ModelBytes.Load() == 0 {
+				recorder.Body.Truncate(prefixLength)
+			}
+			return recorder.Result(), nil
+		})
+		client := &http.Client{Transport: roundTripFunction(func(request *http.Request) (*http.Response, error) {
+			return traffic.SendRequest(server, request, 0)
+		})}
+		hash := sha256.Sum256(file)
+		version := &pomonav1.ModelVersion{Sha256: hash[:]}
+		prefix, err := ResumeModel(t.Context(), nil, client, "mock:1", "sepsis", version)
+		if err == nil || len(prefix) != prefixLength {
+			t.Fatalf("%s: received %d bytes with error %v, expected %d and an error", name, len(prefix), err, prefixLength)
+		}
+		resumed, err := ResumeModel(t.Context(), prefix, client, "mock:1", "sepsis", version)
+		if err != nil || !bytes.Equal(resumed, file) || int(traffic.ModelBytes.Load()) != testCase.expectedBytes {
+			t.Errorf("%s: transferred %d bytes with error %v, expected the file in %d",
+				name, traffic.ModelBytes.Load(), err, testCase.expectedBytes)
+		}
+	}
+}
+
+type roundTripFunction func(*http.Request) (*http.Response, error)
+
+func (function roundTripFunction) RoundTrip(request *http.Request) (*http.Response, error) {
+	return function(request)
 }

@@ -107,23 +107,24 @@ func SendUpload(client *http.Client, request *http.Request) (*pomonav1.UploadRes
 	return response, nil
 }
 
-// fetchBody returns the body of a successful response, which must declare its length.
-// It reuses the capacity of buffer.
-func fetchBody(buffer []byte, client *http.Client, request *http.Request, maxBodyBytes int64) ([]byte, error) {
+// fetchBody returns the body of a successful response, which must declare its length. Partial content is
+// appended to prefix, and any other body replaces it. With an error, it returns the bytes received so far.
+func fetchBody(prefix []byte, client *http.Client, request *http.Request, maxBodyBytes int64) ([]byte, error) {
 	response, err := transport.DirectClient{Client: client}.Do(request)
 	if err != nil {
-		return nil, err
+		return prefix, err
 	}
 	defer response.Body.Close()
 	if err := transport.ReadError(response); err != nil {
-		return nil, err
+		return prefix, err
 	}
-	if response.ContentLength < 0 || response.ContentLength > maxBodyBytes {
-		return nil, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxBodyBytes)
+	if response.StatusCode != http.StatusPartialContent {
+		prefix = prefix[:0]
 	}
-	body := slices.Grow(buffer[:0], int(response.ContentLength))[:response.ContentLength]
-	if _, err := io.ReadFull(response.Body, body); err != nil {
-		return nil, err
+	if maxLength := maxBodyBytes - int64(len(prefix)); response.ContentLength < 0 || response.ContentLength > maxLength {
+		return prefix, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxLength)
 	}
-	return body, nil
+	body := slices.Grow(prefix, int(response.ContentLength))[:len(prefix)+int(response.ContentLength)]
+	byteCount, err := io.ReadFull(response.Body, body[len(prefix):])
+	return body[:len(prefix)+byteCount], err
 }

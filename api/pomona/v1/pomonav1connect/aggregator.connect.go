@@ -36,6 +36,9 @@ const (
 	// AggregatorServiceAwaitAttemptProcedure is the fully-qualified name of the AggregatorService's
 	// AwaitAttempt RPC.
 	AggregatorServiceAwaitAttemptProcedure = "/pomona.v1.AggregatorService/AwaitAttempt"
+	// AggregatorServiceAwaitModelProcedure is the fully-qualified name of the AggregatorService's
+	// AwaitModel RPC.
+	AggregatorServiceAwaitModelProcedure = "/pomona.v1.AggregatorService/AwaitModel"
 	// AggregatorServiceJoinProcedure is the fully-qualified name of the AggregatorService's Join RPC.
 	AggregatorServiceJoinProcedure = "/pomona.v1.AggregatorService/Join"
 	// AggregatorServiceGetClientKeysProcedure is the fully-qualified name of the AggregatorService's
@@ -48,6 +51,9 @@ type AggregatorServiceClient interface {
 	// Waits up to 60 s for an attempt that clients can join. An attempt opens
 	// only while some client waits here.
 	AwaitAttempt(context.Context, *v1.AwaitAttemptRequest) (*v1.AwaitAttemptResponse, error)
+	// Waits up to 60 s for the release of a model version, so that the caller can
+	// download it before the attempt that trains from it. It opens no attempt.
+	AwaitModel(context.Context, *v1.AwaitModelRequest) (*v1.AwaitModelResponse, error)
 	// Adds the caller to the roster, and waits until its patients are reserved.
 	// A different request from a client that has joined fails with
 	// ERROR_REASON_CONFLICT, and a late or refused one with ERROR_REASON_STALE.
@@ -73,6 +79,12 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("AwaitAttempt")),
 			connect.WithClientOptions(opts...),
 		),
+		awaitModel: connect.NewClient[v1.AwaitModelRequest, v1.AwaitModelResponse](
+			httpClient,
+			baseURL+AggregatorServiceAwaitModelProcedure,
+			connect.WithSchema(aggregatorServiceMethods.ByName("AwaitModel")),
+			connect.WithClientOptions(opts...),
+		),
 		join: connect.NewClient[v1.JoinRequest, v1.JoinResponse](
 			httpClient,
 			baseURL+AggregatorServiceJoinProcedure,
@@ -91,6 +103,7 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 // aggregatorServiceClient implements AggregatorServiceClient.
 type aggregatorServiceClient struct {
 	awaitAttempt  *connect.Client[v1.AwaitAttemptRequest, v1.AwaitAttemptResponse]
+	awaitModel    *connect.Client[v1.AwaitModelRequest, v1.AwaitModelResponse]
 	join          *connect.Client[v1.JoinRequest, v1.JoinResponse]
 	getClientKeys *connect.Client[v1.GetClientKeysRequest, v1.GetClientKeysResponse]
 }
@@ -98,6 +111,15 @@ type aggregatorServiceClient struct {
 // AwaitAttempt calls pomona.v1.AggregatorService.AwaitAttempt.
 func (c *aggregatorServiceClient) AwaitAttempt(ctx context.Context, req *v1.AwaitAttemptRequest) (*v1.AwaitAttemptResponse, error) {
 	response, err := c.awaitAttempt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AwaitModel calls pomona.v1.AggregatorService.AwaitModel.
+func (c *aggregatorServiceClient) AwaitModel(ctx context.Context, req *v1.AwaitModelRequest) (*v1.AwaitModelResponse, error) {
+	response, err := c.awaitModel.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -127,6 +149,9 @@ type AggregatorServiceHandler interface {
 	// Waits up to 60 s for an attempt that clients can join. An attempt opens
 	// only while some client waits here.
 	AwaitAttempt(context.Context, *v1.AwaitAttemptRequest) (*v1.AwaitAttemptResponse, error)
+	// Waits up to 60 s for the release of a model version, so that the caller can
+	// download it before the attempt that trains from it. It opens no attempt.
+	AwaitModel(context.Context, *v1.AwaitModelRequest) (*v1.AwaitModelResponse, error)
 	// Adds the caller to the roster, and waits until its patients are reserved.
 	// A different request from a client that has joined fails with
 	// ERROR_REASON_CONFLICT, and a late or refused one with ERROR_REASON_STALE.
@@ -148,6 +173,12 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("AwaitAttempt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	aggregatorServiceAwaitModelHandler := connect.NewUnaryHandlerSimple(
+		AggregatorServiceAwaitModelProcedure,
+		svc.AwaitModel,
+		connect.WithSchema(aggregatorServiceMethods.ByName("AwaitModel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	aggregatorServiceJoinHandler := connect.NewUnaryHandlerSimple(
 		AggregatorServiceJoinProcedure,
 		svc.Join,
@@ -164,6 +195,8 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		switch r.URL.Path {
 		case AggregatorServiceAwaitAttemptProcedure:
 			aggregatorServiceAwaitAttemptHandler.ServeHTTP(w, r)
+		case AggregatorServiceAwaitModelProcedure:
+			aggregatorServiceAwaitModelHandler.ServeHTTP(w, r)
 		case AggregatorServiceJoinProcedure:
 			aggregatorServiceJoinHandler.ServeHTTP(w, r)
 		case AggregatorServiceGetClientKeysProcedure:
@@ -179,6 +212,10 @@ type UnimplementedAggregatorServiceHandler struct{}
 
 func (UnimplementedAggregatorServiceHandler) AwaitAttempt(context.Context, *v1.AwaitAttemptRequest) (*v1.AwaitAttemptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.AggregatorService.AwaitAttempt is not implemented"))
+}
+
+func (UnimplementedAggregatorServiceHandler) AwaitModel(context.Context, *v1.AwaitModelRequest) (*v1.AwaitModelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.AggregatorService.AwaitModel is not implemented"))
 }
 
 func (UnimplementedAggregatorServiceHandler) Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error) {

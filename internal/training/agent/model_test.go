@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// publishVersion serves a version 1 whose first weight is firstWeight.
+func (fixture *fixture) publishVersion(firstWeight float32) *pomonav1.ModelVersion {
+	weights := testutil.Must(fixture.spec.DecodeWeights(fixture.weights))
+	weights.GetWeights()[0] = firstWeight
+	file := weights.EncodeSafetensors()
+	fixture.releasedFiles.Store("1", file)
+	hash := sha256.Sum256(file)
+	return &pomonav1.ModelVersion{Version: 1, Sha256: hash[:]}
+}
+
+func TestPrefetchedModelIsUsedOnlyWithTheAnnouncedHash(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		servedWeight, announcedWeight float32
+		expectedDownloadCount         int32
+	}{
+		"announced hash is the released one": {1, 1, 2},
+		"announced hash differs":             {1, 2, 3},
+		"prefetched file is corrupt":         {2, 1, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture := newFixture(t, 1)
+			agent := fixture.newAgent("first")
+			first := testutil.Must(fixture.awaitAttempt(agent))
+			testutil.Must(first.FetchModel(t.Context()))
+
+			released := fixture.publishVersion(1)
+			fixture.publishVersion(testCase.servedWeight)
+			fixture.releases <- released
+			for fixture.downloadCount.Load() < 2 {
+				time.Sleep(time.Millisecond)
+			}
+
+			message := proto.CloneOf(fixture.announcement)
+			message.Attempt.Round, message.Model = 2, fixture.publishVersion(testCase.announcedWeight)
+			mustSucceed(t, first.feed.addAnnouncement(message, first.announcement.holder, nil))
+			fetched := testutil.Must(testutil.Must(fixture.awaitAttempt(agent)).FetchModel(t.Context()))
+			weight, downloadCount := fetched.GetWeights()[0], fixture.downloadCount.Load()
+			if weight != testCase.announcedWeight || downloadCount != testCase.expectedDownloadCount {
+				t.Errorf("first weight is %v after %d downloads, expected %v after %d",
+					weight, downloadCount, testCase.announcedWeight, testCase.expectedDownloadCount)
+			}
+		})
+	}
+}

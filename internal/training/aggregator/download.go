@@ -1,0 +1,56 @@
+package aggregator
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+// AwaitModel implements pomonav1connect.AggregatorServiceHandler.
+func (aggregator *aggregator) AwaitModel(
+	ctx context.Context, request *pomonav1.AwaitModelRequest,
+) (*pomonav1.AwaitModelResponse, error) {
+	runner, err := aggregator.findRunner(request.GetStudy())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
+	defer cancel()
+	for {
+		status, changed := runner.broadcaster.getStatus()
+		switch {
+		case status.state != pomonav1.StudyState_STUDY_STATE_RUNNING || ctx.Err() != nil:
+			return &pomonav1.AwaitModelResponse{StudyState: status.state}, nil
+		case status.hasRunnerStopped:
+			return nil, newNotLeaseHolderError(request.GetStudy())
+		case status.model != nil && status.model.metadata.GetVersion() >= request.GetMinVersion():
+			return &pomonav1.AwaitModelResponse{Model: status.model.metadata, StudyState: status.state}, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// serveModel sends the version that the study's current round trains from.
+func (aggregator *aggregator) serveModel(writer http.ResponseWriter, request *http.Request) {
+	study, version := request.PathValue("study"), request.PathValue("version")
+	runner, err := aggregator.findRunner(study)
+	if err != nil {
+		transport.WriteError(writer, request, err)
+		return
+	}
+	status, _ := runner.broadcaster.getStatus()
+	if status.model == nil || version != strconv.FormatUint(status.model.metadata.GetVersion(), 10) {
+		err := apierror.New(apierror.Stale, "the current round of study %q does not train from version %.24q", study, version)
+		transport.WriteError(writer, request, err)
+		return
+	}
+	roundwire.ServeModel(writer, request, status.model.file)
+}

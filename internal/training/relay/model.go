@@ -1,0 +1,120 @@
+package relay
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/flight"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+)
+
+// minDownloadTimeout lets a cached file be served after the announced upload deadline, which can be extended.
+const minDownloadTimeout = 100 * time.Millisecond
+
+// cachedModel is one version at one lease holder. Its file is downloaded when it is first requested.
+type cachedModel struct {
+	study    *study
+	holder   *leaseHolder
+	version  *pomonav1.ModelVersion
+	download atomic.Pointer[flight.Flight[[]byte]]
+}
+
+// freeFile frees any cached file. The next request for it downloads it again.
+func (model *cachedModel) freeFile() { model.download.Store(&flight.Flight[[]byte]{IsCached: true}) }
+
+func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
+	return model.download.Load().JoinCall(ctx, func(ctx context.Context) (file []byte, err error) {
+		// An interrupted download is resumed for as long as each request makes progress.
+		for receivedBytes := -1; len(file) > receivedBytes; {
+			receivedBytes = len(file)
+			client := model.study.relay.vectors
+			file, err = roundwire.ResumeModel(ctx, file, client, model.holder.address, model.study.name, model.version)
+			if err == nil {
+				return file, nil
+			}
+		}
+		return nil, err
+	})
+}
+
+// fetchModel uses at most half of the time left, so that the clients can still try the aggregator.
+func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(attempt.announcedUploadDeadline)/2, minDownloadTimeout))
+	defer cancel()
+	return attempt.model.fetchFile(ctx)
+}
+
+// addModelLocked makes version the study's latest model, unless it already is.
+func (study *study) addModelLocked(holder *leaseHolder, version *pomonav1.ModelVersion) (_ *cachedModel, isNew bool) {
+	isNew = study.model == nil || study.model.holder != holder || !proto.Equal(study.model.version, version)
+	if isNew {
+		study.model = &cachedModel{study: study, holder: holder, version: version}
+		study.model.freeFile()
+	}
+	return study.model, isNew
+}
+
+// AwaitModel implements pomonav1connect.AggregatorServiceHandler. A study's clients share one long poll.
+func (relay *relay) AwaitModel(
+	ctx context.Context, request *pomonav1.AwaitModelRequest,
+) (*pomonav1.AwaitModelResponse, error) {
+	study, holder, err := relay.verifyHolder(ctx, request.GetStudy(), request.GetAggregatorAddress())
+	if err != nil {
+		return nil, err
+	}
+	// The shared poll is for the round of the relay's latest attempt, so no client's min_version delays another.
+	latest := study.getLatest()
+	if latest == nil || request.GetMinVersion() != latest.id.GetRound() {
+		return nil, apierror.New(apierror.Stale,
+			"min_version is %d, expected the round of the relay's latest attempt", request.GetMinVersion())
+	}
+	return latest.release.JoinCall(ctx, func(ctx context.Context) (*pomonav1.AwaitModelResponse, error) {
+		response, err := holder.service.AwaitModel(ctx, request)
+		study.mutex.Lock()
+		defer study.mutex.Unlock()
+		if response.GetModel().GetVersion() > study.model.version.GetVersion() {
+			study.addModelLocked(holder, response.GetModel())
+		}
+		return response, err
+	})
+}
+
+func (relay *relay) serveModel(writer http.ResponseWriter, request *http.Request) {
+	file, err := relay.getModel(request.Context(), request.PathValue("study"), request.PathValue("version"))
+	if err != nil {
+		transport.WriteError(writer, request, err)
+		return
+	}
+	roundwire.ServeModel(writer, request, file)
+}
+
+func (relay *relay) getModel(ctx context.Context, name, version string) ([]byte, error) {
+	isRequested := func(model *cachedModel) bool { return version == strconv.FormatUint(model.version.GetVersion(), 10) }
+	attempts := relay.listAttempts(name)
+	for _, attempt := range attempts {
+		if isRequested(attempt.model) {
+			return attempt.fetchModel(ctx)
+		}
+	}
+	// Without an attempt, no expiry would free the file.
+	if len(attempts) > 0 {
+		if released := attempts[0].study.getLatestModel(); isRequested(released) {
+			return released.fetchFile(ctx)
+		}
+	}
+	return nil, apierror.New(apierror.Unavailable, "the relay does not know version %.24q of study %.80q", version, name)
+}
+
+func (study *study) getLatestModel() *cachedModel {
+	study.mutex.Lock()
+	defer study.mutex.Unlock()
+	return study.model
+}

@@ -109,7 +109,13 @@ func Run(ctx context.Context, configuration *config.Config) error {
 }
 
 // RunWithLogger is [Run] for a process that has several nodes.
-func RunWithLogger(ctx context.Context, configuration *config.Config, logger *slog.Logger) (err error) {
+func RunWithLogger(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
+	return runNode(ctx, configuration, logger, admission.NewController())
+}
+
+func runNode(
+	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller,
+) (err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
 	}
@@ -133,7 +139,6 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
 	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
-	controller := admission.NewController()
 	monitoring.Register(ctx, controller)
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
 	groups := router.New(backgroundCtx, router.Options{

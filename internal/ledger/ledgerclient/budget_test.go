@@ -89,3 +89,38 @@ func TestBacklogDrainsAfterAnOutageWithoutInterruptedCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalsStayAFractionOfTheGoodput(t *testing.T) {
+	const slotCount, callDuration, loadFactor, callCount = 20, 100 * time.Millisecond, 5, 20_000
+	synctest.Test(t, func(t *testing.T) {
+		var budget retryBudget
+		var running sync.WaitGroup
+		var successCount, refusalCount atomic.Int64
+		slots := make(chan struct{}, slotCount)
+		for range callCount {
+			running.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := budget.runWithPermit(ctx, true, func() (any, error) {
+					select {
+					case slots <- struct{}{}:
+						defer func() { <-slots }()
+						return successCount.Add(1), transport.Sleep(ctx, callDuration)
+					default:
+						return refusalCount.Add(1), apierror.New(apierror.Overloaded, "all slots are in use")
+					}
+				})
+				if isDeadlineExceeded(err) {
+					t.Errorf("error is %v, expected a call to start in time or not at all", err)
+				}
+			})
+			time.Sleep(callDuration / slotCount / loadFactor)
+		}
+		running.Wait()
+		successes, refusals := successCount.Load(), refusalCount.Load()
+		if successes < callCount/loadFactor*9/10 || refusals > successes/5 {
+			t.Errorf("%d calls succeeded and %d were refused, expected about %d and an eighth as many",
+				successes, refusals, callCount/loadFactor)
+		}
+	})
+}

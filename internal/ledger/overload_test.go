@@ -35,7 +35,9 @@ func TestShedRoundReachesItsResearcherAndTheStatus(t *testing.T) {
 	// These calls never finish, so the last one waits, and the measured capacity is zero.
 	for range 3 {
 		running.Go(func() {
-			_, _ = controller.AdmitCall(f.ctx, admission.Request{Priority: admission.PriorityRound, Cost: 1e9})
+			ctx, cancel := context.WithTimeout(f.ctx, time.Hour)
+			defer cancel()
+			_, _ = controller.AdmitCall(ctx, admission.Request{Priority: admission.PriorityRound, Cost: 1e9})
 		})
 	}
 	request := &pomonav1.OpenAttemptRequest{RequestId: 1}

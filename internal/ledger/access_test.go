@@ -138,8 +138,8 @@ func TestAuditDigestsConfirmAPatientOnlyWithTheSalt(t *testing.T) {
 
 	set, header := encodeIndexes(f.indexes[0]), make([]byte, 12)
 	binary.BigEndian.PutUint32(header[4:], uint32(len(set)))
-	charges := hashBytes(header, set)
-	checkEqual(t, "the round's charges_sha256", round.Outcome.ChargesSha256, hashBytes(salts[0], charges))
+	charges, roundCharges := hashBytes(header, set), hashBytes(make([]byte, 12), hashBytes(set))
+	checkEqual(t, "the round's charges_sha256", round.Outcome.ChargesSha256, hashBytes(salts[0], roundCharges))
 	checkEqual(t, "charges_sha256", transaction.Outcome.ChargesSha256, hashBytes(salts[1], charges))
 	checkEqual(t, "request_digest", transaction.RequestDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(reserve))))
 	checkEqual(t, "commit_digest", transaction.CommitDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(commit))))

@@ -180,6 +180,20 @@ func (set PackedSet) CountMembers() (memberCount uint64) {
 	return memberCount
 }
 
+// HasRuns reports whether the set has a run container.
+func (set PackedSet) HasRuns() bool {
+	return slices.ContainsFunc(set.containers, func(part container) bool { return part.isRun })
+}
+
+// EstimateEncodedSize returns the length of [PackedSet.Encode], to within a few bytes of its header.
+func (set PackedSet) EstimateEncodedSize() int {
+	size := 8 + countDescriptorBytes(len(set.containers), false)
+	for _, part := range set.containers {
+		size += int(part.end - part.start)
+	}
+	return size
+}
+
 // GetMaximum returns the highest member. The set must not be empty.
 func (set PackedSet) GetMaximum() Index {
 	part := set.containers[len(set.containers)-1]

@@ -44,6 +44,9 @@ func (protocol *Protocol) ReadBalance(
 		if err := protocol.runCall(ctx, call); err != nil {
 			return nil, err
 		}
+		if err := protocol.readUnreadStudies(ctx, result.Balance); err != nil {
+			return nil, err
+		}
 		budget, isOutdated := summarizeBalance(result.Balance, protocol.resolveHolds(ctx, result.Balance))
 		if !isOutdated || readCount == maxBalanceReadCount {
 			return budget, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // Environment is all that a [Protocol] uses of the network, the clock and the scheduler.
@@ -32,6 +33,8 @@ type Protocol struct {
 	// grants and reports are indexed by decision group.
 	grants  []grantCache
 	reports []reportQueue
+	// bases has the set that each shard last admitted for each study through this process.
+	bases patient.SetCache[baseKey]
 }
 
 // NewProtocol returns the protocol of one process.

@@ -52,12 +52,18 @@ func (protocol *Protocol) Reserve(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration,
 ) (*Reservation, error) {
 	if opened.Outcome.GetState() != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
-		return describeReservation(opened, cohort)
+		return protocol.completeReservation(ctx, id, opened, cohort)
+	}
+	if opened.Outcome.GetAttempt() != nil {
+		answers, err := protocol.reserveAttempt(ctx, id, opened, cohort, shardTimeout)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.admitAnswers(ctx, id, opened, answers, cohort)
 	}
 	calls := appendReserveCalls(nil, cohort.encodeShards(opened.Reservation.Shards), shardTimeout, &statev1.Reserve{
 		Id:                &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
 		CostUnits:         opened.Reservation.CostUnits,
-		Study:             opened.Outcome.GetAttempt().GetStudy(),
 		TransactionDigest: hashTransactionID(opened.Outcome.GetTransaction()),
 	})
 	protocol.environment.RunCalls(ctx, calls)
@@ -81,7 +87,7 @@ func appendReserveCalls(
 	for index, part := range parts {
 		current := &messages[index]
 		current.reserve = statev1.Reserve{
-			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet, Study: template.Study,
+			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet,
 			TransactionDigest: template.TransactionDigest, Speculative: template.Speculative,
 		}
 		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
@@ -98,8 +104,10 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 	for _, call := range calls {
 		switch {
 		case call.Err == nil:
-			admitted := call.Result.(*statev1.ShardResult).AdmittedPatientSet
-			answers = append(answers, &statev1.ShardPatients{Shard: call.GroupID.GetIndex(), PatientSet: admitted})
+			result := getShardResult(call)
+			answers = append(answers, &statev1.ShardPatients{
+				Shard: call.GroupID.GetIndex(), PatientSet: result.AdmittedPatientSet, PatientSetSha256: result.AdmittedSha256,
+			})
 		case apierror.GetReason(call.Err) == apierror.Stale:
 			// The transaction is decided, and Admit will return its outcome.
 			return nil, nil
@@ -135,7 +143,8 @@ func (protocol *Protocol) admitAnswers(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, answers []*statev1.ShardPatients,
 	cohort *Cohort,
 ) (*Reservation, error) {
-	commands := makeAdmitCommands(decision.MakeSubject(opened.Outcome), answers, cohort.NamedCount, protocol.MaxAdmitBytes)
+	recorded := omitHashedSets(answers)
+	commands := makeAdmitCommands(decision.MakeSubject(opened.Outcome), recorded, cohort.NamedCount, protocol.MaxAdmitBytes)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
 	// If the transaction has ended, the final command says so too, with the outcome.
 	if err := protocol.proposeAll(ctx, id, earlier); err != nil && apierror.GetReason(err) != apierror.Stale {
@@ -153,7 +162,7 @@ func (protocol *Protocol) admitAnswers(
 	if admitted.AdmittedAsAnswered {
 		admitted.Reservation = &statev1.Reservation{Admitted: answers}
 	}
-	return describeReservation(admitted, cohort)
+	return protocol.completeReservation(ctx, id, admitted, cohort)
 }
 
 // batchAnswers returns at least one batch. Each has one answer, or at most

@@ -156,6 +156,10 @@ func (service *Service) CommitAttempt(ctx context.Context, request *pomonav1.Com
 	if err := validateRoundCommit(study, request); err != nil {
 		return nil, err
 	}
+	checkedSets, err := service.checkUncharged(ctx, study, request)
+	if err != nil {
+		return nil, err
+	}
 	var staging coordinator.Staging
 	round := &statev1.RoundCommit{
 		Certificate:       request.Certificate,
@@ -168,9 +172,24 @@ func (service *Service) CommitAttempt(ctx context.Context, request *pomonav1.Com
 	for _, prepared := range request.SealedSum.Packages {
 		round.Packages = append(round.Packages, &statev1.StagedPackage{Trustee: prepared.Trustee, Package: staging.AddBlob(prepared.Package)})
 	}
+	// A retry is the same commit with or without the admitted set.
+	request.AdmittedPatientSet = nil
 	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: hashRequest(request), Round: round}
+	commit.CheckedSets = checkedSets
 	outcome, err := service.proposeCommit(ctx, study.group, &staging, commit, request.Mechanism, request.UnchargedPatientSet)
 	return &pomonav1.CommitAttemptResponse{Outcome: outcome}, err
+}
+
+// checkUncharged returns the checked_sets of the request's Commit command.
+func (service *Service) checkUncharged(
+	ctx context.Context, study *studyDefinition, request *pomonav1.CommitAttemptRequest,
+) ([]*statev1.ShardPatients, error) {
+	admitted, admittedErr := parseSet("admitted_patient_set", request.AdmittedPatientSet)
+	uncharged, unchargedErr := parseSet("uncharged_patient_set", request.UnchargedPatientSet)
+	if err := cmp.Or(admittedErr, unchargedErr); err != nil {
+		return nil, err
+	}
+	return service.coordinator.CheckUncharged(ctx, study.group, request.Attempt, admitted, uncharged)
 }
 
 // validateRoundCommit refuses a commit that no aggregator could finish, because
@@ -184,8 +203,7 @@ func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttempt
 			return apierror.New(apierror.InvalidArgument, "survivors[%d] is %.200q, expected hospital/name", position, survivor)
 		}
 	}
-	_, err := parseSet("uncharged_patient_set", request.UnchargedPatientSet)
-	return cmp.Or(err,
+	return cmp.Or(
 		checkLength("certificate", proto.Size(request.Certificate), 1, maxCertificateLength),
 		checkLength("sealed_sum.packages", len(request.SealedSum.Packages), 1, maxPackageCount),
 		checkLength("survivors", len(request.Survivors), 1, int(request.RosterClientCount)),

@@ -35,6 +35,8 @@ type attempt struct {
 	// excludedClients is immutable.
 	excludedClients map[identity.Principal]bool
 	log             *stageLog
+	// admittedPatientSet is the ledger's answer to the reservation. Only the study's runner uses it.
+	admittedPatientSet []byte
 
 	// allJoined is closed when the roster is full.
 	allJoined chan struct{}

@@ -191,6 +191,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	if err := attempt.definition.study.Settings.CheckCohortSize(int(admitted.GetCardinality())); err != nil {
 		return refusal{reasonCohortTooLarge, err}
 	}
+	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
 	assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
 	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(), "unavailable_shards", reserved.GetUnavailableShards())
 	return nil
@@ -257,9 +258,14 @@ func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, me
 			droppedLists = append(droppedLists, member.patients)
 		}
 	}
+	if len(droppedLists) == 0 {
+		// The ledger needs the admitted set only to check the uncharged patients.
+		attempt.admittedPatientSet = nil
+	}
 	response, err := runner.aggregator.ledger.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
 		Attempt:             attempt.id,
 		UnchargedPatientSet: patient.EncodeSet(collectAssigned(droppedLists)),
+		AdmittedPatientSet:  attempt.admittedPatientSet,
 		Mechanism:           &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier, SamplingRate: attempt.definition.spec.GetSamplingRate()},
 		Certificate:         prepared.GetCertificate(),
 		SealedSum:           prepared.GetSealedSum(),

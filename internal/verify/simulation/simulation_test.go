@@ -137,6 +137,7 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		commit/direct commit/repeated commit/round_retried_false commit/round_retried_true commit/staged_uncharged_set
 		enroll/repeated expired/deadline expired/lease open/repeated_decided_false open/repeated_decided_true
 		patient/charged patient/denied_exhausted patient/denied_policy patient/denied_withdrawn
+		reserve/delta_has_base_false reserve/delta_has_base_true reserve/base_missing
 		read/budget_provisional_false read/budget_provisional_true read/model
 		rejected/commit_after_OUTCOME_STATE_ABORTED rejected/commit_after_OUTCOME_STATE_EXPIRED rejected/different_commit
 		rejected/not_lease_holder rejected/release reserve/between_decision_and_delivery reserve/late_refused reserve/repeated

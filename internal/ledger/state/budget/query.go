@@ -43,7 +43,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 	}
 	balance.ExcessPriorSpendUnits, balance.PriorSpendUnbounded = shard.readExcess(index)
 	if query.IncludeStatement {
-		balance.Statement = shard.readStatement(index)
+		balance.Statement, balance.UnreadStudies = shard.readStatement(index, shard.studies.SelectAll())
 	}
 	return &statev1.ShardResult{Balance: balance}
 }

@@ -29,6 +29,8 @@ type hold struct {
 	// record is the Reserve command, with the admitted patients as its set.
 	record   *statev1.Reserve
 	admitted patient.PackedSet
+	// admittedSHA256 is the hash of record.PatientSet, if record.StoresDelta is set.
+	admittedSHA256 []byte
 	// filter has the bit of each admitted patient, and possibly others. A budget
 	// read visits every hold, and most are of a few patients.
 	filter uint64
@@ -67,15 +69,15 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	}
 	key := makeHoldKey(decisionGroup, sequence)
 	if existing := shard.holds.Get(key); existing != nil {
-		return &statev1.ShardResult{AdmittedPatientSet: existing.record.PatientSet}
+		return existing.describeAdmitted()
 	}
 	// No decision will ever arrive for a hold that is taken after its decision.
 	if shard.getCursor(decisionGroup).isDecided(sequence) {
 		return reject(apierror.Stale, "transaction %d of decision group %d is already decided", sequence, decisionGroup)
 	}
-	named, err := patient.ParsePackedSet(command.PatientSet)
-	if err != nil {
-		return reject(apierror.InvalidArgument, "patient_set: %v", err)
+	named, result := shard.decodeNamedSet(command)
+	if result != nil {
+		return result
 	}
 	if !named.IsWithinShard(shard.id) || !named.IsEmpty() && int(patient.GetSlot(named.GetMaximum())) >= len(shard.remainingUnits) {
 		unknown := named.Unpack()
@@ -89,15 +91,18 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	}
 
 	// The hold's set shares memory with its record.
-	held := named
-	if admitted := shard.debit(named.Subtract(shard.withdrawn), command.CostUnits); admitted.CountMembers() != named.CountMembers() {
+	held, admitted := named, shard.debit(named.Subtract(shard.withdrawn), command.CostUnits)
+	if command.StoresDelta || admitted.CountMembers() != named.CountMembers() {
 		command.PatientSet = admitted.Encode()
 		held = patient.OpenPackedSet(command.PatientSet)
 	}
 	added := newHold(command, held)
 	shard.holds.Set(key, added)
 	shard.indexHold(added)
-	return &statev1.ShardResult{AdmittedPatientSet: command.PatientSet}
+	if command.StoresDelta {
+		shard.addRoundHold(added)
+	}
+	return added.describeAdmitted()
 }
 
 // supersedeOtherTry keeps the tries of one direct transaction from competing for a patient's allowance. The

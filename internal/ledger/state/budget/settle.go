@@ -67,7 +67,9 @@ func (shard *Shard) settle(command *statev1.Settle) *statev1.ShardResult {
 		key := makeHoldKey(command.DecisionGroup, decision.Sequence)
 		if ended := shard.holds.Get(key); ended != nil {
 			shard.refundHold(ended, decision.CostUnits, unchargedSets[offset])
-			if ended.record.Study != "" && len(decision.CostUnits) > 0 {
+			if ended.record.StoresDelta && len(decision.CostUnits) > 0 {
+				shard.appendCharge(ended, decision.CostUnits, unchargedSets[offset])
+			} else if ended.record.Study != "" && len(decision.CostUnits) > 0 {
 				shard.recordStudyCharge(ended.record.Study, ended.admitted, decision)
 			}
 			shard.deleteHold(ended)
@@ -93,6 +95,9 @@ func (shard *Shard) deleteHold(ended *hold) {
 	shard.holds.Delete(makeHoldKey(ended.record.Id.GetDecisionGroup(), ended.record.Id.GetSequence()))
 	if digest := ended.record.TransactionDigest; len(digest) == TransactionDigestSize {
 		delete(shard.holdsByTransaction, transactionDigest(digest))
+	}
+	if ended.record.StoresDelta {
+		shard.removeRoundHold(ended)
 	}
 }
 

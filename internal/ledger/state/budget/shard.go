@@ -58,6 +58,9 @@ type Shard struct {
 	cursors           *statestore.Table[uint64, *decisionCursor]
 	// holdsByTransaction indexes the holds that have a transaction_digest.
 	holdsByTransaction map[transactionDigest]*hold
+	// holdsByStudy indexes the holds that have stores_delta. latestSets is as in roundset.go.
+	holdsByStudy map[string][]*hold
+	latestSets   patient.SetCache[string]
 
 	// declarers has the patients whose prior spend each hospital has declared. itemized and withExcess are as in
 	// priorspend.go.
@@ -122,6 +125,10 @@ func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
 		return shard.resolve(operation.Resolve)
 	case *statev1.ShardQuery_GetBalance:
 		return shard.getBalance(operation.GetBalance)
+	case *statev1.ShardQuery_GetStudySpends:
+		return shard.getStudySpends(operation.GetStudySpends)
+	case *statev1.ShardQuery_GetHold:
+		return shard.getHold(operation.GetHold)
 	case *statev1.ShardQuery_ListBudgets:
 		return shard.listBudgets(operation.ListBudgets)
 	case *statev1.ShardQuery_GetAllowanceHistogram:

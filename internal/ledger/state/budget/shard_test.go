@@ -407,49 +407,6 @@ func FuzzApply(f *testing.F) {
 	})
 }
 
-// BenchmarkRound reserves and settles one shard's quarter of a round of 3M among 14M patients.
-func BenchmarkRound(b *testing.B) {
-	const patientCount = 3_500_000
-	shard := &testShard{t: b, store: statestore.MemoryStore{}}
-	shard.open()
-	shard.mustApply(makeEnroll("", &pomonav1.Policy{Id: 1, CapacityUnits: math.MaxInt64}, makeRange(patientCount), nil))
-	random := rand.New(rand.NewPCG(1, 2))
-	var namedSlots, unchargedSlots []uint32
-	for slot := range uint32(patientCount) {
-		if random.IntN(14) < 3 {
-			namedSlots = append(namedSlots, slot)
-			if random.IntN(20) == 0 {
-				unchargedSlots = append(unchargedSlots, slot)
-			}
-		}
-	}
-	named, uncharged := makeSet(namedSlots...), makeSet(unchargedSlots...)
-	var sequence uint64
-	// A study's charge is also recorded for patient statements.
-	for _, study := range []string{"", "sepsis"} {
-		b.Run("study="+study, func(b *testing.B) {
-			for ; b.Loop(); sequence++ {
-				reserve := makeReserve(sequence, 25e9, named)
-				reserve.GetReserve().Study = study
-				shard.mustApply(reserve)
-				shard.mustApply(makeSettle(sequence, sequence+1, makeCharge(sequence, 19e9, uncharged)))
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(namedSlots)), "ns/charge")
-		})
-	}
-	b.Run("statement", func(b *testing.B) {
-		for b.Loop() {
-			shard.readStatement(patient.MakeIndex(testShardID, namedSlots[0]))
-		}
-		bytesByPrefix := map[byte]int{}
-		for key, value := range shard.store {
-			bytesByPrefix[key[0]] += len(value)
-		}
-		b.ReportMetric(float64(bytesByPrefix[recentChargePrefix]), "recent-bytes")
-		b.ReportMetric(float64(bytesByPrefix[totalsPrefix]), "total-bytes")
-	})
-}
-
 func TestCommandWithInvalidUTF8IsMalformed(t *testing.T) {
 	command := makeReserve(0, 10, makeSet(0))
 	command.GetReserve().Study = "\xff"

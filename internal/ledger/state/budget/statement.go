@@ -4,21 +4,20 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // A statement needs each patient's spend in each study, which is too much for
 // memory and too costly to rewrite at every round. So it lives in the store, in
-// two levels. A round only appends its charged set, cut into blocks of slots.
-// Every foldInterval rounds of a study, a block's recent charges are folded into
-// its totals. Each round folds different blocks, so none takes long.
+// two levels: totals, and the rounds that are not yet folded into them. Those are
+// in the charge log of chargelog.go. A round that was reserved at cluster version 1
+// instead appends its charged set, cut into blocks of slots, as recent charges. Every
+// foldInterval such rounds of a study, a block's recent charges are folded.
 //
 //	"r" study number:4 block:2 round number:8   RecentChargeRecord
 //	"t" study number:4 segment:2                for each slot with a charge, as varints:
@@ -39,16 +38,21 @@ func makeStudyKey(prefix byte, study *statev1.ChargingStudyRecord, part uint32) 
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32([]byte{prefix}, study.Number), uint16(part))
 }
 
-// recordStudyCharge attributes a settled round's charge to its study.
+// getChargingStudy returns the study's record, or a new one that the caller must store.
+func (shard *Shard) getChargingStudy(studyName string) *statev1.ChargingStudyRecord {
+	if study := shard.studies.Get(studyName); study != nil {
+		return study
+	}
+	return &statev1.ChargingStudyRecord{Study: studyName, Number: uint32(shard.studies.Len())}
+}
+
+// recordStudyCharge attributes the charge of a settled round without stores_delta to its study.
 func (shard *Shard) recordStudyCharge(studyName string, admitted patient.PackedSet, decision *statev1.ShardDecision) {
 	uncharged, err := patient.DecodeSet(decision.UnchargedPatientSet)
 	if err != nil {
 		panic(fmt.Sprintf("a validated patient set is corrupt: %v", err))
 	}
-	study := shard.studies.Get(studyName)
-	if study == nil {
-		study = &statev1.ChargingStudyRecord{Study: studyName, Number: uint32(shard.studies.Len())}
-	}
+	study := shard.getChargingStudy(studyName)
 	study.RoundCount++
 	shard.studies.Set(studyName, study)
 
@@ -87,19 +91,25 @@ func (shard *Shard) foldBlock(study *statev1.ChargingStudyRecord, block uint32) 
 		shard.store.Delete(charge.key)
 	}
 	totals := new([segmentSlotCount]studyTotal)
-	var encoded []byte
 	for slot := firstSlot; slot < min(firstSlot+blockSlotCount, uint32(len(shard.policyIDs))); slot += segmentSlotCount {
 		hasCharge := false
 		for _, charge := range charges {
 			hasCharge = addCharge(totals, charge.charged[(slot-firstSlot)/8:], shard.policyIDs[slot:], charge.costUnits) || hasCharge
 		}
-		if segment := slot / segmentSlotCount; hasCharge {
-			shard.addStoredTotals(study, segment, totals)
-			encoded = appendTotals(encoded[:0], totals)
-			shard.store.Set(makeStudyKey(totalsPrefix, study, segment), slices.Clone(encoded))
-			clear(totals[:])
+		if hasCharge {
+			shard.moveTotalsToStore(study, slot/segmentSlotCount, totals)
 		}
 	}
+}
+
+// moveTotalsToStore adds totals to those of the segment, and clears them.
+func (shard *Shard) moveTotalsToStore(
+	study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal,
+) {
+	storedBytes := shard.addStoredTotals(study, segment, totals)
+	encoded := appendTotals(make([]byte, 0, storedBytes+storedBytes/8), totals)
+	shard.store.Set(makeStudyKey(totalsPrefix, study, segment), encoded)
+	clear(totals[:])
 }
 
 // addCharge adds one round to a segment's totals, and reports whether it charged any
@@ -148,11 +158,14 @@ func appendTotals(encoded []byte, totals *[segmentSlotCount]studyTotal) []byte {
 	return encoded
 }
 
-func (shard *Shard) addStoredTotals(study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal) {
+func (shard *Shard) addStoredTotals(
+	study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal,
+) (storedBytes int) {
 	encoded, _ := shard.store.Get(makeStudyKey(totalsPrefix, study, segment))
 	if !addEncodedTotals(totals, encoded) {
 		panic(fmt.Sprintf("budget shard %d: the totals of study %q in segment %d are corrupt", shard.id, study.Study, segment))
 	}
+	return len(encoded)
 }
 
 // addEncodedTotals adds an appendTotals result to totals, and reports whether it was well formed.
@@ -174,25 +187,4 @@ func addEncodedTotals(totals *[segmentSlotCount]studyTotal, encoded []byte) bool
 		totals[offset].roundCount += values[2]
 	}
 	return true
-}
-
-// readStatement returns a patient's prior spend and settled spend by study.
-func (shard *Shard) readStatement(index patient.Index) *pomonav1.Statement {
-	slot := patient.GetSlot(index)
-	statement := &pomonav1.Statement{PriorSpendUnits: shard.priorSpendUnits[slot]}
-	for _, study := range shard.studies.SelectAll() {
-		var totals [segmentSlotCount]studyTotal
-		shard.addStoredTotals(study, slot/segmentSlotCount, &totals)
-		total := totals[slot%segmentSlotCount]
-		shard.visitRecentCharges(study, slot/blockSlotCount, func(_ []byte, charged patient.PackedSet, costUnits []uint64) {
-			if charged.Contains(index) {
-				total.units += costUnits[shard.policyIDs[slot]]
-				total.roundCount++
-			}
-		})
-		if total.roundCount > 0 {
-			statement.Studies = append(statement.Studies, &pomonav1.StudySpend{Study: study.Study, CommittedUnits: total.units, RoundCount: total.roundCount})
-		}
-	}
-	return statement
 }

@@ -8,7 +8,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -52,11 +51,11 @@ func TestStatementIsExactAcrossFolds(t *testing.T) {
 	}
 
 	for _, slot := range slots {
-		if statement := shard.readStatement(patient.MakeIndex(testShardID, slot)); !proto.Equal(statement, &pomonav1.Statement{Studies: expected[slot]}) {
+		if statement := shard.queryStatement(slot); !proto.Equal(statement, &pomonav1.Statement{Studies: expected[slot]}) {
 			t.Errorf("slot %d has statement %v, expected %v", slot, statement, expected[slot])
 		}
 	}
-	if statement := shard.readStatement(patient.MakeIndex(testShardID, 2)); len(statement.Studies) != 0 {
+	if statement := shard.queryStatement(2); len(statement.Studies) != 0 {
 		t.Errorf("a patient who was never named has statement %v", statement)
 	}
 	recentCount := 0

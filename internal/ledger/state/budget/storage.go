@@ -22,10 +22,11 @@ import (
 //	"o" hospital name    HospitalRecord
 //	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster version 2)
 //	"q" slot:8           PriorSpendRecord (cluster version 2)
-//	"h" hold key:8       Reserve, with the admitted patients as its set
+//	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go
 //	"c" decision group:8 DecisionCursorRecord
 //	"s" study name       ChargingStudyRecord
 //	"r", "t"             recent charges and totals by study; see statement.go
+//	"u", "v"             the charge log (cluster version 2); see chargelog.go
 //	"a"                  the access log; see access.go
 const (
 	formatVersion = 1
@@ -56,7 +57,7 @@ var hospitalCodec = statestore.Codec[string, *hospital]{
 var holdCodec = statestore.Codec[uint64, *hold]{
 	Prefix:    'h',
 	AppendKey: statestore.AppendIntegerKey,
-	Encode:    func(row *hold) []byte { return statestore.Marshal(row.record) },
+	Encode:    encodeHold,
 	Decode: func(encoded []byte) (uint64, *hold, error) {
 		record := new(statev1.Reserve)
 		recordError := proto.Unmarshal(encoded, record)
@@ -141,7 +142,7 @@ func (shard *Shard) load() (err error) {
 	if shard.studies, err = statestore.OpenTable(shard.store, studyCodec); err != nil {
 		return err
 	}
-	return shard.loadColumns(int(header.PatientCount))
+	return errors.Join(shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
 }
 
 func (shard *Shard) loadColumns(patientCount int) error {

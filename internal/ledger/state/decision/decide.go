@@ -58,6 +58,13 @@ func countAdmitted(answers []*statev1.ShardPatients, openedShards []uint32) ([]u
 		if _, found := slices.BinarySearch(openedShards, answer.Shard); !found {
 			return nil, reject(apierror.InvalidArgument, "shard %d is not among the transaction's shards %v", answer.Shard, openedShards)
 		}
+		if IsAdmittedByHash(answer) {
+			if rejection := validateHashedAnswer(answer); rejection != nil {
+				return nil, rejection
+			}
+			patientCounts[offset] = answer.PatientCount
+			continue
+		}
 		admitted, err := patient.ParsePackedSet(answer.PatientSet)
 		if err != nil {
 			return nil, reject(apierror.InvalidArgument, "patient_set of shard %d: %v", answer.Shard, err)
@@ -107,7 +114,7 @@ func (group *Group) commit(command *statev1.Commit) *statev1.DecisionResult {
 	if !isEmptyBlob(command.StagedUnchargedPatientSet) {
 		encodedUncharged = group.readBlob(command.StagedUnchargedPatientSet)
 	}
-	unchargedByShard, unchargedCount, rejection := splitUncharged(encodedUncharged, reservation.Admitted)
+	unchargedByShard, unchargedCount, rejection := splitUncharged(encodedUncharged, reservation, command.CheckedSets)
 	if rejection != nil {
 		return rejection
 	}
@@ -158,19 +165,17 @@ func getActualCosts(requestedUnits, reservedUnits []uint64) ([]uint64, *statev1.
 }
 
 // splitUncharged divides a patient set by shard, and checks that it was admitted.
-func splitUncharged(encoded []byte, admitted []*statev1.ShardPatients) (map[uint32][]byte, uint64, *statev1.DecisionResult) {
+func splitUncharged(
+	encoded []byte, reservation *statev1.Reservation, checkedSets []*statev1.ShardPatients,
+) (map[uint32][]byte, uint64, *statev1.DecisionResult) {
 	uncharged, err := patient.ParsePackedSet(encoded)
 	if err != nil {
 		return nil, 0, reject(apierror.InvalidArgument, "uncharged patients: %v", err)
 	}
 	unchargedByShard := map[uint32][]byte{}
 	for shard, shardUncharged := range uncharged.SplitByShard() {
-		var shardAdmitted patient.PackedSet
-		if position, found := findShardPatients(admitted, shard); found {
-			shardAdmitted = patient.OpenPackedSet(admitted[position].PatientSet)
-		}
-		if extra, found := shardUncharged.FindExtra(shardAdmitted); found {
-			return nil, 0, reject(apierror.InvalidArgument, "uncharged patients include index %d, which was not admitted", extra)
+		if rejection := checkUncharged(shard, shardUncharged, reservation.Admitted, checkedSets); rejection != nil {
+			return nil, 0, rejection
 		}
 		unchargedByShard[shard] = shardUncharged.Encode()
 	}
@@ -179,7 +184,8 @@ func splitUncharged(encoded []byte, admitted []*statev1.ShardPatients) (map[uint
 
 // hashCharges returns the SHA-256 of, for each admitted shard in order: the
 // shard, the lengths of its admitted and uncharged sets (each 4 bytes,
-// big-endian), and the two sets.
+// big-endian), and the two sets. A set that is admitted by hash has the length
+// zero, and its hash stands for it.
 func hashCharges(admitted []*statev1.ShardPatients, unchargedByShard map[uint32][]byte) []byte {
 	hash := sha256.New()
 	for _, answer := range admitted {
@@ -190,6 +196,7 @@ func hashCharges(admitted []*statev1.ShardPatients, unchargedByShard map[uint32]
 		binary.BigEndian.PutUint32(header[8:], uint32(len(uncharged)))
 		hash.Write(header[:])
 		hash.Write(answer.PatientSet)
+		hash.Write(answer.PatientSetSha256)
 		hash.Write(uncharged)
 	}
 	return hash.Sum(nil)

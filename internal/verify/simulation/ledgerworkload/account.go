@@ -34,12 +34,15 @@ type account struct {
 	transactions []*transaction
 	// blobsByID holds the values that clients have staged.
 	blobsByID map[uint64][]byte
+	// setsBySHA256 holds every set that a shard has admitted for an attempt.
+	setsBySHA256 map[string][]byte
 }
 
 type shardAccount struct {
 	// patients is indexed by slot.
-	patients  []*patientAccount
-	holdCount int
+	patients          []*patientAccount
+	holdCount         int
+	hasUncheckedRound bool
 }
 
 type patientAccount struct {
@@ -49,6 +52,8 @@ type patientAccount struct {
 	// spentUnits is the prior spend and every committed charge. settledUnits is the part of
 	// it that the shard has been told, and heldUnits is the sum of the shard's holds.
 	spentUnits, settledUnits, heldUnits uint64
+	// studyUnits and roundCount are the settled charges of rounds.
+	studyUnits, roundCount uint64
 }
 
 func (enrolled *patientAccount) getUnheldUnits() uint64 {
@@ -109,7 +114,7 @@ type studyAccount struct {
 }
 
 func newAccount(run *simulation.Simulation) *account {
-	account := &account{run: run, blobsByID: map[uint64][]byte{}}
+	account := &account{run: run, blobsByID: map[uint64][]byte{}, setsBySHA256: map[string][]byte{}}
 	for group := range account.groups {
 		account.groups[group].triesByDigest = map[string][]*transaction{}
 		account.groups[group].leaseDeadlinesMs = map[uint64]uint64{}

@@ -147,7 +147,7 @@ func (account *account) applyAdmit(opened *transaction, command *statev1.Admit, 
 	var isReported [shardCount]bool
 	for _, answer := range result.Reservation.Admitted {
 		isReported[answer.Shard] = true
-		if err := opened.holds[answer.Shard].comparePatients(answer.PatientSet); err != nil {
+		if err := opened.holds[answer.Shard].comparePatients(account.getAdmittedSet(answer)); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 	default:
 		err = account.applySettle(shard, command.GetSettle())
 	}
+	if err == nil {
+		err = account.shards[shard].compareStatements(machine)
+	}
 	if err != nil {
 		return err
 	}
@@ -90,6 +93,9 @@ func (account *account) applyReserve(shard uint32, command *statev1.Reserve, res
 		return nil
 	case result.Error != nil:
 		return fmt.Errorf("a reserve for %v was rejected: %v", opened, result.Error)
+	case result.BaseMissing:
+		account.run.IncrementCounter("reserve/base_missing")
+		return nil
 	case opened.isDelivered[shard]:
 		return fmt.Errorf("a late reserve for %v was accepted, and no decision will end its hold", opened)
 	case opened.holds[shard] != nil:
@@ -101,7 +107,10 @@ func (account *account) applyReserve(shard uint32, command *statev1.Reserve, res
 			account.run.IncrementCounter("reserve/other_try_superseded")
 			account.endHold(shard, otherTry)
 		}
-		opened.holds[shard] = account.addHold(shard, opened, decodeIndexes(command.PatientSet))
+		opened.holds[shard] = account.addHold(shard, opened, account.decodeNamed(command))
+	}
+	if command.StoresDelta {
+		account.setsBySHA256[string(result.AdmittedSha256)] = result.AdmittedPatientSet
 	}
 	return opened.holds[shard].comparePatients(result.AdmittedPatientSet)
 }
@@ -177,6 +186,10 @@ func (account *account) endHold(shard uint32, ended *transaction) {
 	for _, enrolled := range ended.holds[shard].patients {
 		enrolled.heldUnits -= ended.reservedUnits[enrolled.policyID]
 		enrolled.settledUnits += ended.chargedUnits[enrolled]
+		if units := ended.chargedUnits[enrolled]; units > 0 && ended.subject.GetAttempt() != nil {
+			enrolled.studyUnits, enrolled.roundCount = enrolled.studyUnits+units, enrolled.roundCount+1
+			account.shards[shard].hasUncheckedRound = true
+		}
 	}
 	ended.holds[shard] = nil
 	account.shards[shard].holdCount--

@@ -52,6 +52,10 @@ func (workload *workload) reserveCohort(
 	workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
 		id := sharding.MakeDecisionGroupID(group)
 		reserved, err := protocol.Reserve(ctx, id, opened, makeCohort(patients), shardTimeout)
+		if apierror.GetReason(err) == apierror.Stale &&
+			workload.account.groups[group].transactions[opened.Reservation.Sequence].isDecided() {
+			return
+		}
 		if workload.checkReservation(group, reserved, err) {
 			done(reserved)
 		}
@@ -95,6 +99,9 @@ func (workload *workload) commitReservation(group uint32, reserved *coordinator.
 		commit.Round = &statev1.RoundCommit{MaskedSum: workload.addBlob(&staging.Chunks, fmt.Append(nil, "sum ", workload.makeID()))}
 	}
 	workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
+		if commit.Round != nil && !workload.checkUncharged(ctx, protocol, group, commit, reserved, uncharged) {
+			return
+		}
 		outcome, err := protocol.Commit(ctx, sharding.MakeDecisionGroupID(group), &staging, commit)
 		if err == nil {
 			done()
@@ -102,6 +109,23 @@ func (workload *workload) commitReservation(group uint32, reserved *coordinator.
 			run.Fail(fmt.Errorf("the commit of an answered reservation failed: %w", err))
 		}
 	})
+}
+
+// checkUncharged sets the checked_sets of an attempt's commit, and reports whether it could.
+func (workload *workload) checkUncharged(
+	ctx context.Context, protocol *coordinator.Protocol, group uint32, commit *statev1.Commit,
+	reserved *coordinator.Reservation, uncharged *patient.Set,
+) bool {
+	id, admitted := sharding.MakeDecisionGroupID(group), patient.OpenPackedSet(reserved.AdmittedPatientSet)
+	if workload.run.DrawChance(0.2) {
+		admitted = patient.PackedSet{}
+	}
+	checkedSets, err := protocol.CheckUncharged(ctx, id, commit.Subject.GetAttempt(), admitted, patient.PackSet(uncharged))
+	if err != nil && !apierror.IsRetryable(err) {
+		workload.run.Fail(fmt.Errorf("the check of admitted patients failed permanently: %w", err))
+	}
+	commit.CheckedSets = checkedSets
+	return err == nil
 }
 
 func (workload *workload) readBudget(enrolled *patientAccount) {

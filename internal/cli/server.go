@@ -40,6 +40,7 @@ const (
 func runAggregator(ctx context.Context, configuration *config.Config) error {
 	defer runtime.KeepAlive(memory.TuneGarbageCollector(serverGCPercent, serverBallastBytes))
 	memory.UseHugePages(aggregatorHugePageBytes)
+	memory.LimitHeapHeadroom(serverGCPercent)
 	return aggregator.Run(ctx, configuration)
 }
 

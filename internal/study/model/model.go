@@ -41,7 +41,10 @@ type Model struct {
 
 // New returns a model with a copy of tensors, which may be in any order.
 // A tensor whose Values are nil is all zeros.
-func New(tensors []Tensor) (*Model, error) {
+func New(tensors []Tensor) (*Model, error) { return newModel(tensors, nil) }
+
+// newModel is New. weights, unless it is nil, becomes the flat vector, and must have its length.
+func newModel(tensors []Tensor, weights []float32) (*Model, error) {
 	if len(tensors) > MaxTensorCount {
 		return nil, fmt.Errorf("tensor count is %d, expected at most %d", len(tensors), MaxTensorCount)
 	}
@@ -70,7 +73,9 @@ func New(tensors []Tensor) (*Model, error) {
 		return nil, fmt.Errorf("parameter_count is %d, expected 1 to %d", parameterCount, quantization.MaxParameterCount)
 	}
 
-	weights := make([]float32, parameterCount)
+	if weights == nil {
+		weights = make([]float32, parameterCount)
+	}
 	for index, tensor := range tensors {
 		values := slices.Clip(weights[offsets[index]:offsets[index+1]])
 		copy(values, tensor.Values)

@@ -11,6 +11,9 @@ import (
 	"math"
 	"slices"
 	"unicode/utf8"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 )
@@ -65,14 +68,22 @@ func (model *Model) EncodeSafetensors() []byte {
 // DecodeSafetensors parses a file of float32 tensors in any order and discards
 // its metadata. The model does not alias file.
 func DecodeSafetensors(file []byte) (*Model, error) {
-	model, err := decodeSafetensors(file)
+	return wrapDecodeError(decodeSafetensors(file, false))
+}
+
+// ViewSafetensors is DecodeSafetensors, but the model may alias file, which must not change afterwards.
+func ViewSafetensors(file []byte) (*Model, error) {
+	return wrapDecodeError(decodeSafetensors(file, true))
+}
+
+func wrapDecodeError(model *Model, err error) (*Model, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode safetensors: %w", err)
 	}
 	return model, nil
 }
 
-func decodeSafetensors(file []byte) (*Model, error) {
+func decodeSafetensors(file []byte, mayAlias bool) (*Model, error) {
 	if len(file) < headerLengthSize || len(file) > MaxEncodedSize {
 		return nil, fmt.Errorf("file size is %d bytes, expected %d to %d", len(file), headerLengthSize, MaxEncodedSize)
 	}
@@ -109,12 +120,18 @@ func decodeSafetensors(file []byte) (*Model, error) {
 	}
 
 	// The values go straight into the model's vector, which spares each client a copy in each round.
-	model, err := New(tensors)
+	var aliased []float32
+	if mayAlias && slices.IsSortedFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Name, b.Name) }) {
+		aliased = viewFloats(data)
+	}
+	model, err := newModel(tensors, aliased)
 	if err != nil {
 		return nil, err
 	}
 	for _, tensor := range model.tensors {
-		readFloats(tensor.Values, data[offsetsByName[tensor.Name]:])
+		if aliased == nil {
+			readFloats(tensor.Values, data[offsetsByName[tensor.Name]:])
+		}
 		if err := tensor.checkFinite(); err != nil {
 			return nil, err
 		}
@@ -165,7 +182,23 @@ func parseHeader(header []byte) ([]headerEntry, error) {
 	return entries, nil
 }
 
+// viewFloats returns the memory of data as its values, or nil if their byte order or alignment prevents that.
+func viewFloats(data []byte) []float32 {
+	start := unsafe.Pointer(unsafe.SliceData(data))
+	if cpu.IsBigEndian || len(data) < float32Size || uintptr(start)%float32Size != 0 {
+		return nil
+	}
+	return unsafe.Slice((*float32)(start), len(data)/float32Size)
+}
+
+func viewBytes(values []float32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), float32Size*len(values))
+}
+
 func appendFloats(buffer []byte, values []float32) []byte {
+	if !cpu.IsBigEndian {
+		return append(buffer, viewBytes(values)...)
+	}
 	for _, value := range values {
 		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
 	}
@@ -180,6 +213,10 @@ func decodeFloats(data []byte) []float32 {
 
 // readFloats fills values from the start of data.
 func readFloats(values []float32, data []byte) {
+	if !cpu.IsBigEndian {
+		copy(viewBytes(values), data[:float32Size*len(values)])
+		return
+	}
 	for index := range values {
 		offset := float32Size * index
 		values[index] = math.Float32frombits(binary.LittleEndian.Uint32(data[offset : offset+float32Size : offset+float32Size]))

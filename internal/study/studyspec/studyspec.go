@@ -125,7 +125,16 @@ func ListTensors(weights *model.Model) []*pomonav1.TensorSpec {
 
 // DecodeWeights parses a safetensors file, and checks that it has exactly the study's tensors.
 func (spec *Spec) DecodeWeights(file []byte) (*model.Model, error) {
-	weights, err := model.DecodeSafetensors(file)
+	return spec.checkTensors(model.DecodeSafetensors(file))
+}
+
+// ViewWeights is DecodeWeights, but the model may alias file, which must not change afterwards.
+func (spec *Spec) ViewWeights(file []byte) (*model.Model, error) {
+	return spec.checkTensors(model.ViewSafetensors(file))
+}
+
+// checkTensors passes a decoder's results on, unless weights has other tensors than the study.
+func (spec *Spec) checkTensors(weights *model.Model, err error) (*model.Model, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +152,7 @@ func (spec *Spec) DecodeWeights(file []byte) (*model.Model, error) {
 
 // CheckInitialWeights returns an error unless file is the study's model version 0.
 func (spec *Spec) CheckInitialWeights(file []byte) error {
-	if _, err := spec.DecodeWeights(file); err != nil {
+	if _, err := spec.ViewWeights(file); err != nil {
 		return fmt.Errorf("initial_weights: %w", err)
 	}
 	if hash := sha256.Sum256(file); !bytes.Equal(hash[:], spec.GetInitialWeightsSha256()) {

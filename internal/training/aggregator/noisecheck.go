@@ -41,7 +41,7 @@ func (runner *studyRunner) checkNoise(
 	if err != nil {
 		return nil, fmt.Errorf("read last good version %d: %w", version, err)
 	}
-	weights, err := spec.DecodeWeights(response.GetWeights())
+	weights, err := spec.ViewWeights(response.GetWeights())
 	if err != nil {
 		return nil, fmt.Errorf("last good version %d: %w", version, err)
 	}

@@ -13,7 +13,7 @@ import (
 
 // patientList is the patients that one client named.
 type patientList struct {
-	// encoded is the request's patient_list, which has half the size of indexes.
+	// encoded is the request's patient_list, which has half the size of indexes. It is nil after the upload.
 	encoded []byte
 	// indexes is the decoded list, and runs its eligible parts. Both are nil after releaseIndexes.
 	indexes []patient.Index

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -21,7 +20,8 @@ const reasonUnmaskFailed = "the sum does not unmask with any subset of the trust
 // modelVersion is a released model, with the optimizer state that continues from it. It is immutable.
 type modelVersion struct {
 	// metadata has only the fields that clients may see.
-	metadata       *pomonav1.ModelVersion
+	metadata *pomonav1.ModelVersion
+	// weights shares the memory of a canonical file.
 	weights        *model.Model
 	file           []byte
 	hash           secagg.Hash
@@ -51,7 +51,7 @@ func (runner *studyRunner) loadModel(ctx context.Context, expectedVersion uint64
 	if version := response.GetModel().GetVersion(); version != expectedVersion {
 		return fmt.Errorf("the latest model version is %d, expected %d", version, expectedVersion)
 	}
-	weights, err := runner.definition.spec.DecodeWeights(response.GetWeights())
+	weights, err := runner.definition.spec.ViewWeights(response.GetWeights())
 	if err != nil {
 		return fmt.Errorf("model version %d: %w", expectedVersion, err)
 	}
@@ -74,8 +74,8 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if record.Context.WeightsHash != runner.latestModel.hash {
 		return fmt.Errorf("round %d trained from weights %x, expected the latest version's %x", id.GetRound(), record.Context.WeightsHash, runner.latestModel.hash)
 	}
-	maskedSum := make([]uint32, record.Context.GetMaskedLength())
-	if err := roundwire.ReadWords(bytes.NewReader(committed.GetSealedSum().GetMaskedSum()), maskedSum); err != nil {
+	maskedSum, err := roundwire.DecodeWords(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
+	if err != nil {
 		return fmt.Errorf("masked_sum of round %d: %w", id.GetRound(), err)
 	}
 
@@ -95,12 +95,15 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	}
 	log.logStage("unmask")
 
-	sumHash := sha256.Sum256(roundwire.EncodeWords(sum))
-	release := &pomonav1.ReleaseModelRequest{Attempt: id, SumSha256: sumHash[:]}
+	sumHashes := make(chan secagg.Hash, 1)
+	go func() { sumHashes <- sha256.Sum256(roundwire.EncodeWords(sum)) }()
+	release := &pomonav1.ReleaseModelRequest{Attempt: id}
 	next, err := runner.computeNextModel(ctx, release, &record.Context, sum, committed.GetChargedCount())
 	if err != nil {
 		return fmt.Errorf("compute version %d: %w", id.GetRound(), err)
 	}
+	sumHash := <-sumHashes
+	release.SumSha256 = sumHash[:]
 	release.Weights, release.OptimizerState, release.Timings = next.file, next.optimizerState, log.buildTimings()
 	if _, err := runner.aggregator.ledger.ReleaseModel(ctx, release); err != nil {
 		return fmt.Errorf("release version %d: %w", id.GetRound(), err)
@@ -141,5 +144,9 @@ func (runner *studyRunner) computeNextModel(
 	if err != nil {
 		return nil, err
 	}
-	return newModelVersion(roundContext.Round, weights, weights.EncodeSafetensors(), optimizerState), nil
+	file := weights.EncodeSafetensors()
+	if weights, err = model.ViewSafetensors(file); err != nil {
+		return nil, err
+	}
+	return newModelVersion(roundContext.Round, weights, file, optimizerState), nil
 }

@@ -92,6 +92,8 @@ func (attempt *attempt) addUpload(contributions []secagg.Contribution, vector []
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
 	for _, contribution := range contributions {
+		// The commit reads only the lists of the clients that dropped out.
+		admission.members[contribution.ClientIndex].patients.encoded = nil
 		response.AcceptedClientIndexes = append(response.AcceptedClientIndexes, uint32(contribution.ClientIndex))
 	}
 	if acceptedCount == len(admission.members) {

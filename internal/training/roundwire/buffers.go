@@ -27,6 +27,9 @@ type BufferPool struct {
 	waiterCount atomic.Int64
 	// freeBuffers[k] holds *[]uint32 of capacity 2^k, so that studies of similar sizes share them.
 	freeBuffers [bits.UintSize]sync.Pool
+	// lastBuffers[k] is the free buffer that was released last, and so is most likely in the CPU's cache. A
+	// sync.Pool alone would rotate through one buffer for each processor.
+	lastBuffers [bits.UintSize]atomic.Pointer[[]uint32]
 }
 
 // NewBufferPool returns a pool that lends at most capacityBytes at a time.
@@ -48,8 +51,11 @@ func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]ui
 			return nil, apierror.New(apierror.Overloaded, "no buffer of %d words became free within %s", wordCount, bufferWaitTimeout)
 		}
 	}
-	buffer, found := pool.freeBuffers[sizeClass].Get().(*[]uint32)
-	if !found {
+	buffer := pool.lastBuffers[sizeClass].Swap(nil)
+	if buffer == nil {
+		buffer, _ = pool.freeBuffers[sizeClass].Get().(*[]uint32)
+	}
+	if buffer == nil {
 		buffer = new(make([]uint32, 1<<sizeClass))
 	}
 	*buffer = (*buffer)[:wordCount]
@@ -58,6 +64,8 @@ func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]ui
 
 func (pool *BufferPool) releaseBuffer(buffer *[]uint32) {
 	sizeClass := getSizeClass(len(*buffer))
-	pool.freeBuffers[sizeClass].Put(buffer)
+	if displaced := pool.lastBuffers[sizeClass].Swap(buffer); displaced != nil {
+		pool.freeBuffers[sizeClass].Put(displaced)
+	}
 	pool.availableBytes.Release(WordSize << sizeClass)
 }

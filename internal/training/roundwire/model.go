@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"time"
@@ -54,15 +53,10 @@ func ResumeModel(
 // ServeModel answers a request for ModelPattern with file, or with the requested range of it.
 func ServeModel(writer http.ResponseWriter, request *http.Request, file []byte) {
 	if request.Header.Get("Range") == "" {
-		// StreamModel would copy the file through a buffer.
-		WriteBody(writer, file)
+		// http.ServeContent would copy the file through a buffer.
+		transport.CoalesceResponse(request, func() { WriteBody(writer, file) })
 		return
 	}
-	StreamModel(writer, request, bytes.NewReader(file))
-}
-
-// StreamModel is ServeModel for a file that is not in memory. A read error truncates the response.
-func StreamModel(writer http.ResponseWriter, request *http.Request, file io.ReadSeeker) {
 	writer.Header().Set("Content-Type", ContentType)
-	http.ServeContent(deadlineWriter{writer}, request, "", time.Time{}, file)
+	http.ServeContent(deadlineWriter{writer}, request, "", time.Time{}, bytes.NewReader(file))
 }

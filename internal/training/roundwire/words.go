@@ -4,6 +4,7 @@
 package roundwire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -31,6 +32,16 @@ func EncodeWords(words []uint32) []byte {
 		encoded = binary.LittleEndian.AppendUint32(encoded, word)
 	}
 	return encoded
+}
+
+// DecodeWords is the inverse of EncodeWords for wordCount words. The result may share memory with encoded.
+func DecodeWords(encoded []byte, wordCount int) ([]uint32, error) {
+	start := unsafe.Pointer(unsafe.SliceData(encoded))
+	if !cpu.IsBigEndian && uintptr(start)%WordSize == 0 && len(encoded) >= WordSize*wordCount {
+		return unsafe.Slice((*uint32)(start), wordCount), nil
+	}
+	words := make([]uint32, wordCount)
+	return words, ReadWords(bytes.NewReader(encoded), words)
 }
 
 // ReadWords fills words with little-endian values from reader.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,8 @@ func (app *application) newStudyCommand() *cobra.Command {
 		app.newStudyStateCommand("stop", "End a study for good; its models stay readable", pomonav1.StudyState_STUDY_STATE_STOPPED))
 }
 
+const awaitedApprovalsText = "hospitals to approve it (pomona agent approve) and start training"
+
 type studyResult struct {
 	Name              string `json:"name"`
 	Hash              string `json:"hash"`
@@ -35,6 +38,8 @@ type studyResult struct {
 	LatestVersion     uint64 `json:"latest_version"`
 	Aggregator        string `json:"aggregator,omitempty"`
 	AllowNoisyRounds  bool   `json:"allow_noisy_rounds"`
+	// WaitsForHospitals means that the study is due, and that no hospital has asked for its first round.
+	WaitsForHospitals bool `json:"waits_for_hospitals,omitempty"`
 	// Costs is set by describeStudyWithCosts.
 	Costs []policyCost `json:"costs,omitempty"`
 	spec  *studyspec.Spec
@@ -45,11 +50,13 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 	if err != nil {
 		return studyResult{}, fmt.Errorf("study %q: %w", study.GetName(), err)
 	}
+	isDue := study.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING && time.Since(spec.GetStartTime().AsTime()) >= 0
 	return studyResult{
 		Name: study.GetName(), Hash: hex.EncodeToString(spec.Hash[:]), Owner: study.GetOwner(),
 		State: health.FormatEnum(study.GetState(), "STUDY_STATE_"), StateReason: study.GetStateReason(),
 		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: spec.GetRoundCount(),
 		LatestVersion: study.GetLatestVersion(), Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
+		WaitsForHospitals: isDue && study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0,
 	}, nil
 }
 
@@ -74,6 +81,9 @@ func (result studyResult) formatState() string {
 
 func (result studyResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Study:\t%s\nHash:\t%s\nOwner:\t%s\nState:\t%s\n", result.Name, result.Hash, result.Owner, result.formatState())
+	if result.WaitsForHospitals {
+		fmt.Fprintln(writer, "Waits for:\t"+awaitedApprovalsText)
+	}
 	fmt.Fprintf(writer, "Rounds:\t%d of %d\nLatest version:\t%d\n", result.ChargedRoundCount, result.RoundCount, result.LatestVersion)
 	if result.AllowNoisyRounds {
 		fmt.Fprintln(writer, "Noisy rounds:\tallowed")

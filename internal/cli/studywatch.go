@@ -111,7 +111,12 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 			Event string `json:"event"`
 			studyResult
 		}{"study", study}
-		err = watcher.printEvent(event, fmt.Sprintf("Study %s has %d of %d rounds, and is %s.", study.Name, study.ChargedRoundCount, study.RoundCount, state))
+		line := fmt.Sprintf("Study %s has %d of %d rounds, and is %s.",
+			study.Name, study.ChargedRoundCount, study.RoundCount, state)
+		if study.WaitsForHospitals {
+			line += " It waits for " + awaitedApprovalsText + "."
+		}
+		err = watcher.printEvent(event, line)
 	}
 	return response.GetStudy(), err
 }

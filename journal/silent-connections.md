@@ -22,3 +22,19 @@ Heartbeats alone are not enough. An agent with a secret sample uploads at 0.85 o
 training, and by default less than 4 s then remain.
 
 The race costs one ping, in the same write as the request, and one pong for each call that follows a second of silence.
+
+## Measurements
+
+Four hospitals train a 4 MB model on a local cluster, one of them through a proxy that drops tunnels silently. One run of each.
+
+| Fault | Before | After |
+| --- | --- | --- |
+| Tunnels idle for 3.5 s are dropped; training takes 4.5 s of a 9 s window | 3 of 4 rounds missed | None missed |
+| The upload stalls after 1 MB, in a 60 s window | Not run | Not missed; the round takes 4 to 5 s |
+| The download does | Not run | The same |
+
+In the transport's tests the earlier code waited out each stall until the 40 s deadline. `BenchmarkVectorUpload` takes 8.2 ms of
+CPU for both ends of a 4 MiB upload before (7.5 to 8.4) and after (7.8 to 8.7): medians of five alternating runs on a busy machine.
+
+The receiver's minimum rate of 64 KiB in 3 s would cut a relay whose uploads share a slow link. It now applies only while other
+uploads wait for a buffer.

@@ -23,13 +23,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-var benchmarkClientCount = flag.Int("clients", 2000, "roster size of BenchmarkClientRound")
-
-const (
-	benchmarkHospitalCount  = 60
-	benchmarkParameterCount = 100_000
-	patientsPerClient       = 1500
+var (
+	benchmarkClientCount    = flag.Int("clients", 2000, "roster size of BenchmarkClientRound")
+	benchmarkHospitalCount  = flag.Int("hospitals", 60, "hospital count of BenchmarkClientRound")
+	benchmarkParameterCount = flag.Int("parameters", 100_000, "model size of BenchmarkClientRound")
 )
+
+const patientsPerClient = 1500
 
 // BenchmarkClientRound runs whole rounds on a real cluster. This process holds the clients and
 // nothing else, so its CPU time, system time included, and its socket bytes, TLS included, are theirs.
@@ -40,7 +40,7 @@ const (
 //
 //	go test ./client -run '^$' -bench ClientRound -benchtime 5x
 func BenchmarkClientRound(b *testing.B) {
-	cluster := testCluster{Cluster: clustertest.Start(b, localcluster.Options{Topology: localcluster.Topology{HospitalCount: benchmarkHospitalCount}})}
+	cluster := testCluster{Cluster: clustertest.Start(b, localcluster.Options{Topology: localcluster.Topology{HospitalCount: *benchmarkHospitalCount}})}
 	cluster.operator = cluster.openLedger(b, "admin")
 	_, err := cluster.operator.CreatePolicy(b.Context(), &pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	testutil.RequireNoError(b, err)
@@ -57,7 +57,7 @@ func BenchmarkClientRound(b *testing.B) {
 			end, count := readUsage(b), float64(roundCount)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric((end.cpuTime-start.cpuTime).Seconds()*1000/count, "cpu-ms")
-			b.ReportMetric(float64(end.sentBytes-start.sentBytes)/count/(4*benchmarkParameterCount), "sent/float32")
+			b.ReportMetric(float64(end.sentBytes-start.sentBytes)/count/float64(4**benchmarkParameterCount), "sent/float32")
 			b.ReportMetric(float64(end.sentBytes-start.sentBytes)/count, "sent-B")
 			b.ReportMetric(float64(end.receivedBytes-start.receivedBytes)/count, "received-B")
 			b.ReportMetric(float64(end.allocatedBytes-start.allocatedBytes)/count, "allocated-B")
@@ -84,20 +84,20 @@ func readUsage(b *testing.B) processUsage {
 }
 
 func getClientHospital(clientNumber int) string {
-	return identity.FormatHospitalName(clientNumber % benchmarkHospitalCount)
+	return identity.FormatHospitalName(clientNumber % *benchmarkHospitalCount)
 }
 
 // enrollCohorts returns each client's patients in ascending order. A hospital's patients are dealt
 // out in turn, so that a client's indexes are not consecutive.
 func (cluster testCluster) enrollCohorts(b *testing.B) [][]client.PatientIndex {
 	cohorts := make([][]client.PatientIndex, *benchmarkClientCount)
-	for first := range min(benchmarkHospitalCount, len(cohorts)) {
-		hospital, clientCount := getClientHospital(first), (len(cohorts)-first-1)/benchmarkHospitalCount+1
+	for first := range min(*benchmarkHospitalCount, len(cohorts)) {
+		hospital, clientCount := getClientHospital(first), (len(cohorts)-first-1) / *benchmarkHospitalCount + 1
 		result, err := cluster.operator.EnrollTokens(b.Context(), client.Enrollment{Hospital: hospital, Policy: policyName, Tokens: makeTokens(hospital, clientCount*patientsPerClient)})
 		testutil.RequireNoError(b, err)
 		slices.Sort(result.Patients)
 		for position, patient := range result.Patients {
-			number := first + position%clientCount*benchmarkHospitalCount
+			number := first + position%clientCount**benchmarkHospitalCount
 			cohorts[number] = append(cohorts[number], patient)
 		}
 	}
@@ -105,7 +105,7 @@ func (cluster testCluster) enrollCohorts(b *testing.B) [][]client.PatientIndex {
 }
 
 func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*client.Study {
-	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{benchmarkParameterCount}}})
+	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{*benchmarkParameterCount}}})
 	testutil.RequireNoError(b, err)
 	approval, err := cluster.operator.SubmitStudy(b.Context(), &pomonav1.StudySpec{
 		Name: fmt.Sprintf("%s-%d", scope, time.Now().UnixMilli()), RoundCount: 1000, ClipNorm: 1, NoiseMultiplier: 400, SamplingRate: 1, MaxAllowanceShare: 1,

@@ -27,6 +27,7 @@ var (
 	benchmarkClientCount    = flag.Int("clients", 2000, "roster size of BenchmarkClientRound")
 	benchmarkHospitalCount  = flag.Int("hospitals", 60, "hospital count of BenchmarkClientRound")
 	benchmarkParameterCount = flag.Int("parameters", 100_000, "model size of BenchmarkClientRound")
+	benchmarkRelayCount     = flag.Int("relays", 0, "relays of each hospital in BenchmarkClientRound")
 )
 
 const patientsPerClient = 1500
@@ -40,7 +41,8 @@ const patientsPerClient = 1500
 //
 //	go test ./client -run '^$' -bench ClientRound -benchtime 5x
 func BenchmarkClientRound(b *testing.B) {
-	cluster := testCluster{Cluster: clustertest.Start(b, localcluster.Options{Topology: localcluster.Topology{HospitalCount: *benchmarkHospitalCount}})}
+	topology := localcluster.Topology{HospitalCount: *benchmarkHospitalCount, RelaysPerHospital: *benchmarkRelayCount}
+	cluster := testCluster{Cluster: clustertest.Start(b, localcluster.Options{Topology: topology})}
 	cluster.operator = cluster.openLedger(b, "admin")
 	_, err := cluster.operator.CreatePolicy(b.Context(), &pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	testutil.RequireNoError(b, err)
@@ -49,14 +51,15 @@ func BenchmarkClientRound(b *testing.B) {
 		b.Run("download="+scope, func(b *testing.B) {
 			studies := cluster.openBenchmarkStudies(b, scope)
 			runBenchmarkRound(b, studies, cohorts)
-			start, roundCount, neighborCount := readUsage(b), 0, 0
+			start, roundCount, neighborCount := cluster.readUsage(b), 0, 0
 			for b.Loop() {
 				neighborCount += runBenchmarkRound(b, studies, cohorts)
 				roundCount += len(studies)
 			}
-			end, count := readUsage(b), float64(roundCount)
+			end, count := cluster.readUsage(b), float64(roundCount)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric((end.cpuTime-start.cpuTime).Seconds()*1000/count, "cpu-ms")
+			b.ReportMetric((end.relayCPUTime-start.relayCPUTime).Seconds()*1000/count, "relay-cpu-ms")
 			b.ReportMetric(float64(end.sentBytes-start.sentBytes)/count/float64(4**benchmarkParameterCount), "sent/float32")
 			b.ReportMetric(float64(end.sentBytes-start.sentBytes)/count, "sent-B")
 			b.ReportMetric(float64(end.receivedBytes-start.receivedBytes)/count, "received-B")
@@ -67,11 +70,11 @@ func BenchmarkClientRound(b *testing.B) {
 }
 
 type processUsage struct {
-	cpuTime                                  time.Duration
+	cpuTime, relayCPUTime                    time.Duration
 	sentBytes, receivedBytes, allocatedBytes uint64
 }
 
-func readUsage(b *testing.B) processUsage {
+func (cluster testCluster) readUsage(b *testing.B) processUsage {
 	var usage syscall.Rusage
 	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	process, err := procfs.Self()
@@ -80,7 +83,12 @@ func readUsage(b *testing.B) processUsage {
 	testutil.RequireNoError(b, err)
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	return processUsage{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), counters.WChar, counters.RChar, memory.TotalAlloc}
+	var relayCPUTime time.Duration
+	for _, relay := range cluster.Relays {
+		relayCPUTime += relay.GetUsage().CPUTime
+	}
+	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return processUsage{cpuTime, relayCPUTime, counters.WChar, counters.RChar, memory.TotalAlloc}
 }
 
 func getClientHospital(clientNumber int) string {
@@ -128,6 +136,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 			CertificatePEM:  issued.GetCredential().EncodeCertificatePEM(),
 			PrivateKeyPEM:   issued.GetCredential().EncodePrivateKeyPEM(),
 			LedgerAddresses: cluster.ListLedgerAddresses(),
+			RelayAddresses:  cluster.ListRelayAddresses(issued.GetPrincipal()),
 		})
 		testutil.RequireNoError(b, err)
 		b.Cleanup(agent.Close)

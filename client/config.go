@@ -125,8 +125,10 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 }
 
 // followIdentity keeps the manifest current, and a certificate that came from a file.
-func (config Config) followIdentity(ctx context.Context, dialer *transport.Dialer) {
-	follower := rotation.Follower{Manifests: config.Deployment.manifests, Files: config.Deployment.source, Logger: config.Logger}
+func (config Config) followIdentity(ctx context.Context, dialer *transport.Dialer, isCurrent func(uint64) bool) {
+	follower := rotation.Follower{
+		Manifests: config.Deployment.manifests, Files: config.Deployment.source, Logger: config.Logger, IsCurrent: isCurrent,
+	}
 	follower.FollowLedger(ctx, dialer, config.LedgerAddresses)
 }
 
@@ -140,11 +142,13 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 	}
 	dialer := transport.NewDialer(local, config.Proxy)
 	return agent.Options{
-		Shared:         config.Deployment.shared,
-		Identity:       local,
-		Dialer:         dialer,
-		Ledger:         ledgerclient.New(dialer, config.LedgerAddresses),
-		FollowIdentity: func(ctx context.Context) { config.followIdentity(ctx, dialer) },
+		Shared:   config.Deployment.shared,
+		Identity: local,
+		Dialer:   dialer,
+		Ledger:   ledgerclient.New(dialer, config.LedgerAddresses),
+		FollowIdentity: func(ctx context.Context, isCurrent func(uint64) bool) {
+			config.followIdentity(ctx, dialer, isCurrent)
+		},
 		RelayAddresses: config.RelayAddresses,
 		WrapTransport:  config.WrapTransport,
 		RetryDelay:     config.RetryDelay,

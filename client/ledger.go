@@ -25,7 +25,7 @@ type Ledger struct {
 }
 
 // NewLedger returns a client of the ledger. It makes no connection yet. Until Close, it asks for a
-// new manifest every two seconds.
+// new manifest every two seconds, unless an Agent of the same Deployment and hospital does.
 func NewLedger(config Config) (*Ledger, error) {
 	local, err := config.parseIdentity()
 	if err != nil {
@@ -34,7 +34,8 @@ func NewLedger(config Config) (*Ledger, error) {
 	dialer := transport.NewDialer(local, config.Proxy)
 	service := ledgerclient.New(dialer, config.LedgerAddresses)
 	ctx, stopFollowing := context.WithCancel(context.Background())
-	go config.followIdentity(ctx, dialer)
+	hasAgent := func(uint64) bool { return config.Deployment.shared.HasAgent(local.GetPrincipal().Hospital) }
+	go config.followIdentity(ctx, dialer, hasAgent)
 	return &Ledger{service, func() {
 		stopFollowing()
 		service.Close()

@@ -47,6 +47,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"GetTransaction":    "operator hospital",
 	"CreateStudy":       "operator researcher",
 	"GetStudy":          "operator auditor researcher aggregator hospital client relay trustee",
+	"LocateStudies":     "client relay",
 	"ListStudies":       "operator auditor hospital researcher",
 	"SetStudyState":     "operator researcher",
 	"ListAttempts":      "operator auditor researcher",

@@ -57,3 +57,22 @@ func TestConcurrentReadsSeeTheirOwnCommits(t *testing.T) {
 	}
 	running.Wait()
 }
+
+func TestLocateStudiesAnswersEachNameInOrder(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	defer f.startStudy(newStudyRequest("study", 4))()
+	f.openAttempt("study", 1)
+	study := testutil.Must(f.operator.GetStudy(f.ctx, &pomonav1.GetStudyRequest{Study: "study"})).Study
+	expected := &pomonav1.StudyLocation{State: study.State, AggregatorAddress: study.AggregatorAddress}
+	agent := f.NewClient("client/hospital-0/agent")
+
+	request := &pomonav1.LocateStudiesRequest{Studies: []string{"absent", "study", "missing", "study"}}
+	locations := testutil.Must(agent.LocateStudies(f.ctx, request)).Locations
+	checkError(t, apierror.FromDetail(locations[0].GetError()), apierror.NotFound, "absent")
+	checkEqual(t, "locations[1]", locations[1], expected)
+	checkError(t, apierror.FromDetail(locations[2].GetError()), apierror.NotFound, "missing")
+	checkEqual(t, "locations[3]", locations[3], expected)
+	_, err := agent.LocateStudies(f.ctx, &pomonav1.LocateStudiesRequest{})
+	checkError(t, err, apierror.InvalidArgument, "studies has 0 names")
+}

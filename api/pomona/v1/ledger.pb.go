@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xf1\x1a\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xc5\x1b\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -50,7 +50,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\rReleaseBudget\x12\x1f.pomona.v1.ReleaseBudgetRequest\x1a .pomona.v1.ReleaseBudgetResponse\x12U\n" +
 	"\x0eGetTransaction\x12 .pomona.v1.GetTransactionRequest\x1a!.pomona.v1.GetTransactionResponse\x12L\n" +
 	"\vCreateStudy\x12\x1d.pomona.v1.CreateStudyRequest\x1a\x1e.pomona.v1.CreateStudyResponse\x12C\n" +
-	"\bGetStudy\x12\x1a.pomona.v1.GetStudyRequest\x1a\x1b.pomona.v1.GetStudyResponse\x12L\n" +
+	"\bGetStudy\x12\x1a.pomona.v1.GetStudyRequest\x1a\x1b.pomona.v1.GetStudyResponse\x12R\n" +
+	"\rLocateStudies\x12\x1f.pomona.v1.LocateStudiesRequest\x1a .pomona.v1.LocateStudiesResponse\x12L\n" +
 	"\vListStudies\x12\x1d.pomona.v1.ListStudiesRequest\x1a\x1e.pomona.v1.ListStudiesResponse\x12R\n" +
 	"\rSetStudyState\x12\x1f.pomona.v1.SetStudyStateRequest\x1a .pomona.v1.SetStudyStateResponse\x12O\n" +
 	"\fListAttempts\x12\x1e.pomona.v1.ListAttemptsRequest\x1a\x1f.pomona.v1.ListAttemptsResponse\x12C\n" +
@@ -99,66 +100,68 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*GetTransactionRequest)(nil),         // 21: pomona.v1.GetTransactionRequest
 	(*CreateStudyRequest)(nil),            // 22: pomona.v1.CreateStudyRequest
 	(*GetStudyRequest)(nil),               // 23: pomona.v1.GetStudyRequest
-	(*ListStudiesRequest)(nil),            // 24: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 25: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 26: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 27: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 28: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 29: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 30: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 31: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 32: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 33: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 34: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 35: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 36: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 37: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 38: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 39: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 40: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 41: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 42: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 43: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 44: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 45: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 46: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 47: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 48: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 49: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 50: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 51: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 52: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 53: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 54: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 55: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 56: pomona.v1.ListBudgetsResponse
-	(*GetAllowanceHistogramResponse)(nil), // 57: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 58: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 59: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 60: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 61: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 62: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 63: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 64: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 65: pomona.v1.GetStudyResponse
-	(*ListStudiesResponse)(nil),           // 66: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 67: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 68: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 69: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 70: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 71: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 72: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 73: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 74: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 75: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 76: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 77: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 78: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 79: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 80: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 81: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 82: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 83: pomona.v1.FailRoundResponse
+	(*LocateStudiesRequest)(nil),          // 24: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 25: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 26: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 27: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 28: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 29: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 30: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 31: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 32: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 33: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 34: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 35: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 36: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 37: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 38: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 39: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 40: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 41: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 42: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 43: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 44: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 45: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 46: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 47: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 48: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 49: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 50: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 51: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 52: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 53: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 54: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 55: pomona.v1.WithdrawConsentResponse
+	(*GetBudgetResponse)(nil),             // 56: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 57: pomona.v1.ListBudgetsResponse
+	(*GetAllowanceHistogramResponse)(nil), // 58: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 59: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 60: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 61: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 62: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 63: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 64: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 65: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 66: pomona.v1.GetStudyResponse
+	(*LocateStudiesResponse)(nil),         // 67: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 68: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 69: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 70: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 71: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 72: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 73: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 74: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 75: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 76: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 77: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 78: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 79: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 80: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 81: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 82: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 83: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 84: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 85: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -185,68 +188,70 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	21, // 21: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
 	22, // 22: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
 	23, // 23: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	24, // 24: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	25, // 25: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	26, // 26: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	27, // 27: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	28, // 28: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	29, // 29: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	30, // 30: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	31, // 31: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	32, // 32: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	33, // 33: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	34, // 34: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	35, // 35: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	36, // 36: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	37, // 37: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	38, // 38: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	39, // 39: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	40, // 40: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	41, // 41: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	42, // 42: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	43, // 43: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	44, // 44: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	45, // 45: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	46, // 46: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	47, // 47: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	48, // 48: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	49, // 49: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	50, // 50: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	51, // 51: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	52, // 52: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	53, // 53: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	54, // 54: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	55, // 55: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	56, // 56: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	57, // 57: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	58, // 58: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	59, // 59: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	60, // 60: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	61, // 61: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	62, // 62: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	63, // 63: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	64, // 64: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	65, // 65: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	66, // 66: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	67, // 67: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	68, // 68: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	69, // 69: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	70, // 70: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	71, // 71: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	72, // 72: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	73, // 73: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	74, // 74: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	75, // 75: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	76, // 76: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	77, // 77: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	78, // 78: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	79, // 79: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	80, // 80: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	81, // 81: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	82, // 82: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	83, // 83: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	42, // [42:84] is the sub-list for method output_type
-	0,  // [0:42] is the sub-list for method input_type
+	24, // 24: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	25, // 25: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	26, // 26: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	27, // 27: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	28, // 28: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	29, // 29: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	30, // 30: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	31, // 31: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	32, // 32: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	33, // 33: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	34, // 34: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	35, // 35: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	36, // 36: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	37, // 37: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	38, // 38: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	39, // 39: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	40, // 40: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	41, // 41: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	42, // 42: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	43, // 43: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	44, // 44: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	45, // 45: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	46, // 46: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	47, // 47: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	48, // 48: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	49, // 49: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	50, // 50: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	51, // 51: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	52, // 52: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	53, // 53: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	54, // 54: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	55, // 55: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	56, // 56: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	57, // 57: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	58, // 58: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	59, // 59: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	60, // 60: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	61, // 61: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	62, // 62: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	63, // 63: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	64, // 64: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	65, // 65: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	66, // 66: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	67, // 67: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	68, // 68: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	69, // 69: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	70, // 70: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	71, // 71: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	72, // 72: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	73, // 73: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	74, // 74: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	75, // 75: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	76, // 76: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	77, // 77: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	78, // 78: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	79, // 79: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	80, // 80: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	81, // 81: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	82, // 82: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	83, // 83: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	84, // 84: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	85, // 85: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	43, // [43:86] is the sub-list for method output_type
+	0,  // [0:43] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -261,6 +266,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_audit_proto_init()
 	file_pomona_v1_budget_proto_init()
 	file_pomona_v1_health_proto_init()
+	file_pomona_v1_location_proto_init()
 	file_pomona_v1_manifest_proto_init()
 	file_pomona_v1_node_proto_init()
 	file_pomona_v1_read_proto_init()

@@ -72,11 +72,13 @@ type ProbeRelayResponse struct {
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The bodies exchanged with aggregators since that start, in both directions.
 	// total_bytes includes the other two.
-	TotalBytes    uint64 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	UploadBytes   uint64 `protobuf:"varint,3,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
-	ModelBytes    uint64 `protobuf:"varint,4,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TotalBytes  uint64 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	UploadBytes uint64 `protobuf:"varint,3,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
+	ModelBytes  uint64 `protobuf:"varint,4,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
+	// The sequence of the relay's manifest. Unset by a relay of version 1.
+	ManifestSequence *uint64 `protobuf:"varint,5,opt,name=manifest_sequence,json=manifestSequence,proto3,oneof" json:"manifest_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeRelayResponse) Reset() {
@@ -133,6 +135,13 @@ func (x *ProbeRelayResponse) GetUploadBytes() uint64 {
 func (x *ProbeRelayResponse) GetModelBytes() uint64 {
 	if x != nil {
 		return x.ModelBytes
+	}
+	return 0
+}
+
+func (x *ProbeRelayResponse) GetManifestSequence() uint64 {
+	if x != nil && x.ManifestSequence != nil {
+		return *x.ManifestSequence
 	}
 	return 0
 }
@@ -324,6 +333,96 @@ func (x *AwaitSumResponse) GetAcceptedClientIndexes() []uint32 {
 	return nil
 }
 
+type RelayServiceLocateStudiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 256 names.
+	Studies       []string `protobuf:"bytes,1,rep,name=studies,proto3" json:"studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayServiceLocateStudiesRequest) Reset() {
+	*x = RelayServiceLocateStudiesRequest{}
+	mi := &file_pomona_v1_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayServiceLocateStudiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayServiceLocateStudiesRequest) ProtoMessage() {}
+
+func (x *RelayServiceLocateStudiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayServiceLocateStudiesRequest.ProtoReflect.Descriptor instead.
+func (*RelayServiceLocateStudiesRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RelayServiceLocateStudiesRequest) GetStudies() []string {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
+type RelayServiceLocateStudiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each name, in order.
+	Locations     []*StudyLocation `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayServiceLocateStudiesResponse) Reset() {
+	*x = RelayServiceLocateStudiesResponse{}
+	mi := &file_pomona_v1_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayServiceLocateStudiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayServiceLocateStudiesResponse) ProtoMessage() {}
+
+func (x *RelayServiceLocateStudiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayServiceLocateStudiesResponse.ProtoReflect.Descriptor instead.
+func (*RelayServiceLocateStudiesResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RelayServiceLocateStudiesResponse) GetLocations() []*StudyLocation {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
 type JoinBatchRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -335,7 +434,7 @@ type JoinBatchRequest struct {
 
 func (x *JoinBatchRequest) Reset() {
 	*x = JoinBatchRequest{}
-	mi := &file_pomona_v1_relay_proto_msgTypes[6]
+	mi := &file_pomona_v1_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +446,7 @@ func (x *JoinBatchRequest) String() string {
 func (*JoinBatchRequest) ProtoMessage() {}
 
 func (x *JoinBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_relay_proto_msgTypes[6]
+	mi := &file_pomona_v1_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +459,7 @@ func (x *JoinBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinBatchRequest.ProtoReflect.Descriptor instead.
 func (*JoinBatchRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinBatchRequest) GetAttempt() *AttemptID {
@@ -389,7 +488,7 @@ type RelayedJoin struct {
 
 func (x *RelayedJoin) Reset() {
 	*x = RelayedJoin{}
-	mi := &file_pomona_v1_relay_proto_msgTypes[7]
+	mi := &file_pomona_v1_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +500,7 @@ func (x *RelayedJoin) String() string {
 func (*RelayedJoin) ProtoMessage() {}
 
 func (x *RelayedJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_relay_proto_msgTypes[7]
+	mi := &file_pomona_v1_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +513,7 @@ func (x *RelayedJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedJoin.ProtoReflect.Descriptor instead.
 func (*RelayedJoin) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayedJoin) GetClientName() string {
@@ -441,7 +540,7 @@ type JoinBatchResponse struct {
 
 func (x *JoinBatchResponse) Reset() {
 	*x = JoinBatchResponse{}
-	mi := &file_pomona_v1_relay_proto_msgTypes[8]
+	mi := &file_pomona_v1_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +552,7 @@ func (x *JoinBatchResponse) String() string {
 func (*JoinBatchResponse) ProtoMessage() {}
 
 func (x *JoinBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_relay_proto_msgTypes[8]
+	mi := &file_pomona_v1_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +565,7 @@ func (x *JoinBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinBatchResponse.ProtoReflect.Descriptor instead.
 func (*JoinBatchResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinBatchResponse) GetResults() []*RelayedJoinResult {
@@ -488,7 +587,7 @@ type RelayedJoinResult struct {
 
 func (x *RelayedJoinResult) Reset() {
 	*x = RelayedJoinResult{}
-	mi := &file_pomona_v1_relay_proto_msgTypes[9]
+	mi := &file_pomona_v1_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +599,7 @@ func (x *RelayedJoinResult) String() string {
 func (*RelayedJoinResult) ProtoMessage() {}
 
 func (x *RelayedJoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_relay_proto_msgTypes[9]
+	mi := &file_pomona_v1_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +612,7 @@ func (x *RelayedJoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedJoinResult.ProtoReflect.Descriptor instead.
 func (*RelayedJoinResult) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayedJoinResult) GetResponse() *JoinResponse {
@@ -534,16 +633,18 @@ var File_pomona_v1_relay_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/relay.proto\x12\tpomona.v1\x1a\x1apomona/v1/aggregator.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\"'\n" +
+	"\x15pomona/v1/relay.proto\x12\tpomona.v1\x1a\x1apomona/v1/aggregator.proto\x1a\x15pomona/v1/error.proto\x1a\x18pomona/v1/location.proto\x1a\x17pomona/v1/outcome.proto\"'\n" +
 	"\x11ProbeRelayRequest\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\"\x9b\x01\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\"\xe3\x01\n" +
 	"\x12ProbeRelayResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
 	"totalBytes\x12!\n" +
 	"\fupload_bytes\x18\x03 \x01(\x04R\vuploadBytes\x12\x1f\n" +
 	"\vmodel_bytes\x18\x04 \x01(\x04R\n" +
-	"modelBytes\"Z\n" +
+	"modelBytes\x120\n" +
+	"\x11manifest_sequence\x18\x05 \x01(\x04H\x00R\x10manifestSequence\x88\x01\x01B\x14\n" +
+	"\x12_manifest_sequence\"Z\n" +
 	"\x13ConnectStudyRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12-\n" +
 	"\x12aggregator_address\x18\x02 \x01(\tR\x11aggregatorAddress\"\x16\n" +
@@ -552,7 +653,11 @@ const file_pomona_v1_relay_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x15\n" +
 	"\x06sum_id\x18\x02 \x01(\x04R\x05sumId\"J\n" +
 	"\x10AwaitSumResponse\x126\n" +
-	"\x17accepted_client_indexes\x18\x01 \x03(\rR\x15acceptedClientIndexes\"p\n" +
+	"\x17accepted_client_indexes\x18\x01 \x03(\rR\x15acceptedClientIndexes\"<\n" +
+	" RelayServiceLocateStudiesRequest\x12\x18\n" +
+	"\astudies\x18\x01 \x03(\tR\astudies\"[\n" +
+	"!RelayServiceLocateStudiesResponse\x126\n" +
+	"\tlocations\x18\x01 \x03(\v2\x18.pomona.v1.StudyLocationR\tlocations\"p\n" +
 	"\x10JoinBatchRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12,\n" +
 	"\x05joins\x18\x02 \x03(\v2\x16.pomona.v1.RelayedJoinR\x05joins\"`\n" +
@@ -564,12 +669,13 @@ const file_pomona_v1_relay_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1c.pomona.v1.RelayedJoinResultR\aresults\"p\n" +
 	"\x11RelayedJoinResult\x123\n" +
 	"\bresponse\x18\x01 \x01(\v2\x17.pomona.v1.JoinResponseR\bresponse\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error2\xef\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error2\xdb\x02\n" +
 	"\fRelayService\x12I\n" +
 	"\n" +
 	"ProbeRelay\x12\x1c.pomona.v1.ProbeRelayRequest\x1a\x1d.pomona.v1.ProbeRelayResponse\x12O\n" +
 	"\fConnectStudy\x12\x1e.pomona.v1.ConnectStudyRequest\x1a\x1f.pomona.v1.ConnectStudyResponse\x12C\n" +
-	"\bAwaitSum\x12\x1a.pomona.v1.AwaitSumRequest\x1a\x1b.pomona.v1.AwaitSumResponse2Z\n" +
+	"\bAwaitSum\x12\x1a.pomona.v1.AwaitSumRequest\x1a\x1b.pomona.v1.AwaitSumResponse\x12j\n" +
+	"\rLocateStudies\x12+.pomona.v1.RelayServiceLocateStudiesRequest\x1a,.pomona.v1.RelayServiceLocateStudiesResponse2Z\n" +
 	"\x10JoinBatchService\x12F\n" +
 	"\tJoinBatch\x12\x1b.pomona.v1.JoinBatchRequest\x1a\x1c.pomona.v1.JoinBatchResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
@@ -585,44 +691,50 @@ func file_pomona_v1_relay_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_relay_proto_rawDescData
 }
 
-var file_pomona_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_pomona_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_pomona_v1_relay_proto_goTypes = []any{
-	(*ProbeRelayRequest)(nil),    // 0: pomona.v1.ProbeRelayRequest
-	(*ProbeRelayResponse)(nil),   // 1: pomona.v1.ProbeRelayResponse
-	(*ConnectStudyRequest)(nil),  // 2: pomona.v1.ConnectStudyRequest
-	(*ConnectStudyResponse)(nil), // 3: pomona.v1.ConnectStudyResponse
-	(*AwaitSumRequest)(nil),      // 4: pomona.v1.AwaitSumRequest
-	(*AwaitSumResponse)(nil),     // 5: pomona.v1.AwaitSumResponse
-	(*JoinBatchRequest)(nil),     // 6: pomona.v1.JoinBatchRequest
-	(*RelayedJoin)(nil),          // 7: pomona.v1.RelayedJoin
-	(*JoinBatchResponse)(nil),    // 8: pomona.v1.JoinBatchResponse
-	(*RelayedJoinResult)(nil),    // 9: pomona.v1.RelayedJoinResult
-	(*AttemptID)(nil),            // 10: pomona.v1.AttemptID
-	(*JoinRequest)(nil),          // 11: pomona.v1.JoinRequest
-	(*JoinResponse)(nil),         // 12: pomona.v1.JoinResponse
-	(*Error)(nil),                // 13: pomona.v1.Error
+	(*ProbeRelayRequest)(nil),                 // 0: pomona.v1.ProbeRelayRequest
+	(*ProbeRelayResponse)(nil),                // 1: pomona.v1.ProbeRelayResponse
+	(*ConnectStudyRequest)(nil),               // 2: pomona.v1.ConnectStudyRequest
+	(*ConnectStudyResponse)(nil),              // 3: pomona.v1.ConnectStudyResponse
+	(*AwaitSumRequest)(nil),                   // 4: pomona.v1.AwaitSumRequest
+	(*AwaitSumResponse)(nil),                  // 5: pomona.v1.AwaitSumResponse
+	(*RelayServiceLocateStudiesRequest)(nil),  // 6: pomona.v1.RelayServiceLocateStudiesRequest
+	(*RelayServiceLocateStudiesResponse)(nil), // 7: pomona.v1.RelayServiceLocateStudiesResponse
+	(*JoinBatchRequest)(nil),                  // 8: pomona.v1.JoinBatchRequest
+	(*RelayedJoin)(nil),                       // 9: pomona.v1.RelayedJoin
+	(*JoinBatchResponse)(nil),                 // 10: pomona.v1.JoinBatchResponse
+	(*RelayedJoinResult)(nil),                 // 11: pomona.v1.RelayedJoinResult
+	(*AttemptID)(nil),                         // 12: pomona.v1.AttemptID
+	(*StudyLocation)(nil),                     // 13: pomona.v1.StudyLocation
+	(*JoinRequest)(nil),                       // 14: pomona.v1.JoinRequest
+	(*JoinResponse)(nil),                      // 15: pomona.v1.JoinResponse
+	(*Error)(nil),                             // 16: pomona.v1.Error
 }
 var file_pomona_v1_relay_proto_depIdxs = []int32{
-	10, // 0: pomona.v1.AwaitSumRequest.attempt:type_name -> pomona.v1.AttemptID
-	10, // 1: pomona.v1.JoinBatchRequest.attempt:type_name -> pomona.v1.AttemptID
-	7,  // 2: pomona.v1.JoinBatchRequest.joins:type_name -> pomona.v1.RelayedJoin
-	11, // 3: pomona.v1.RelayedJoin.request:type_name -> pomona.v1.JoinRequest
-	9,  // 4: pomona.v1.JoinBatchResponse.results:type_name -> pomona.v1.RelayedJoinResult
-	12, // 5: pomona.v1.RelayedJoinResult.response:type_name -> pomona.v1.JoinResponse
-	13, // 6: pomona.v1.RelayedJoinResult.error:type_name -> pomona.v1.Error
-	0,  // 7: pomona.v1.RelayService.ProbeRelay:input_type -> pomona.v1.ProbeRelayRequest
-	2,  // 8: pomona.v1.RelayService.ConnectStudy:input_type -> pomona.v1.ConnectStudyRequest
-	4,  // 9: pomona.v1.RelayService.AwaitSum:input_type -> pomona.v1.AwaitSumRequest
-	6,  // 10: pomona.v1.JoinBatchService.JoinBatch:input_type -> pomona.v1.JoinBatchRequest
-	1,  // 11: pomona.v1.RelayService.ProbeRelay:output_type -> pomona.v1.ProbeRelayResponse
-	3,  // 12: pomona.v1.RelayService.ConnectStudy:output_type -> pomona.v1.ConnectStudyResponse
-	5,  // 13: pomona.v1.RelayService.AwaitSum:output_type -> pomona.v1.AwaitSumResponse
-	8,  // 14: pomona.v1.JoinBatchService.JoinBatch:output_type -> pomona.v1.JoinBatchResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 0: pomona.v1.AwaitSumRequest.attempt:type_name -> pomona.v1.AttemptID
+	13, // 1: pomona.v1.RelayServiceLocateStudiesResponse.locations:type_name -> pomona.v1.StudyLocation
+	12, // 2: pomona.v1.JoinBatchRequest.attempt:type_name -> pomona.v1.AttemptID
+	9,  // 3: pomona.v1.JoinBatchRequest.joins:type_name -> pomona.v1.RelayedJoin
+	14, // 4: pomona.v1.RelayedJoin.request:type_name -> pomona.v1.JoinRequest
+	11, // 5: pomona.v1.JoinBatchResponse.results:type_name -> pomona.v1.RelayedJoinResult
+	15, // 6: pomona.v1.RelayedJoinResult.response:type_name -> pomona.v1.JoinResponse
+	16, // 7: pomona.v1.RelayedJoinResult.error:type_name -> pomona.v1.Error
+	0,  // 8: pomona.v1.RelayService.ProbeRelay:input_type -> pomona.v1.ProbeRelayRequest
+	2,  // 9: pomona.v1.RelayService.ConnectStudy:input_type -> pomona.v1.ConnectStudyRequest
+	4,  // 10: pomona.v1.RelayService.AwaitSum:input_type -> pomona.v1.AwaitSumRequest
+	6,  // 11: pomona.v1.RelayService.LocateStudies:input_type -> pomona.v1.RelayServiceLocateStudiesRequest
+	8,  // 12: pomona.v1.JoinBatchService.JoinBatch:input_type -> pomona.v1.JoinBatchRequest
+	1,  // 13: pomona.v1.RelayService.ProbeRelay:output_type -> pomona.v1.ProbeRelayResponse
+	3,  // 14: pomona.v1.RelayService.ConnectStudy:output_type -> pomona.v1.ConnectStudyResponse
+	5,  // 15: pomona.v1.RelayService.AwaitSum:output_type -> pomona.v1.AwaitSumResponse
+	7,  // 16: pomona.v1.RelayService.LocateStudies:output_type -> pomona.v1.RelayServiceLocateStudiesResponse
+	10, // 17: pomona.v1.JoinBatchService.JoinBatch:output_type -> pomona.v1.JoinBatchResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_relay_proto_init() }
@@ -632,14 +744,16 @@ func file_pomona_v1_relay_proto_init() {
 	}
 	file_pomona_v1_aggregator_proto_init()
 	file_pomona_v1_error_proto_init()
+	file_pomona_v1_location_proto_init()
 	file_pomona_v1_outcome_proto_init()
+	file_pomona_v1_relay_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_relay_proto_rawDesc), len(file_pomona_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

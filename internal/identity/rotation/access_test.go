@@ -41,6 +41,7 @@ var expectedRolesByServer = map[identity.Role]map[string]string{
 		"AwaitAttempt": "client", "AwaitModel": "client",
 		"Join": "client", "GetClientKeys": "client", "ConnectStudy": "client", "AwaitSum": "client",
 		"ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
+		"POST /pomona.v1.RelayService/LocateStudies": "client",
 	},
 	identity.RoleTrustee: {"GetNonce": "aggregator", "AddClientKeys": "aggregator", "PrepareRound": "aggregator", "RevealShares": "aggregator"},
 }

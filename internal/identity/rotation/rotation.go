@@ -43,11 +43,14 @@ type Follower struct {
 	Files *config.Config
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// IsCurrent, if set, reports whether another follower of the ledger has found no manifest after sequence.
+	// FollowLedger then skips its polls, except for the first at each node, so that the other need not be trusted.
+	IsCurrent func(sequence uint64) bool
 }
 
 // NewFollower returns the follower of a configuration's files.
 func NewFollower(configuration *config.Config, logger *slog.Logger) Follower {
-	return Follower{configuration.Identity.ManifestStore, configuration, logger}
+	return Follower{Manifests: configuration.Identity.ManifestStore, Files: configuration, Logger: logger}
 }
 
 // AdoptManifest verifies a manifest file, and adopts it if it is newer.
@@ -83,6 +86,8 @@ func (follower Follower) FollowLedger(ctx context.Context, dialer *transport.Dia
 		if pollCount++; pollCount%pollsPerNode == 0 {
 			ledger.Close()
 			ledger = ledgerclient.New(dialer, addresses)
+		} else if follower.IsCurrent != nil && follower.IsCurrent(follower.Manifests.GetManifest().Sequence) {
+			return nil
 		}
 		return follower.FetchManifest(ctx, ledger)
 	})

@@ -178,6 +178,13 @@ func (client *Client) GetStudy(ctx context.Context, request *pomonav1.GetStudyRe
 	return callLedger(ctx, client, stub.GetStudy, request, smallCall)
 }
 
+// LocateStudies calls LedgerService.LocateStudies.
+func (client *Client) LocateStudies(
+	ctx context.Context, request *pomonav1.LocateStudiesRequest,
+) (*pomonav1.LocateStudiesResponse, error) {
+	return callLedger(ctx, client, stub.LocateStudies, request, smallCall)
+}
+
 // ListStudies calls LedgerService.ListStudies.
 func (client *Client) ListStudies(ctx context.Context, request *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
 	return callLedger(ctx, client, stub.ListStudies, request, largeCall)

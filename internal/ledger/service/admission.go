@@ -23,6 +23,8 @@ const (
 	responseBytesPerCost = 32 << 10
 	// statementCost is the cost of a statement, which reads the disk for each study.
 	statementCost = 3
+	// locationCost is the cost of a study in LocateStudies, whose read concurrent calls share.
+	locationCost = 0.125
 	// scanCost is the cost of a page of a scan.
 	scanCost = 64
 	// roundCallCost is the cost of a round's call, apart from its bytes.
@@ -142,6 +144,8 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 			call.Cost += 1 + getStatementCost(batched.GetGetBudget())
 			service.addDownloadCost(&call, batched.GetGetModel())
 		}
+	case *pomonav1.LocateStudiesRequest:
+		call.Cost += locationCost * float64(len(message.Studies))
 	case *pomonav1.GetBudgetRequest:
 		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:

@@ -56,6 +56,7 @@ func GetPermissions() transport.Permissions {
 
 		pomonav1connect.LedgerServiceCreateStudyProcedure:   {operator, researcher},
 		pomonav1connect.LedgerServiceGetStudyProcedure:      {operator, auditor, researcher, aggregator, hospital, client, relay, trustee},
+		pomonav1connect.LedgerServiceLocateStudiesProcedure: {client, relay},
 		pomonav1connect.LedgerServiceListStudiesProcedure:   {operator, auditor, hospital, researcher},
 		pomonav1connect.LedgerServiceSetStudyStateProcedure: {operator, researcher},
 		pomonav1connect.LedgerServiceListAttemptsProcedure:  {operator, auditor, researcher},

@@ -46,6 +46,8 @@ type Service struct {
 	admission   *admission.Controller
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
+	// locatorsByGroup maps the sharding.GroupID of a decision group to its *locator.Locator.
+	locatorsByGroup sync.Map
 	// hasSaltKey is indexed by decision group, and is true once the group is known to have its key.
 	hasSaltKey [budget.MaxDecisionGroupCount]atomic.Bool
 	// aggregatorClient carries the health probes.

@@ -34,8 +34,8 @@ type Options struct {
 	// Ledger has made no connection yet. Only that of each hospital's first agent is used and closed.
 	Ledger Ledger
 	// FollowIdentity, if set, keeps the manifest current until its context ends. Like Ledger, it is
-	// used only for each hospital's first agent.
-	FollowIdentity func(context.Context)
+	// used only for each hospital's first agent. isCurrent reports whether the relays have the same manifest.
+	FollowIdentity func(ctx context.Context, isCurrent func(sequence uint64) bool)
 	// RelayAddresses, like Ledger, is used only for each hospital's first agent.
 	RelayAddresses []string
 	// WrapTransport, if set, wraps each transport to an aggregator or a relay.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -93,7 +94,7 @@ func newFeed(site *site, name string, record *pomonav1.Study) (*feed, error) {
 		return nil, fmt.Errorf("the ledger's specification has name %q, expected %q", study.Name, name)
 	}
 	feed := &feed{site: site, spec: spec, study: study, buffers: getBufferPool(study.Settings)}
-	feed.setHolder(record)
+	feed.setHolder(locator.NewLocation(record, nil))
 	return feed, nil
 }
 
@@ -189,33 +190,33 @@ func (feed *feed) findHolder(ctx context.Context) (*leaseHolder, error) {
 	if !needsLookup {
 		return holder, nil
 	}
-	record, err := feed.site.fetchStudy(ctx, feed.study.Name)
+	location, err := feed.site.locateStudy(ctx, feed.study.Name)
 	if err != nil {
 		return nil, err
 	}
-	holder = feed.setHolder(record)
-	return holder, checkServed(record)
+	holder = feed.setHolder(location)
+	return holder, checkServed(location)
 }
 
-func (feed *feed) setHolder(record *pomonav1.Study) *leaseHolder {
+func (feed *feed) setHolder(location *pomonav1.StudyLocation) *leaseHolder {
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
-	if address := record.GetAggregatorAddress(); feed.holder == nil || feed.holder.address != address {
+	if address := location.GetAggregatorAddress(); feed.holder == nil || feed.holder.address != address {
 		// A study that is no longer running loses its holder in an orderly way: the
 		// replies to its last uploads may still be in transit.
-		if feed.holder != nil && record.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING {
+		if feed.holder != nil && location.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING {
 			feed.holder.endTenure()
 		}
 		feed.holder = &leaseHolder{address: address}
 		feed.holder.tenure, feed.holder.endTenure = context.WithCancel(context.Background())
 	}
-	feed.needsLookup = checkServed(record) != nil
+	feed.needsLookup = checkServed(location) != nil
 	return feed.holder
 }
 
-func checkServed(record *pomonav1.Study) error {
-	err := checkStudyState(record.GetState())
-	if err == nil && record.GetAggregatorAddress() == "" {
+func checkServed(location *pomonav1.StudyLocation) error {
+	err := checkStudyState(location.GetState())
+	if err == nil && location.GetAggregatorAddress() == "" {
 		return errNotServed
 	}
 	return err

@@ -19,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
@@ -170,6 +171,14 @@ func (fixture *fixture) joinAttempt(agent *Agent, patients ...patient.Index) (*U
 func (fixture *fixture) GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
 	fixture.lookupCount.Add(1)
 	return &pomonav1.GetStudyResponse{Study: fixture.record.Load()}, nil
+}
+
+func (fixture *fixture) LocateStudies(
+	_ context.Context, request *pomonav1.LocateStudiesRequest,
+) (*pomonav1.LocateStudiesResponse, error) {
+	fixture.lookupCount.Add(1)
+	readStudy := func(string) (*pomonav1.Study, error) { return fixture.record.Load(), nil }
+	return &pomonav1.LocateStudiesResponse{Locations: locator.ReadEachStudy(request.GetStudies(), readStudy)}, nil
 }
 
 func (*fixture) Close() {}

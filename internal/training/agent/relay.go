@@ -61,16 +61,23 @@ type relaySession struct {
 	lifetime context.Context
 	// isSlow keeps new attempts from using the relay, and does not affect those in progress.
 	isSlow atomic.Bool
+	// manifestSequence is nil unless the latest timed probe has reported one.
+	manifestSequence atomic.Pointer[uint64]
 }
 
 // isUsable reports whether a new attempt should use session, which may be nil.
 func (session *relaySession) isUsable() bool { return session != nil && !session.isSlow.Load() }
 
-// timeProbes maintains isSlow until the session ends.
+// timeProbes maintains isSlow and manifestSequence until the session ends.
 func (session *relaySession) timeProbes() {
 	for slowCount := 0; transport.Sleep(session.lifetime, timedProbeInterval) == nil; {
 		startTime := time.Now()
-		if _, err := session.service.ProbeRelay(session.lifetime, &pomonav1.ProbeRelayRequest{}); err == nil && time.Since(startTime) <= maxProbeLatency {
+		response, err := session.service.ProbeRelay(session.lifetime, &pomonav1.ProbeRelayRequest{})
+		if err != nil {
+			response = &pomonav1.ProbeRelayResponse{}
+		}
+		session.manifestSequence.Store(response.ManifestSequence)
+		if err == nil && time.Since(startTime) <= maxProbeLatency {
 			slowCount = 0
 		} else {
 			slowCount++
@@ -119,6 +126,23 @@ func (set *relaySet) selectRelay(ctx context.Context, study string) *relaySessio
 		}
 	}
 	return nil
+}
+
+// hasManifest reports whether some relay has the manifest with sequence, and none has a later one.
+func (set *relaySet) hasManifest(sequence uint64) (isReported bool) {
+	for _, relay := range set.relays {
+		session := relay.session.Load()
+		if !session.isUsable() {
+			continue
+		}
+		if reported := session.manifestSequence.Load(); reported != nil {
+			if *reported > sequence {
+				return false
+			}
+			isReported = isReported || *reported == sequence
+		}
+	}
+	return isReported
 }
 
 // runProbes keeps one probe pending until ctx ends.

@@ -7,6 +7,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/model"
@@ -60,7 +61,7 @@ func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file [
 
 // Ledger is the part of the ledger's API that agents use.
 type Ledger interface {
-	GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error)
+	locator.Ledger
 	Close()
 }
 
@@ -70,6 +71,7 @@ type site struct {
 	hospital   string
 	agentCount int
 	ledger     Ledger
+	locator    *locator.Locator
 	// lifetime is canceled by stopFollowing, when the last agent closes.
 	lifetime      context.Context
 	stopFollowing context.CancelFunc
@@ -87,16 +89,25 @@ func (shared *Shared) acquireSite(options Options) *site {
 	if shared.sites[hospital] == nil {
 		watchClient := options.Dialer.NewControlClient(aggregatorPeer, transport.WithFailureTimeout(watchFailureTimeout))
 		ctx, stopFollowing := context.WithCancel(context.Background())
-		if options.FollowIdentity != nil {
-			go options.FollowIdentity(ctx)
-		}
-		shared.sites[hospital] = &site{
+		added := &site{
 			hospital: hospital, ledger: options.Ledger, lifetime: ctx, stopFollowing: stopFollowing,
 			watch: newConnection(watchClient, options), relays: newRelaySet(options),
 		}
+		added.locator = &locator.Locator{Fetch: added.fetchLocations, MinInterval: locateInterval, Timeout: lookupTimeout}
+		if options.FollowIdentity != nil {
+			go options.FollowIdentity(ctx, added.relays.hasManifest)
+		}
+		shared.sites[hospital] = added
 	}
 	shared.sites[hospital].agentCount++
 	return shared.sites[hospital]
+}
+
+// HasAgent reports whether an agent of hospital is open, and therefore follows the manifest.
+func (shared *Shared) HasAgent(hospital string) bool {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	return shared.sites[hospital] != nil
 }
 
 func (shared *Shared) releaseSite(site *site) {
@@ -124,7 +135,7 @@ func (site *site) openFeed(ctx context.Context, name string) (*feed, error) {
 }
 
 func (site *site) fetchStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
-	policy := transport.RetryPolicy{AttemptTimeout: 10 * time.Second}
+	policy := transport.RetryPolicy{AttemptTimeout: lookupTimeout}
 	return transport.RetryValue(ctx, policy, func(ctx context.Context) (*pomonav1.Study, error) {
 		response, err := site.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
 		return response.GetStudy(), err

@@ -27,6 +27,7 @@ func TestRelayOnCluster(t *testing.T) {
 	t.Run("one vector each way", cluster.testOneVectorEachWay)
 	t.Run("model is freed at the first upload", cluster.testModelIsFreed)
 	t.Run("model is prefetched once", cluster.testModelIsPrefetched)
+	t.Run("clients locate the study at the relay", cluster.testLookupAtRelay)
 	t.Run("second relay", cluster.testSecondRelay)
 	t.Run("sum overlaps a direct upload", cluster.testOverlap)
 	t.Run("killed while forwarding", cluster.testKillWhileForwarding)
@@ -294,6 +295,26 @@ func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 		t.Errorf("error of an overlong batch is %v, expected reason InvalidArgument", err)
 	}
 	study.runClients(study.clients, (*testClient).sealUpdate)
+	study.runClients(study.clients, (*testClient).sendUpload)
+	study.checkRelease(study.clients)
+}
+
+// A pause ends the lease, so the clients must find the lease holder again.
+func (cluster *testCluster) testLookupAtRelay(t *testing.T) {
+	study := cluster.createStudy(t, 2*testTimeout, cluster.Relays[:2]...)
+	setState := func(state pomonav1.StudyState) {
+		_, err := cluster.operator.SetStudyState(study.ctx, &pomonav1.SetStudyStateRequest{Study: study.name, State: state})
+		mustSucceed(t, err)
+	}
+	setState(pomonav1.StudyState_STUDY_STATE_PAUSED)
+	waitForClients := study.startClients(study.clients, (*testClient).sealUpdate)
+	for _, client := range study.clients[:relayedCount] {
+		for client.lookupCount.Load() == 0 {
+			mustSucceed(t, transport.Sleep(study.ctx, 10*time.Millisecond))
+		}
+	}
+	setState(pomonav1.StudyState_STUDY_STATE_RUNNING)
+	waitForClients()
 	study.runClients(study.clients, (*testClient).sendUpload)
 	study.checkRelease(study.clients)
 }

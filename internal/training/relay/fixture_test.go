@@ -111,6 +111,8 @@ type testClient struct {
 	trace       client.Trace
 	// directCount counts the requests to the aggregator.
 	directCount atomic.Int32
+	// lookupCount counts the calls of LocateStudies that a relay has answered.
+	lookupCount atomic.Int32
 	// losesReceipt makes an upload to a relay fail after the relay has answered it.
 	losesReceipt atomic.Bool
 	// probeDelay is added to each probe of a relay, and delayedProbeCount counts those.
@@ -185,6 +187,10 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 				time.Sleep(delay)
 			}
 			response, err := next.RoundTrip(request)
+			isLookup := request.URL.Path == pomonav1connect.RelayServiceLocateStudiesProcedure
+			if isLookup && err == nil && response.StatusCode == http.StatusOK {
+				added.lookupCount.Add(1)
+			}
 			if err == nil && !isDirect && added.losesReceipt.Load() && strings.HasSuffix(roundwire.UploadPattern, request.URL.Path) {
 				return nil, errors.Join(errors.New("the receipt was lost"), response.Body.Close())
 			}

@@ -4,6 +4,7 @@
 // A relay holds no secret and no durable state, and nothing depends on it: each client keeps its
 // request until the aggregator's own answer has come back, and sends it directly after any failure.
 //
+//	locate.go    batches of lookups in the ledger
 //	study.go     the lease holder, and the one long poll for its attempts
 //	attempt.go   one announced attempt
 //	model.go     the one download of each model version
@@ -26,6 +27,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -42,6 +44,7 @@ var permissions = transport.Permissions{
 	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient},
 	pomonav1connect.RelayServiceConnectStudyProcedure:       {identity.RoleClient},
 	pomonav1connect.RelayServiceAwaitSumProcedure:           {identity.RoleClient},
+	pomonav1connect.RelayServiceLocateStudiesProcedure:      {identity.RoleClient},
 	pomonav1connect.RelayServiceProbeRelayProcedure:         {identity.RoleClient, identity.RoleHospital},
 	roundwire.ModelPattern:                                  {identity.RoleClient},
 	roundwire.UploadPattern:                                 {identity.RoleClient},
@@ -52,7 +55,8 @@ type relay struct {
 	// lifetime bounds the calls that belong to no single client's request.
 	lifetime    context.Context
 	incarnation uint64
-	ledger      pomonav1connect.LedgerServiceClient
+	manifests   *identity.ManifestStore
+	locator     *locator.Locator
 	// control and vectors reach any aggregator, and add to traffic.
 	control, vectors *http.Client
 	traffic          roundwire.TrafficCounter
@@ -75,7 +79,10 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	defer control.CloseIdleConnections()
 	defer vectors.CloseIdleConnections()
 
-	relay := &relay{lifetime: ctx, incarnation: rand.Uint64(), ledger: ledger, buffers: roundwire.NewBufferPool(roundwire.MaxBufferedBytes)}
+	relay := &relay{
+		lifetime: ctx, incarnation: rand.Uint64(), manifests: configuration.Identity.ManifestStore,
+		locator: newLocator(ledger), buffers: roundwire.NewBufferPool(roundwire.MaxBufferedBytes),
+	}
 	relay.control, relay.vectors = relay.countTraffic(*control), relay.countTraffic(*vectors)
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
 		Identity:        configuration.Identity,
@@ -111,10 +118,11 @@ func (relay *relay) ProbeRelay(ctx context.Context, request *pomonav1.ProbeRelay
 		}
 	}
 	return &pomonav1.ProbeRelayResponse{
-		Incarnation: relay.incarnation,
-		TotalBytes:  relay.traffic.TotalBytes.Load(),
-		UploadBytes: relay.traffic.UploadBytes.Load(),
-		ModelBytes:  relay.traffic.ModelBytes.Load(),
+		Incarnation:      relay.incarnation,
+		TotalBytes:       relay.traffic.TotalBytes.Load(),
+		UploadBytes:      relay.traffic.UploadBytes.Load(),
+		ModelBytes:       relay.traffic.ModelBytes.Load(),
+		ManifestSequence: new(relay.manifests.GetManifest().Sequence),
 	}, nil
 }
 

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	lookupTimeout = 2 * time.Second
 	// A study's attempts are forgotten retentionFactor upload timeouts and minRetention after the
 	// last announcement. A slow reservation can extend the announced timeout.
 	retentionFactor = 2
@@ -83,11 +82,11 @@ func (relay *relay) ConnectStudy(ctx context.Context, request *pomonav1.ConnectS
 func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*study, *leaseHolder, error) {
 	entry, isKnown := relay.studiesByName.Load(name)
 	if !isKnown {
-		record, err := relay.fetchStudy(ctx, name)
+		location, err := relay.locator.LocateStudy(ctx, name)
 		if err != nil {
 			return nil, nil, err
 		}
-		entry, _ = relay.studiesByName.LoadOrStore(name, &study{relay: relay, name: name, holder: relay.newLeaseHolder(record.GetAggregatorAddress())})
+		entry, _ = relay.studiesByName.LoadOrStore(name, &study{relay: relay, name: name, holder: relay.newLeaseHolder(location.GetAggregatorAddress())})
 	}
 	study := entry.(*study)
 	study.mutex.Lock()
@@ -105,13 +104,6 @@ func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*st
 	return study, holder, nil
 }
 
-func (relay *relay) fetchStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	response, err := relay.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
-	return response.GetStudy(), err
-}
-
 func (relay *relay) newLeaseHolder(address string) *leaseHolder {
 	url := transport.FormatURL(address)
 	return &leaseHolder{
@@ -123,13 +115,13 @@ func (relay *relay) newLeaseHolder(address string) *leaseHolder {
 }
 
 func (study *study) refreshHolder(ctx context.Context) (*leaseHolder, error) {
-	record, err := study.relay.fetchStudy(ctx, study.name)
+	location, err := study.relay.locator.LocateStudy(ctx, study.name)
 	if err != nil {
 		return nil, err
 	}
 	study.mutex.Lock()
 	defer study.mutex.Unlock()
-	if address := record.GetAggregatorAddress(); address != study.holder.address {
+	if address := location.GetAggregatorAddress(); address != study.holder.address {
 		study.holder = study.relay.newLeaseHolder(address)
 	}
 	return study.holder, nil

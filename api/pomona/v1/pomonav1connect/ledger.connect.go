@@ -101,6 +101,9 @@ const (
 	LedgerServiceCreateStudyProcedure = "/pomona.v1.LedgerService/CreateStudy"
 	// LedgerServiceGetStudyProcedure is the fully-qualified name of the LedgerService's GetStudy RPC.
 	LedgerServiceGetStudyProcedure = "/pomona.v1.LedgerService/GetStudy"
+	// LedgerServiceLocateStudiesProcedure is the fully-qualified name of the LedgerService's
+	// LocateStudies RPC.
+	LedgerServiceLocateStudiesProcedure = "/pomona.v1.LedgerService/LocateStudies"
 	// LedgerServiceListStudiesProcedure is the fully-qualified name of the LedgerService's ListStudies
 	// RPC.
 	LedgerServiceListStudiesProcedure = "/pomona.v1.LedgerService/ListStudies"
@@ -216,6 +219,8 @@ type LedgerServiceClient interface {
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Returns the states and lease holders of several studies. Client, relay.
+	LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error)
 	// Operator, auditor, hospital, researcher.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
@@ -413,6 +418,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStudy")),
 			connect.WithClientOptions(opts...),
 		),
+		locateStudies: connect.NewClient[v1.LocateStudiesRequest, v1.LocateStudiesResponse](
+			httpClient,
+			baseURL+LedgerServiceLocateStudiesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("LocateStudies")),
+			connect.WithClientOptions(opts...),
+		),
 		listStudies: connect.NewClient[v1.ListStudiesRequest, v1.ListStudiesResponse](
 			httpClient,
 			baseURL+LedgerServiceListStudiesProcedure,
@@ -550,6 +561,7 @@ type ledgerServiceClient struct {
 	getTransaction        *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
 	createStudy           *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
 	getStudy              *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
+	locateStudies         *connect.Client[v1.LocateStudiesRequest, v1.LocateStudiesResponse]
 	listStudies           *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
 	setStudyState         *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
 	listAttempts          *connect.Client[v1.ListAttemptsRequest, v1.ListAttemptsResponse]
@@ -786,6 +798,15 @@ func (c *ledgerServiceClient) GetStudy(ctx context.Context, req *v1.GetStudyRequ
 	return nil, err
 }
 
+// LocateStudies calls pomona.v1.LedgerService.LocateStudies.
+func (c *ledgerServiceClient) LocateStudies(ctx context.Context, req *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error) {
+	response, err := c.locateStudies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListStudies calls pomona.v1.LedgerService.ListStudies.
 func (c *ledgerServiceClient) ListStudies(ctx context.Context, req *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error) {
 	response, err := c.listStudies.CallUnary(ctx, connect.NewRequest(req))
@@ -1010,6 +1031,8 @@ type LedgerServiceHandler interface {
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Returns the states and lease holders of several studies. Client, relay.
+	LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error)
 	// Operator, auditor, hospital, researcher.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
@@ -1203,6 +1226,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStudy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceLocateStudiesHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceLocateStudiesProcedure,
+		svc.LocateStudies,
+		connect.WithSchema(ledgerServiceMethods.ByName("LocateStudies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListStudiesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListStudiesProcedure,
 		svc.ListStudies,
@@ -1361,6 +1390,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceCreateStudyHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStudyProcedure:
 			ledgerServiceGetStudyHandler.ServeHTTP(w, r)
+		case LedgerServiceLocateStudiesProcedure:
+			ledgerServiceLocateStudiesHandler.ServeHTTP(w, r)
 		case LedgerServiceListStudiesProcedure:
 			ledgerServiceListStudiesHandler.ServeHTTP(w, r)
 		case LedgerServiceSetStudyStateProcedure:
@@ -1500,6 +1531,10 @@ func (UnimplementedLedgerServiceHandler) CreateStudy(context.Context, *v1.Create
 
 func (UnimplementedLedgerServiceHandler) GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetStudy is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.LocateStudies is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error) {

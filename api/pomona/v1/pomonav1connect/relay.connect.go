@@ -42,6 +42,9 @@ const (
 	RelayServiceConnectStudyProcedure = "/pomona.v1.RelayService/ConnectStudy"
 	// RelayServiceAwaitSumProcedure is the fully-qualified name of the RelayService's AwaitSum RPC.
 	RelayServiceAwaitSumProcedure = "/pomona.v1.RelayService/AwaitSum"
+	// RelayServiceLocateStudiesProcedure is the fully-qualified name of the RelayService's
+	// LocateStudies RPC.
+	RelayServiceLocateStudiesProcedure = "/pomona.v1.RelayService/LocateStudies"
 	// JoinBatchServiceJoinBatchProcedure is the fully-qualified name of the JoinBatchService's
 	// JoinBatch RPC.
 	JoinBatchServiceJoinBatchProcedure = "/pomona.v1.JoinBatchService/JoinBatch"
@@ -57,6 +60,8 @@ type RelayServiceClient interface {
 	// Waits until the aggregator has answered the sum that an UploadReceipt
 	// names. Role: client.
 	AwaitSum(context.Context, *v1.AwaitSumRequest) (*v1.AwaitSumResponse, error)
+	// Is the ledger's call, which concurrent callers share. Role: client.
+	LocateStudies(context.Context, *v1.RelayServiceLocateStudiesRequest) (*v1.RelayServiceLocateStudiesResponse, error)
 }
 
 // NewRelayServiceClient constructs a client for the pomona.v1.RelayService service. By default, it
@@ -88,14 +93,21 @@ func NewRelayServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(relayServiceMethods.ByName("AwaitSum")),
 			connect.WithClientOptions(opts...),
 		),
+		locateStudies: connect.NewClient[v1.RelayServiceLocateStudiesRequest, v1.RelayServiceLocateStudiesResponse](
+			httpClient,
+			baseURL+RelayServiceLocateStudiesProcedure,
+			connect.WithSchema(relayServiceMethods.ByName("LocateStudies")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // relayServiceClient implements RelayServiceClient.
 type relayServiceClient struct {
-	probeRelay   *connect.Client[v1.ProbeRelayRequest, v1.ProbeRelayResponse]
-	connectStudy *connect.Client[v1.ConnectStudyRequest, v1.ConnectStudyResponse]
-	awaitSum     *connect.Client[v1.AwaitSumRequest, v1.AwaitSumResponse]
+	probeRelay    *connect.Client[v1.ProbeRelayRequest, v1.ProbeRelayResponse]
+	connectStudy  *connect.Client[v1.ConnectStudyRequest, v1.ConnectStudyResponse]
+	awaitSum      *connect.Client[v1.AwaitSumRequest, v1.AwaitSumResponse]
+	locateStudies *connect.Client[v1.RelayServiceLocateStudiesRequest, v1.RelayServiceLocateStudiesResponse]
 }
 
 // ProbeRelay calls pomona.v1.RelayService.ProbeRelay.
@@ -125,6 +137,15 @@ func (c *relayServiceClient) AwaitSum(ctx context.Context, req *v1.AwaitSumReque
 	return nil, err
 }
 
+// LocateStudies calls pomona.v1.RelayService.LocateStudies.
+func (c *relayServiceClient) LocateStudies(ctx context.Context, req *v1.RelayServiceLocateStudiesRequest) (*v1.RelayServiceLocateStudiesResponse, error) {
+	response, err := c.locateStudies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RelayServiceHandler is an implementation of the pomona.v1.RelayService service.
 type RelayServiceHandler interface {
 	// Shows that the relay is running. Roles: client, hospital.
@@ -135,6 +156,8 @@ type RelayServiceHandler interface {
 	// Waits until the aggregator has answered the sum that an UploadReceipt
 	// names. Role: client.
 	AwaitSum(context.Context, *v1.AwaitSumRequest) (*v1.AwaitSumResponse, error)
+	// Is the ledger's call, which concurrent callers share. Role: client.
+	LocateStudies(context.Context, *v1.RelayServiceLocateStudiesRequest) (*v1.RelayServiceLocateStudiesResponse, error)
 }
 
 // NewRelayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -162,6 +185,12 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(relayServiceMethods.ByName("AwaitSum")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayServiceLocateStudiesHandler := connect.NewUnaryHandlerSimple(
+		RelayServiceLocateStudiesProcedure,
+		svc.LocateStudies,
+		connect.WithSchema(relayServiceMethods.ByName("LocateStudies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pomona.v1.RelayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RelayServiceProbeRelayProcedure:
@@ -170,6 +199,8 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 			relayServiceConnectStudyHandler.ServeHTTP(w, r)
 		case RelayServiceAwaitSumProcedure:
 			relayServiceAwaitSumHandler.ServeHTTP(w, r)
+		case RelayServiceLocateStudiesProcedure:
+			relayServiceLocateStudiesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -189,6 +220,10 @@ func (UnimplementedRelayServiceHandler) ConnectStudy(context.Context, *v1.Connec
 
 func (UnimplementedRelayServiceHandler) AwaitSum(context.Context, *v1.AwaitSumRequest) (*v1.AwaitSumResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.RelayService.AwaitSum is not implemented"))
+}
+
+func (UnimplementedRelayServiceHandler) LocateStudies(context.Context, *v1.RelayServiceLocateStudiesRequest) (*v1.RelayServiceLocateStudiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.RelayService.LocateStudies is not implemented"))
 }
 
 // JoinBatchServiceClient is a client for the pomona.v1.JoinBatchService service.

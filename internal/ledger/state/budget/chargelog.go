@@ -111,18 +111,19 @@ func getBlockNumber(part patient.DeltaBlock) uint32 {
 	return patient.GetSlot(part.GetFirstIndex()) / blockSlotCount
 }
 
-// readLatestSet is getLatestSet without the cache.
-func (shard *Shard) readLatestSet(study *statev1.ChargingStudyRecord) (latest patient.PackedSet) {
-	if study == nil {
-		return latest
+// readLatestSets returns the sets of the study's latest round in the charge log. study may be nil.
+func (shard *Shard) readLatestSets(study *statev1.ChargingStudyRecord) (admitted, uncharged patient.PackedSet) {
+	if study.GetDeltaRoundCount() == 0 {
+		return admitted, uncharged
 	}
 	_, rounds, _ := scanRecords[statev1.DeltaChargeRecord](shard, makeStudyKey(roundChargePrefix, study, 0))
+	uncharged, err := patient.ApplyDelta(patient.PackedSet{}, rounds[len(rounds)-1].UnchargedDelta)
+	shard.checkChargeLog(err)
 	for _, round := range rounds {
-		var err error
-		latest, err = patient.ApplyDelta(latest, round.AdmittedDelta)
+		admitted, err = patient.ApplyDelta(admitted, round.AdmittedDelta)
 		shard.checkChargeLog(err)
 	}
-	return latest
+	return admitted, uncharged
 }
 
 // splitRounds returns the page of each block in which rounds admitted a patient.

@@ -187,3 +187,14 @@ func TestContinuedStatementExcludesLaterRounds(t *testing.T) {
 		t.Errorf("%d queries were answered, expected at least %d", answeredCount, minCount)
 	}
 }
+
+func TestStudyHistogramCountsTheLatestChargedRound(t *testing.T) {
+	shard := newTestShard(t, 8)
+	shard.mustApply(makeRoundReserve("a", 0, 10, nil, 0, 1, 2, 3, 4))
+	shard.mustApply(makeRoundReserve("a", 1, 10, nil, 1, 2, 3, 4, 5))
+	shard.mustApply(makeSettle(0, 0, makeCharge(0, 10, nil), makeCharge(1, 10, makeSet(1))))
+	result := shard.getAllowanceHistogram(&pomonav1.GetAllowanceHistogramRequest{Study: "a"})
+	if counts := result.AllowanceHistograms.Histograms[0].PatientCounts; counts[80] != 3 || counts[90] != 1 {
+		t.Errorf("patient_counts is %v, expected 3 patients with 80 units and 1 with 90", counts)
+	}
+}

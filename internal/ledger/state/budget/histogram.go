@@ -81,19 +81,27 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 	return &statev1.ShardResult{AllowanceHistograms: response}
 }
 
-// visitLatestCohort visits each slot that the study's latest settled round charged. In a block that
-// this round folded only the totals remain, so there it visits the slots that any round charged.
+// visitLatestCohort visits each slot that the study's latest settled round charged. In a block that a round of
+// cluster version 1 has just folded only the totals remain, so there it visits the slots that any round charged.
 func (shard *Shard) visitLatestCohort(study *statev1.ChargingStudyRecord, visit func(slot uint32)) {
 	var buffer []patient.Index
+	visitMembers := func(charged patient.PackedSet) {
+		for batch := range charged.IterateBatches(&buffer) {
+			for _, index := range batch {
+				visit(patient.GetSlot(index))
+			}
+		}
+	}
+	if study.DeltaRoundCount > 0 {
+		admitted, uncharged := shard.readLatestSets(study)
+		visitMembers(admitted.Subtract(uncharged.Unpack()))
+		return
+	}
 	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
 		key := statestore.AppendIntegerKey(makeStudyKey(recentChargePrefix, study, block), study.RoundCount)
 		if encoded, found := shard.store.Get(key); found {
 			charged, _ := shard.decodeRecentCharge(key, encoded)
-			for batch := range charged.IterateBatches(&buffer) {
-				for _, index := range batch {
-					visit(patient.GetSlot(index))
-				}
-			}
+			visitMembers(charged)
 		} else if isFoldDue(study, block) {
 			shard.visitFoldedSlots(study, block, visit)
 		}

@@ -67,7 +67,7 @@ func (shard *Shard) getLatestSet(study *statev1.ChargingStudyRecord) patient.Pac
 	}
 	latest := shard.latestSets.TakeSet(study.Study)
 	if latest.SHA256 == nil {
-		latest.Members = shard.readLatestSet(study)
+		latest.Members, _ = shard.readLatestSets(study)
 	}
 	shard.cacheLatestSet(study, latest.Members)
 	return latest.Members
@@ -122,7 +122,8 @@ func (shard *Shard) loadRoundHolds() error {
 	shard.holdsByStudy = map[string][]*hold{}
 	for _, held := range shard.holds.Select(func(held *hold) bool { return held.record.StoresDelta }) {
 		if record := held.record; len(record.PatientSetDelta) > 0 {
-			admitted, err := patient.ApplyDelta(shard.readLatestSet(shard.studies.Get(record.Study)), record.PatientSetDelta)
+			latest, _ := shard.readLatestSets(shard.studies.Get(record.Study))
+			admitted, err := patient.ApplyDelta(latest, record.PatientSetDelta)
 			if err != nil {
 				return fmt.Errorf("decode a hold of study %q: %w", record.Study, err)
 			}

@@ -3,6 +3,7 @@ version: v2
 inputs:
   - directory: api
     paths:
+      - api/pomona/peer/v1/peer.proto
       - api/pomona/state/v1/decision.proto
       - api/pomona/state/v1/shard.proto
       - api/pomona/v1/outcome.proto

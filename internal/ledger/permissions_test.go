@@ -68,7 +68,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"FailRound":         "aggregator",
 	"WatchCatalog":      "ledger",
 	"ExcusePeer":        "ledger",
-	"ExecuteCalls":      "ledger",
+	"ExecuteCall":       "ledger",
 	"ListReplicas":      "ledger",
 	"ExchangePolicies":  "ledger",
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
@@ -33,7 +34,8 @@ type Host struct {
 	closed       chan struct{}
 	goroutines   sync.WaitGroup
 	// excusedPeers is a set of node IDs.
-	excusedPeers sync.Map
+	excusedPeers   sync.Map
+	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]
 
 	// lifecycleMutex is held while a replica starts, stops or is deleted, and
 	// while the host closes. Only its holder changes runners, under runnersMutex.
@@ -94,7 +96,9 @@ func (host *Host) probeDisk() {
 }
 
 func (host *Host) deliverMessage(message *wire.Message) {
-	if runner, err := host.getRunner(message.GroupID); err == nil {
+	if payload, isDatagram := message.Body.(wire.Datagram); isDatagram {
+		host.deliverDatagram(message.From, payload)
+	} else if runner, err := host.getRunner(message.GroupID); err == nil {
 		runner.postEvent(nil, event{runner: runner, message: message})
 	}
 }

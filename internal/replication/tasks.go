@@ -2,6 +2,7 @@ package replication
 
 import "sync"
 
+// task has work for a queue, and optionally done for the replica's thread.
 type task struct{ work, done func() }
 
 // taskQueue holds the tasks of one queue of one replica. It has no limit of its
@@ -42,7 +43,7 @@ func (queue *taskQueue) runTasks() {
 	_ = runner.host.directory.runCatchingFailure(func() {
 		for tasks := queue.takeTasks(); len(tasks) > 0; tasks = queue.takeTasks() {
 			for _, task := range tasks {
-				if task.work(); !runner.post(nil, task.done) {
+				if task.work(); task.done != nil && !runner.post(nil, task.done) {
 					return
 				}
 			}

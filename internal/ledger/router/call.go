@@ -3,7 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,68 +28,126 @@ const (
 	deadlineTolerance = 2 * time.Millisecond
 )
 
-// pendingCall is a call that follows its group's changes of leader until it is answered
-// or ctx ends. It needs no goroutine while it waits in a batch.
+type largeResultKey struct{}
+
+// WithLargeResult marks calls whose result may have megabytes, so that they delay no small call.
+func WithLargeResult(ctx context.Context) context.Context {
+	return context.WithValue(ctx, largeResultKey{}, true)
+}
+
+// callSet wakes the goroutine that waits for several calls once, when all have their results.
+type callSet struct {
+	pendingCount atomic.Int32
+	done         chan struct{}
+}
+
+// pendingCall is a call that follows its group's changes of leader until it is answered or ctx ends. It has one
+// attempt at a time, which owns view and earlierSendCount. A small call needs no goroutine.
 type pendingCall struct {
-	ctx     context.Context
-	router  *Router
-	id      sharding.GroupID
-	call    peerv1.Call
-	results chan *peerv1.CallResult
+	ctx    context.Context
+	router *Router
+	id     sharding.GroupID
+	group  *group
+	call   peerv1.Call
+	set    *callSet
+	result atomic.Pointer[peerv1.CallResult]
+
+	view             *view
+	earlierSendCount int
 }
 
-func (router *Router) startCall(ctx context.Context, id sharding.GroupID, kind peerv1.CallKind, request proto.Message) *pendingCall {
+func (pending *pendingCall) startCall(request proto.Message) {
 	payload, err := protocodec.Marshal(request)
-	pending := &pendingCall{ctx: ctx, router: router, id: id, call: peerv1.Call{Kind: kind, Payload: payload}, results: make(chan *peerv1.CallResult, 1)}
-	switch group, found := router.groups[id]; {
+	pending.call.Payload, pending.group = payload, pending.router.groups[pending.id]
+	switch {
 	case err != nil:
-		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "serialize a call to %s: %v", id, err)}
+		pending.rejectCall("serialize a call to %s: %v", pending.id, err)
 	case len(payload) > replication.MaxCommandBytes:
-		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "a call to %s has %d bytes, expected at most %d", id, len(payload), replication.MaxCommandBytes)}
-	case !found:
-		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "%s does not exist", id)}
-	case ctx.Err() != nil:
-		pending.results <- pending.newTimeoutResult()
-	case kind == peerv1.CallKind_CALL_KIND_PROPOSE:
-		pending.startProposal(group, request)
+		pending.rejectCall("a call to %s has %d bytes, expected at most %d",
+			pending.id, len(payload), replication.MaxCommandBytes)
+	case pending.group == nil:
+		pending.rejectCall("%s does not exist", pending.id)
+	case pending.ctx.Err() != nil:
+		pending.setResult(pending.newTimeoutResult())
+	case pending.call.Kind == peerv1.CallKind_CALL_KIND_PROPOSE:
+		pending.startProposal(request)
 	default:
-		pending.startAttempt(group, 0)
+		pending.startAttempt()
 	}
-	return pending
 }
 
-func (pending *pendingCall) startAttempt(group *group, earlierSendCount int) {
-	view := group.view.Load()
-	if view.isDown {
-		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.Unavailable, "%s has no leader that node %d can reach", pending.id, pending.router.options.NodeID)}
-		return
+func (pending *pendingCall) rejectCall(format string, arguments ...any) {
+	pending.setResult(&peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, format, arguments...)})
+}
+
+func (pending *pendingCall) setResult(result *peerv1.CallResult) {
+	if pending.result.Store(result); pending.set.pendingCount.Add(-1) == 0 {
+		close(pending.set.done)
 	}
-	group.callInView(pending.ctx, view, &pending.call, func(result *peerv1.CallResult) {
-		if result.Error.GetReason() != apierror.Unavailable {
-			pending.results <- result
+}
+
+// startAttempt sends the call to the leader of the current view, and gives up when the view is replaced.
+func (pending *pendingCall) startAttempt() {
+	view := pending.group.view.Load()
+	switch pending.view = view; {
+	case view.isDown:
+		pending.setResult(&peerv1.CallResult{Error: apierror.NewDetail(apierror.Unavailable,
+			"%s has no leader that node %d can reach", pending.id, pending.router.options.NodeID)})
+	case pending.ctx.Err() != nil:
+		pending.setResult(pending.newTimeoutResult())
+	case view.leaderID == 0, len(pending.call.Payload) > maxSmallCallBytes, pending.ctx.Value(largeResultKey{}) != nil:
+		pending.sendByRPC()
+	default:
+		pending.router.forwarder.startCall(smallCall{
+			ctx: pending.ctx, viewCtx: view.ctx, groupID: pending.id, leaderID: view.leaderID, handler: pending,
+		}, &pending.call)
+	}
+}
+
+// sendByRPC makes the attempt on a goroutine of its own. Without a leader, it only waits for the next view.
+func (pending *pendingCall) sendByRPC() {
+	go func(view *view) {
+		ctx, cancel := context.WithCancel(pending.ctx)
+		defer cancel()
+		defer context.AfterFunc(view.ctx, cancel)()
+		if view.leaderID == 0 {
+			pending.group.startProbe()
+			<-ctx.Done()
+			pending.finishAttempt(newUnavailableResult(ctx.Err()))
 			return
 		}
-		if pending.hasExpired() {
-			// A timeout says nothing about who leads, and a new view would cancel and repeat all other calls.
-			pending.results <- pending.newTimeoutResult()
+		defer time.AfterFunc(probeDelay, pending.reportDelay).Stop()
+		pending.finishAttempt(pending.router.callNode(ctx, view.leaderID, pending.id, &pending.call))
+	}(pending.view)
+}
+
+func (pending *pendingCall) reportDelay() { pending.group.startProbe() }
+
+func (pending *pendingCall) finishAttempt(result *peerv1.CallResult) {
+	switch {
+	case result.Error.GetReason() != apierror.Unavailable:
+		pending.setResult(result)
+	case pending.hasExpired():
+		// A timeout says nothing about who leads, and a new view would cancel and repeat all other calls.
+		pending.setResult(pending.newTimeoutResult())
+	default:
+		go pending.followLeader(result)
+	}
+}
+
+// followLeader starts the next attempt after the failure in result.
+func (pending *pendingCall) followLeader(result *peerv1.CallResult) {
+	pending.group.replaceLeader(pending.view, result.LeaderNodeId)
+	if pending.view.leaderID != 0 {
+		if pending.earlierSendCount++; pending.earlierSendCount == maxSendCount {
+			pending.setResult(result)
 			return
 		}
-		group.replaceLeader(view, result.LeaderNodeId)
-		sendCount := earlierSendCount
-		if view.leaderID != 0 {
-			sendCount++
+		if pending.earlierSendCount > 1 {
+			_ = transport.Sleep(pending.ctx, redirectDelay<<(pending.earlierSendCount-2))
 		}
-		if sendCount == maxSendCount {
-			pending.results <- result
-			return
-		}
-		go func() {
-			if earlierSendCount > 0 && view.leaderID != 0 {
-				_ = transport.Sleep(pending.ctx, redirectDelay<<(earlierSendCount-1))
-			}
-			pending.startAttempt(group, sendCount)
-		}()
-	})
+	}
+	pending.startAttempt()
 }
 
 func (pending *pendingCall) hasExpired() bool {
@@ -104,13 +162,15 @@ func (pending *pendingCall) newTimeoutResult() *peerv1.CallResult {
 
 // waitForResult decodes the answer into result. An answer that has arrived counts even if ctx has ended.
 func (pending *pendingCall) waitForResult(result machineResult) error {
-	var answer *peerv1.CallResult
-	select {
-	case answer = <-pending.results:
-	case <-pending.ctx.Done():
-		if answer = pending.newTimeoutResult(); len(pending.results) > 0 {
-			answer = <-pending.results
+	if pending.result.Load() == nil {
+		select {
+		case <-pending.set.done:
+		case <-pending.ctx.Done():
 		}
+	}
+	answer := pending.result.Load()
+	if answer == nil {
+		answer = pending.newTimeoutResult()
 	}
 	if answer.Error != nil {
 		return apierror.FromDetail(answer.Error)
@@ -118,38 +178,17 @@ func (pending *pendingCall) waitForResult(result machineResult) error {
 	return decodeResult(pending.id, answer.Payload, result)
 }
 
-// callInView sends call to the view's leader, and gives up when the view is
-// replaced. It calls done once, which must not block.
-func (group *group) callInView(ctx context.Context, view *view, call *peerv1.Call, done func(*peerv1.CallResult)) {
-	if queue := view.findQueue(ctx, call); queue != nil {
-		queue.addCall(queuedCall{ctx, call, done})
-		return
-	}
-	go func() {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(view.ctx, cancel)()
-		if view.leaderID == 0 {
-			group.startProbe()
-			<-ctx.Done()
-			done(newUnavailableResult(ctx.Err()))
-			return
-		}
-		defer time.AfterFunc(probeDelay, group.startProbe).Stop()
-		done(group.router.callNode(ctx, view.leaderID, group.id, call)[0])
-	}()
-}
-
-// callNode returns one result for each call. Calls to this node must be of one kind.
-func (router *Router) callNode(ctx context.Context, nodeID uint64, id sharding.GroupID, calls ...*peerv1.Call) []*peerv1.CallResult {
+func (router *Router) callNode(
+	ctx context.Context, nodeID uint64, id sharding.GroupID, call *peerv1.Call,
+) *peerv1.CallResult {
 	if nodeID == router.options.NodeID {
-		return router.executeBatch(ctx, id, calls)
+		return router.executeCall(ctx, id, call)
 	}
 	peer, found := router.FindPeer(nodeID)
 	if !found {
-		return slices.Repeat([]*peerv1.CallResult{newUnavailableResult(fmt.Errorf("node %d is not in the placement", nodeID))}, len(calls))
+		return newUnavailableResult(fmt.Errorf("node %d is not in the placement", nodeID))
 	}
-	return peer.sendBatch(ctx, id, calls)
+	return peer.sendCall(ctx, id, call)
 }
 
 func newUnavailableResult(err error) *peerv1.CallResult {

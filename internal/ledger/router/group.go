@@ -28,8 +28,6 @@ type view struct {
 	// ctx ends when the view is replaced.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// proposals and queries are nil without a leader. Neither kind waits for the other.
-	proposals, queries *callQueue
 }
 
 // group tracks the leader and the health of one Raft group.
@@ -55,11 +53,8 @@ func newGroup(router *Router, id sharding.GroupID) *group {
 
 func (group *group) newView(leaderID uint64, isDown bool) *view {
 	ctx, cancel := context.WithCancel(group.router.ctx)
-	created := &view{leaderID: leaderID, isDown: isDown, ctx: ctx, cancel: cancel}
-	if leaderID != 0 {
-		created.proposals, created.queries = newCallQueue(group, created), newCallQueue(group, created)
-	}
-	return created
+	context.AfterFunc(ctx, group.router.forwarder.endCanceledCalls)
+	return &view{leaderID: leaderID, isDown: isDown, ctx: ctx, cancel: cancel}
 }
 
 // setView replaces the view, if it is expected or expected is nil.
@@ -165,5 +160,5 @@ func (group *group) probeUntilLeader(ctx context.Context, nodeID uint64, leaders
 func (group *group) probeMember(ctx context.Context, nodeID uint64) (isLeader bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return group.router.callNode(ctx, nodeID, group.id, &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE})[0].Error == nil
+	return group.router.callNode(ctx, nodeID, group.id, &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE}).Error == nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -89,23 +88,24 @@ func (router *Router) CallEachPeer(call func(*Peer)) {
 	running.Wait()
 }
 
-// sendBatch returns one result for each call.
-func (peer *Peer) sendBatch(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
-	response, err := peer.ExecuteCalls(ctx, &peerv1.ExecuteCallsRequest{
-		GroupId:            uint32(id),
-		Calls:              calls,
-		ShardCount:         uint32(peer.layout.ShardCount),
-		DecisionGroupCount: uint32(peer.layout.DecisionGroupCount),
-	})
-	if err == nil && len(response.Results) != len(calls) {
-		err = fmt.Errorf("node %d returned %d results for %d calls", peer.NodeID, len(response.Results), len(calls))
+func newCallRequest(layout sharding.Layout, id sharding.GroupID, call *peerv1.Call) *peerv1.ExecuteCallRequest {
+	return &peerv1.ExecuteCallRequest{
+		GroupId: uint32(id), Call: call,
+		ShardCount: uint32(layout.ShardCount), DecisionGroupCount: uint32(layout.DecisionGroupCount),
+	}
+}
+
+func (peer *Peer) sendCall(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
+	response, err := peer.ExecuteCall(ctx, newCallRequest(peer.layout, id, call))
+	if err == nil && response.Result == nil {
+		err = fmt.Errorf("node %d returned no result", peer.NodeID)
 	}
 	if err == nil {
-		return response.Results
+		return response.Result
 	}
 	result := newUnavailableResult(err)
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
 		result.Error.Reason = apierror.Overloaded
 	}
-	return slices.Repeat([]*peerv1.CallResult{result}, len(calls))
+	return result
 }

@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,8 @@ type Router struct {
 	ctx     context.Context
 	options Options
 	// groups is not modified after New.
-	groups map[sharding.GroupID]*group
+	groups    map[sharding.GroupID]*group
+	forwarder *forwarder
 
 	peersMutex sync.RWMutex
 	peers      map[uint64]*Peer
@@ -63,6 +65,8 @@ type Router struct {
 // New returns a router that works until ctx ends.
 func New(ctx context.Context, options Options) *Router {
 	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[sharding.GroupID]*group{}}
+	router.forwarder = newForwarder(options.Host, options.NodeID, options.Layout)
+	options.Host.SetDatagramHandler(router.forwarder.handleDatagram)
 	for _, id := range options.Layout.ListGroups() {
 		router.groups[id] = newGroup(router, id)
 	}
@@ -111,25 +115,26 @@ type Call struct {
 	Err    error
 }
 
-// RunCalls runs calls in parallel, and waits for all of them.
+// RunCalls runs calls in parallel, and waits for all of them. Those with a Timeout must have the same one, and
+// must come last.
 func (router *Router) RunCalls(ctx context.Context, calls []Call) {
-	pending := make([]*pendingCall, len(calls))
-	callCtx, timeout := ctx, time.Duration(0)
+	pending, set := make([]pendingCall, len(calls)), &callSet{done: make(chan struct{})}
+	set.pendingCount.Store(int32(len(calls)))
+	hasTimeout := false
 	for index, call := range calls {
-		if call.Timeout == 0 {
-			callCtx = ctx
-		} else if call.Timeout != timeout {
-			var cancel context.CancelFunc
-			callCtx, cancel = context.WithTimeout(ctx, call.Timeout)
+		if call.Timeout != 0 && !hasTimeout {
+			timeoutCtx, cancel := context.WithTimeout(ctx, call.Timeout)
 			defer cancel()
+			ctx, hasTimeout = timeoutCtx, true
 		}
-		kind := peerv1.CallKind_CALL_KIND_PROPOSE
-		if call.IsQuery {
-			kind = peerv1.CallKind_CALL_KIND_QUERY
+		pending[index] = pendingCall{ctx: ctx, router: router, id: call.GroupID, set: set}
+		if pending[index].call.Kind = peerv1.CallKind_CALL_KIND_PROPOSE; call.IsQuery {
+			pending[index].call.Kind = peerv1.CallKind_CALL_KIND_QUERY
 		}
-		pending[index], timeout = router.startCall(callCtx, call.GroupID, kind, call.Request), call.Timeout
+		pending[index].startCall(call.Request)
 	}
-	for index := range calls {
+	// A wait ends only with all calls or with its own context, so the earliest deadline comes first.
+	for index := range slices.Backward(calls) {
 		calls[index].Err = pending[index].waitForResult(calls[index].Result)
 	}
 }
@@ -182,8 +187,9 @@ type machineResult interface {
 }
 
 func callGroup[Result machineResult](ctx context.Context, router *Router, id sharding.GroupID, kind peerv1.CallKind, request proto.Message, result Result) (Result, error) {
-	call := router.startCall(ctx, id, kind, request)
-	return result, call.waitForResult(result)
+	calls := []Call{{GroupID: id, IsQuery: kind == peerv1.CallKind_CALL_KIND_QUERY, Request: request, Result: result}}
+	router.RunCalls(ctx, calls)
+	return result, calls[0].Err
 }
 
 func queryLocalReplica[Result machineResult](router *Router, id sharding.GroupID, query proto.Message, result Result) (Result, error) {

@@ -3,93 +3,66 @@ package router
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// ExecuteCalls implements PeerService.ExecuteCalls.
-func (router *Router) ExecuteCalls(ctx context.Context, request *peerv1.ExecuteCallsRequest) (*peerv1.ExecuteCallsResponse, error) {
-	// With another shard count, the sender would give a patient a second allowance.
-	if layout := (sharding.Layout{ShardCount: int(request.ShardCount), DecisionGroupCount: int(request.DecisionGroupCount)}); layout != router.options.Layout {
-		router.options.Logger.Error("refused a ledger node with another layout", "peer", transport.GetPrincipal(ctx), "layout", layout, "expected", router.options.Layout)
-		return nil, apierror.New(apierror.InvalidArgument, "layout is %+v, expected %+v", layout, router.options.Layout)
+// checkLayout refuses a sender with another layout, which could give a patient a second allowance.
+func checkLayout(request *peerv1.ExecuteCallRequest, expected sharding.Layout) *pomonav1.Error {
+	layout := sharding.Layout{ShardCount: int(request.ShardCount), DecisionGroupCount: int(request.DecisionGroupCount)}
+	if layout != expected {
+		return apierror.NewDetail(apierror.InvalidArgument, "layout is %+v, expected %+v", layout, expected)
 	}
-	if len(request.Calls) < 1 || len(request.Calls) > batching.MaxBatchLength {
-		return nil, apierror.New(apierror.InvalidArgument, "calls has %d elements, expected 1 to %d", len(request.Calls), batching.MaxBatchLength)
-	}
-	group, found := router.groups[sharding.GroupID(request.GroupId)]
-	if !found {
-		return nil, apierror.New(apierror.InvalidArgument, "%s does not exist", sharding.GroupID(request.GroupId))
-	}
-	results := make([]*peerv1.CallResult, len(request.Calls))
-	var running sync.WaitGroup
-	view := group.view.Load()
-	for index, call := range request.Calls {
-		if queue := view.findQueue(ctx, call); queue != nil && view.leaderID == router.options.NodeID {
-			// The call joins this node's own, and those of other nodes.
-			running.Add(1)
-			queue.addCall(queuedCall{ctx, call, func(result *peerv1.CallResult) {
-				results[index] = result
-				running.Done()
-			}})
-		} else {
-			running.Go(func() { results[index] = router.executeBatch(ctx, group.id, request.Calls[index:index+1])[0] })
-		}
-	}
-	running.Wait()
-	return &peerv1.ExecuteCallsResponse{Results: results}, nil
+	return nil
 }
 
-// executeBatch runs calls, which are of one kind, on this node's replica.
-func (router *Router) executeBatch(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
-	// A large call is alone in its batch.
-	if first := calls[0]; first.GetKind() == peerv1.CallKind_CALL_KIND_PROPOSE && len(first.Payload) > maxBatchedPayloadBytes {
-		propose := func() *peerv1.CallResult { return router.callReplica(router.ctx, id, calls)[0] }
-		return []*peerv1.CallResult{router.groups[id].largeProposals.joinProposal(ctx, first.Payload, propose)}
+// ExecuteCall implements PeerService.ExecuteCall.
+func (router *Router) ExecuteCall(
+	ctx context.Context, request *peerv1.ExecuteCallRequest,
+) (*peerv1.ExecuteCallResponse, error) {
+	if err := apierror.FromDetail(checkLayout(request, router.options.Layout)); err != nil {
+		router.options.Logger.Error("refused a ledger node with another layout",
+			"peer", transport.GetPrincipal(ctx), "error", err)
+		return nil, err
 	}
-	return router.callReplica(ctx, id, calls)
+	id := sharding.GroupID(request.GroupId)
+	if router.groups[id] == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%s does not exist", id)
+	}
+	return &peerv1.ExecuteCallResponse{Result: router.executeCall(ctx, id, request.Call)}, nil
 }
 
-func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, calls []*peerv1.Call) []*peerv1.CallResult {
-	results := make([]*peerv1.CallResult, len(calls))
+// executeCall runs call on this node's replica.
+func (router *Router) executeCall(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
+	if call.GetKind() == peerv1.CallKind_CALL_KIND_PROPOSE && len(call.Payload) > maxSmallCallBytes {
+		propose := func() *peerv1.CallResult { return router.callReplica(router.ctx, id, call) }
+		return router.groups[id].largeProposals.joinProposal(ctx, call.Payload, propose)
+	}
+	return router.callReplica(ctx, id, call)
+}
+
+func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
+	var payload []byte
 	var err error
-	switch host, kind := router.options.Host, calls[0].GetKind(); kind {
+	switch host, kind := router.options.Host, call.GetKind(); kind {
 	case peerv1.CallKind_CALL_KIND_PROPOSE:
-		commands := make([][]byte, len(calls))
-		for index, call := range calls {
-			commands[index] = call.Payload
-		}
-		var outcomes []replication.Outcome
-		outcomes, err = host.ProposeBatch(ctx, uint32(id), commands)
-		for index, outcome := range outcomes {
-			results[index] = newCallResult(id, outcome.Result, outcome.Err)
-		}
+		payload, err = host.Propose(ctx, uint32(id), call.Payload)
 	case peerv1.CallKind_CALL_KIND_QUERY:
-		err = host.Read(ctx, uint32(id), func(machine statestore.StateMachine) {
-			for index, call := range calls {
-				results[index] = &peerv1.CallResult{Payload: machine.Query(call.Payload)}
-			}
-		})
+		payload, err = host.Query(ctx, uint32(id), call.Payload)
 	case peerv1.CallKind_CALL_KIND_PROBE:
 		err = host.Read(ctx, uint32(id), func(statestore.StateMachine) {})
-		results[0] = &peerv1.CallResult{}
 	default:
-		results[0] = &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "kind is %v, which is not defined", kind)}
+		return &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "kind is %v, which is not defined", kind)}
 	}
-	if err != nil {
-		return slices.Repeat([]*peerv1.CallResult{newCallResult(id, nil, err)}, len(calls))
-	}
-	return results
+	return newCallResult(id, payload, err)
 }
 
 func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallResult {

@@ -36,20 +36,19 @@ type awaitedNodeCache struct {
 }
 
 // startProposal starts a call whose payload is command, once the group is known to be at the command's version.
-func (pending *pendingCall) startProposal(group *group, command proto.Message) {
+func (pending *pendingCall) startProposal(command proto.Message) {
 	switch version, err := versioned.GetRequiredVersion(command, pending.call.Payload); {
 	case err != nil:
-		pending.results <- &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument,
-			"the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)}
-	case version <= clusterversion.Normalize(group.enteredVersion.Load()):
-		pending.startAttempt(group, 0)
+		pending.rejectCall("the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)
+	case version <= clusterversion.Normalize(pending.group.enteredVersion.Load()):
+		pending.startAttempt()
 	default:
 		go func() {
-			if detail := group.enterVersion(pending.ctx, version); detail != nil {
-				pending.results <- &peerv1.CallResult{Error: detail}
+			if detail := pending.group.enterVersion(pending.ctx, version); detail != nil {
+				pending.setResult(&peerv1.CallResult{Error: detail})
 				return
 			}
-			pending.startAttempt(group, 0)
+			pending.startAttempt()
 		}()
 	}
 }
@@ -80,9 +79,8 @@ func (group *group) enterVersion(ctx context.Context, version uint32) *pomonav1.
 		return apierror.NewDetail(apierror.Unavailable, "the call needs cluster version %d, but node %d knows version %d%s",
 			version, router.options.NodeID, clusterVersion, router.describeAwaitedNodes())
 	}
-	call := router.startCall(ctx, group.id, peerv1.CallKind_CALL_KIND_PROPOSE,
-		&statev1.VersionCommand{EnterVersion: clusterVersion})
-	if err := call.waitForResult(&statev1.VersionResult{}); err != nil {
+	command, kind := &statev1.VersionCommand{EnterVersion: clusterVersion}, peerv1.CallKind_CALL_KIND_PROPOSE
+	if _, err := callGroup(ctx, router, group.id, kind, command, &statev1.VersionResult{}); err != nil {
 		if detail := apierror.GetDetail(err); detail != nil {
 			return detail
 		}

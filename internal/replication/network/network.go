@@ -129,6 +129,13 @@ func (network *Network) Flush() {
 	network.unflushed = network.unflushed[:0]
 }
 
+// SendDatagram queues payload on the connection for small messages, and starts to write it.
+func (network *Network) SendDatagram(nodeID uint64, payload wire.Datagram) {
+	sender := network.getPeer(nodeID).control
+	sender.enqueue(frame{kind: frameMessage, message: &wire.Message{Body: payload}})
+	sender.wake()
+}
+
 // GetRoundTrip returns the recent round trip time to nodeID, which grows while
 // the node does not answer.
 func (network *Network) GetRoundTrip(nodeID uint64) time.Duration {

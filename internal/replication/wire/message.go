@@ -22,11 +22,14 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest, *TransferChunk or *StateHash, or nil to deliver only IssuedToken.
+	// *TransferRequest, *TransferChunk, *StateHash or Datagram, or nil to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
 	IsBulk bool
 }
+
+// Datagram is a body for the node instead of a replica. The message's other fields are then unused.
+type Datagram []byte
 
 // RecoveryRequest asks for a peer's state, and makes the peer reject every Raft
 // message from the sender's earlier incarnations.
@@ -95,6 +98,7 @@ const (
 	kindTransferRequest
 	kindTransferChunk
 	kindStateHash
+	kindDatagram
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -103,6 +107,8 @@ func (message *Message) EstimateSize() int {
 	size := overheadBytes
 	var entries []*raftpb.Entry
 	switch body := message.Body.(type) {
+	case Datagram:
+		size += len(body)
 	case *raftpb.Message:
 		entries = body.GetEntries()
 	case *TransferChunk:
@@ -150,6 +156,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		return AppendIntegers(appendEntries(buffer, body.Entries), encodeBool(body.IsFinal))
 	case *StateHash:
 		return AppendBytes(AppendIntegers(buffer, kindStateHash, body.Index), body.Digest[:])
+	case Datagram:
+		return AppendBytes(AppendIntegers(buffer, kindDatagram), body)
 	default:
 		panic(fmt.Sprintf("message body has type %T", body))
 	}
@@ -168,7 +176,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindStateHash) {
+	switch decoder.ReadBounded("message kind", kindDatagram) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -195,6 +203,8 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		message.Body = decoder.readTransferChunk()
 	case kindStateHash:
 		message.Body = decoder.readStateHash()
+	case kindDatagram:
+		message.Body = Datagram(decoder.ReadBytes())
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err

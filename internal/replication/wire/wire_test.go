@@ -30,6 +30,7 @@ func listSampleMessages(t testing.TB) []*Message {
 			Index: new(uint64(7)), Commit: new(uint64(6)), Reject: new(true), RejectHint: new(uint64(5)), Context: []byte("context"), Entries: entries,
 		},
 		&StateHash{Index: 3, Digest: [32]byte{1, 31: 2}},
+		Datagram("call"),
 		&RecoveryRequest{Nonce: 1 << 63, Round: 2},
 		&RecoveryResponse{
 			Request: RecoveryRequest{Nonce: 1, Round: 2}, Nonce: 3, Term: 4, Last: Position{Index: 5, Term: 6},

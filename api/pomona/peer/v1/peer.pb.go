@@ -78,10 +78,10 @@ func (CallKind) EnumDescriptor() ([]byte, []int) {
 	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
-type ExecuteCallsRequest struct {
+type ExecuteCallRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Calls   []*Call                `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	Call    *Call                  `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// The sender's configuration, which must equal the receiver's.
 	ShardCount         uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32 `protobuf:"varint,4,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
@@ -89,20 +89,20 @@ type ExecuteCallsRequest struct {
 	sizeCache          protoimpl.SizeCache
 }
 
-func (x *ExecuteCallsRequest) Reset() {
-	*x = ExecuteCallsRequest{}
+func (x *ExecuteCallRequest) Reset() {
+	*x = ExecuteCallRequest{}
 	mi := &file_pomona_peer_v1_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExecuteCallsRequest) String() string {
+func (x *ExecuteCallRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExecuteCallsRequest) ProtoMessage() {}
+func (*ExecuteCallRequest) ProtoMessage() {}
 
-func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
+func (x *ExecuteCallRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_pomona_peer_v1_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -114,33 +114,33 @@ func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExecuteCallsRequest.ProtoReflect.Descriptor instead.
-func (*ExecuteCallsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExecuteCallRequest.ProtoReflect.Descriptor instead.
+func (*ExecuteCallRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ExecuteCallsRequest) GetGroupId() uint32 {
+func (x *ExecuteCallRequest) GetGroupId() uint32 {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *ExecuteCallsRequest) GetCalls() []*Call {
+func (x *ExecuteCallRequest) GetCall() *Call {
 	if x != nil {
-		return x.Calls
+		return x.Call
 	}
 	return nil
 }
 
-func (x *ExecuteCallsRequest) GetShardCount() uint32 {
+func (x *ExecuteCallRequest) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
 	}
 	return 0
 }
 
-func (x *ExecuteCallsRequest) GetDecisionGroupCount() uint32 {
+func (x *ExecuteCallRequest) GetDecisionGroupCount() uint32 {
 	if x != nil {
 		return x.DecisionGroupCount
 	}
@@ -200,28 +200,27 @@ func (x *Call) GetPayload() []byte {
 	return nil
 }
 
-type ExecuteCallsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per call.
-	Results       []*CallResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+type ExecuteCallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *CallResult            `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExecuteCallsResponse) Reset() {
-	*x = ExecuteCallsResponse{}
+func (x *ExecuteCallResponse) Reset() {
+	*x = ExecuteCallResponse{}
 	mi := &file_pomona_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExecuteCallsResponse) String() string {
+func (x *ExecuteCallResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExecuteCallsResponse) ProtoMessage() {}
+func (*ExecuteCallResponse) ProtoMessage() {}
 
-func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
+func (x *ExecuteCallResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_pomona_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -233,14 +232,14 @@ func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExecuteCallsResponse.ProtoReflect.Descriptor instead.
-func (*ExecuteCallsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExecuteCallResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteCallResponse) Descriptor() ([]byte, []int) {
 	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ExecuteCallsResponse) GetResults() []*CallResult {
+func (x *ExecuteCallResponse) GetResult() *CallResult {
 	if x != nil {
-		return x.Results
+		return x.Result
 	}
 	return nil
 }
@@ -308,6 +307,105 @@ func (x *CallResult) GetLeaderNodeId() uint64 {
 	return 0
 }
 
+// Datagram travels on a replication connection, and can be lost. It is a call, a
+// result, an inquiry, or otherwise the answer to an inquiry.
+type Datagram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the caller, and repeated with the result.
+	CallId  uint64              `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Request *ExecuteCallRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// With request. Zero means none.
+	TimeoutMs uint64      `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Result    *CallResult `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	// In place of result: repeat the call with ExecuteCall.
+	ResultTooLarge bool `protobuf:"varint,5,opt,name=result_too_large,json=resultTooLarge,proto3" json:"result_too_large,omitempty"`
+	// An inquiry: calls whose results the sender still awaits.
+	AwaitedCallIds []uint64 `protobuf:"fixed64,6,rep,packed,name=awaited_call_ids,json=awaitedCallIds,proto3" json:"awaited_call_ids,omitempty"`
+	// Those calls of an inquiry that the sender is not running.
+	UnknownCallIds []uint64 `protobuf:"fixed64,7,rep,packed,name=unknown_call_ids,json=unknownCallIds,proto3" json:"unknown_call_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Datagram) Reset() {
+	*x = Datagram{}
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Datagram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Datagram) ProtoMessage() {}
+
+func (x *Datagram) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Datagram.ProtoReflect.Descriptor instead.
+func (*Datagram) Descriptor() ([]byte, []int) {
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Datagram) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Datagram) GetRequest() *ExecuteCallRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Datagram) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Datagram) GetResult() *CallResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Datagram) GetResultTooLarge() bool {
+	if x != nil {
+		return x.ResultTooLarge
+	}
+	return false
+}
+
+func (x *Datagram) GetAwaitedCallIds() []uint64 {
+	if x != nil {
+		return x.AwaitedCallIds
+	}
+	return nil
+}
+
+func (x *Datagram) GetUnknownCallIds() []uint64 {
+	if x != nil {
+		return x.UnknownCallIds
+	}
+	return nil
+}
+
 type ListReplicasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -316,7 +414,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +426,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +439,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type ListReplicasResponse struct {
@@ -361,7 +459,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +471,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +484,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*Replica {
@@ -441,7 +539,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +551,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +564,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replica) GetGroupId() uint32 {
@@ -492,7 +590,7 @@ type ExchangePoliciesRequest struct {
 
 func (x *ExchangePoliciesRequest) Reset() {
 	*x = ExchangePoliciesRequest{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +602,7 @@ func (x *ExchangePoliciesRequest) String() string {
 func (*ExchangePoliciesRequest) ProtoMessage() {}
 
 func (x *ExchangePoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +615,7 @@ func (x *ExchangePoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangePoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ExchangePoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExchangePoliciesRequest) GetPolicies() []*v1.Policy {
@@ -536,7 +634,7 @@ type ExchangePoliciesResponse struct {
 
 func (x *ExchangePoliciesResponse) Reset() {
 	*x = ExchangePoliciesResponse{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +646,7 @@ func (x *ExchangePoliciesResponse) String() string {
 func (*ExchangePoliciesResponse) ProtoMessage() {}
 
 func (x *ExchangePoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +659,7 @@ func (x *ExchangePoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangePoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ExchangePoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExchangePoliciesResponse) GetPolicies() []*v1.Policy {
@@ -583,7 +681,7 @@ type WatchCatalogRequest struct {
 
 func (x *WatchCatalogRequest) Reset() {
 	*x = WatchCatalogRequest{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +693,7 @@ func (x *WatchCatalogRequest) String() string {
 func (*WatchCatalogRequest) ProtoMessage() {}
 
 func (x *WatchCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +706,7 @@ func (x *WatchCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCatalogRequest.ProtoReflect.Descriptor instead.
 func (*WatchCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchCatalogRequest) GetPlacementVersion() uint64 {
@@ -643,7 +741,7 @@ type WatchCatalogResponse struct {
 
 func (x *WatchCatalogResponse) Reset() {
 	*x = WatchCatalogResponse{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +753,7 @@ func (x *WatchCatalogResponse) String() string {
 func (*WatchCatalogResponse) ProtoMessage() {}
 
 func (x *WatchCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +766,7 @@ func (x *WatchCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCatalogResponse.ProtoReflect.Descriptor instead.
 func (*WatchCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchCatalogResponse) GetPlacement() *v11.Placement {
@@ -694,7 +792,7 @@ type ExcusePeerRequest struct {
 
 func (x *ExcusePeerRequest) Reset() {
 	*x = ExcusePeerRequest{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +804,7 @@ func (x *ExcusePeerRequest) String() string {
 func (*ExcusePeerRequest) ProtoMessage() {}
 
 func (x *ExcusePeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +817,7 @@ func (x *ExcusePeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusePeerRequest.ProtoReflect.Descriptor instead.
 func (*ExcusePeerRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExcusePeerRequest) GetNodeId() uint64 {
@@ -737,7 +835,7 @@ type ExcusePeerResponse struct {
 
 func (x *ExcusePeerResponse) Reset() {
 	*x = ExcusePeerResponse{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +847,7 @@ func (x *ExcusePeerResponse) String() string {
 func (*ExcusePeerResponse) ProtoMessage() {}
 
 func (x *ExcusePeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +860,7 @@ func (x *ExcusePeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusePeerResponse.ProtoReflect.Descriptor instead.
 func (*ExcusePeerResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type ExchangeManifestRequest struct {
@@ -777,7 +875,7 @@ type ExchangeManifestRequest struct {
 
 func (x *ExchangeManifestRequest) Reset() {
 	*x = ExchangeManifestRequest{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +887,7 @@ func (x *ExchangeManifestRequest) String() string {
 func (*ExchangeManifestRequest) ProtoMessage() {}
 
 func (x *ExchangeManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +900,7 @@ func (x *ExchangeManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeManifestRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeManifestRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExchangeManifestRequest) GetSequence() uint64 {
@@ -830,7 +928,7 @@ type ExchangeManifestResponse struct {
 
 func (x *ExchangeManifestResponse) Reset() {
 	*x = ExchangeManifestResponse{}
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +940,7 @@ func (x *ExchangeManifestResponse) String() string {
 func (*ExchangeManifestResponse) ProtoMessage() {}
 
 func (x *ExchangeManifestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_pomona_peer_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +953,7 @@ func (x *ExchangeManifestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeManifestResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeManifestResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExchangeManifestResponse) GetSequence() uint64 {
@@ -876,23 +974,32 @@ var File_pomona_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xc0\x01\n" +
-	"\x13ExecuteCallsRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12*\n" +
-	"\x05calls\x18\x02 \x03(\v2\x14.pomona.peer.v1.CallR\x05calls\x12\x1f\n" +
+	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xbd\x01\n" +
+	"\x12ExecuteCallRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
+	"\x04call\x18\x02 \x01(\v2\x14.pomona.peer.v1.CallR\x04call\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCountJ\x04\b\x05\x10\x06R\tis_urgent\"N\n" +
 	"\x04Call\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.pomona.peer.v1.CallKindR\x04kind\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"L\n" +
-	"\x14ExecuteCallsResponse\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.pomona.peer.v1.CallResultR\aresults\"t\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"I\n" +
+	"\x13ExecuteCallResponse\x122\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"t\n" +
 	"\n" +
 	"CallResult\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\"\x15\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\"\xb2\x02\n" +
+	"\bDatagram\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12<\n" +
+	"\arequest\x18\x02 \x01(\v2\".pomona.peer.v1.ExecuteCallRequestR\arequest\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\x122\n" +
+	"\x06result\x18\x04 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\x12(\n" +
+	"\x10result_too_large\x18\x05 \x01(\bR\x0eresultTooLarge\x12(\n" +
+	"\x10awaited_call_ids\x18\x06 \x03(\x06R\x0eawaitedCallIds\x12(\n" +
+	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"\x15\n" +
 	"\x13ListReplicasRequest\"\x9e\x02\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
@@ -930,9 +1037,9 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x15CALL_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CALL_KIND_PROPOSE\x10\x01\x12\x13\n" +
 	"\x0fCALL_KIND_QUERY\x10\x02\x12\x13\n" +
-	"\x0fCALL_KIND_PROBE\x10\x032\xc1\x04\n" +
-	"\vPeerService\x12Y\n" +
-	"\fExecuteCalls\x12#.pomona.peer.v1.ExecuteCallsRequest\x1a$.pomona.peer.v1.ExecuteCallsResponse\x12Y\n" +
+	"\x0fCALL_KIND_PROBE\x10\x032\xbe\x04\n" +
+	"\vPeerService\x12V\n" +
+	"\vExecuteCall\x12\".pomona.peer.v1.ExecuteCallRequest\x1a#.pomona.peer.v1.ExecuteCallResponse\x12Y\n" +
 	"\fListReplicas\x12#.pomona.peer.v1.ListReplicasRequest\x1a$.pomona.peer.v1.ListReplicasResponse\x12e\n" +
 	"\x10ExchangePolicies\x12'.pomona.peer.v1.ExchangePoliciesRequest\x1a(.pomona.peer.v1.ExchangePoliciesResponse\x12e\n" +
 	"\x10ExchangeManifest\x12'.pomona.peer.v1.ExchangeManifestRequest\x1a(.pomona.peer.v1.ExchangeManifestResponse\x12Y\n" +
@@ -953,61 +1060,64 @@ func file_pomona_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(CallKind)(0),                    // 0: pomona.peer.v1.CallKind
-	(*ExecuteCallsRequest)(nil),      // 1: pomona.peer.v1.ExecuteCallsRequest
+	(*ExecuteCallRequest)(nil),       // 1: pomona.peer.v1.ExecuteCallRequest
 	(*Call)(nil),                     // 2: pomona.peer.v1.Call
-	(*ExecuteCallsResponse)(nil),     // 3: pomona.peer.v1.ExecuteCallsResponse
+	(*ExecuteCallResponse)(nil),      // 3: pomona.peer.v1.ExecuteCallResponse
 	(*CallResult)(nil),               // 4: pomona.peer.v1.CallResult
-	(*ListReplicasRequest)(nil),      // 5: pomona.peer.v1.ListReplicasRequest
-	(*ListReplicasResponse)(nil),     // 6: pomona.peer.v1.ListReplicasResponse
-	(*Replica)(nil),                  // 7: pomona.peer.v1.Replica
-	(*ExchangePoliciesRequest)(nil),  // 8: pomona.peer.v1.ExchangePoliciesRequest
-	(*ExchangePoliciesResponse)(nil), // 9: pomona.peer.v1.ExchangePoliciesResponse
-	(*WatchCatalogRequest)(nil),      // 10: pomona.peer.v1.WatchCatalogRequest
-	(*WatchCatalogResponse)(nil),     // 11: pomona.peer.v1.WatchCatalogResponse
-	(*ExcusePeerRequest)(nil),        // 12: pomona.peer.v1.ExcusePeerRequest
-	(*ExcusePeerResponse)(nil),       // 13: pomona.peer.v1.ExcusePeerResponse
-	(*ExchangeManifestRequest)(nil),  // 14: pomona.peer.v1.ExchangeManifestRequest
-	(*ExchangeManifestResponse)(nil), // 15: pomona.peer.v1.ExchangeManifestResponse
-	(*v1.Error)(nil),                 // 16: pomona.v1.Error
-	(*v1.ServerVersion)(nil),         // 17: pomona.v1.ServerVersion
-	(*v1.ShedWork)(nil),              // 18: pomona.v1.ShedWork
-	(*v1.ReplicaStatus)(nil),         // 19: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 20: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 21: pomona.state.v1.Placement
+	(*Datagram)(nil),                 // 5: pomona.peer.v1.Datagram
+	(*ListReplicasRequest)(nil),      // 6: pomona.peer.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil),     // 7: pomona.peer.v1.ListReplicasResponse
+	(*Replica)(nil),                  // 8: pomona.peer.v1.Replica
+	(*ExchangePoliciesRequest)(nil),  // 9: pomona.peer.v1.ExchangePoliciesRequest
+	(*ExchangePoliciesResponse)(nil), // 10: pomona.peer.v1.ExchangePoliciesResponse
+	(*WatchCatalogRequest)(nil),      // 11: pomona.peer.v1.WatchCatalogRequest
+	(*WatchCatalogResponse)(nil),     // 12: pomona.peer.v1.WatchCatalogResponse
+	(*ExcusePeerRequest)(nil),        // 13: pomona.peer.v1.ExcusePeerRequest
+	(*ExcusePeerResponse)(nil),       // 14: pomona.peer.v1.ExcusePeerResponse
+	(*ExchangeManifestRequest)(nil),  // 15: pomona.peer.v1.ExchangeManifestRequest
+	(*ExchangeManifestResponse)(nil), // 16: pomona.peer.v1.ExchangeManifestResponse
+	(*v1.Error)(nil),                 // 17: pomona.v1.Error
+	(*v1.ServerVersion)(nil),         // 18: pomona.v1.ServerVersion
+	(*v1.ShedWork)(nil),              // 19: pomona.v1.ShedWork
+	(*v1.ReplicaStatus)(nil),         // 20: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 21: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 22: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
-	2,  // 0: pomona.peer.v1.ExecuteCallsRequest.calls:type_name -> pomona.peer.v1.Call
+	2,  // 0: pomona.peer.v1.ExecuteCallRequest.call:type_name -> pomona.peer.v1.Call
 	0,  // 1: pomona.peer.v1.Call.kind:type_name -> pomona.peer.v1.CallKind
-	4,  // 2: pomona.peer.v1.ExecuteCallsResponse.results:type_name -> pomona.peer.v1.CallResult
-	16, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
-	7,  // 4: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
-	17, // 5: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
-	18, // 6: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
-	19, // 7: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	20, // 8: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	20, // 9: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	21, // 10: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	20, // 11: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 12: pomona.peer.v1.PeerService.ExecuteCalls:input_type -> pomona.peer.v1.ExecuteCallsRequest
-	5,  // 13: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	8,  // 14: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	14, // 15: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	10, // 16: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	12, // 17: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 18: pomona.peer.v1.PeerService.ExecuteCalls:output_type -> pomona.peer.v1.ExecuteCallsResponse
-	6,  // 19: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	9,  // 20: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	15, // 21: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	11, // 22: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	13, // 23: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: pomona.peer.v1.ExecuteCallResponse.result:type_name -> pomona.peer.v1.CallResult
+	17, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
+	1,  // 4: pomona.peer.v1.Datagram.request:type_name -> pomona.peer.v1.ExecuteCallRequest
+	4,  // 5: pomona.peer.v1.Datagram.result:type_name -> pomona.peer.v1.CallResult
+	8,  // 6: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
+	18, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
+	19, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
+	20, // 9: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	21, // 10: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	21, // 11: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	22, // 12: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	21, // 13: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 14: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
+	6,  // 15: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	9,  // 16: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	15, // 17: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	11, // 18: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	13, // 19: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 20: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
+	7,  // 21: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	10, // 22: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	16, // 23: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	12, // 24: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	14, // 25: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }
@@ -1021,7 +1131,7 @@ func file_pomona_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_peer_v1_peer_proto_rawDesc), len(file_pomona_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,9 +33,8 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// PeerServiceExecuteCallsProcedure is the fully-qualified name of the PeerService's ExecuteCalls
-	// RPC.
-	PeerServiceExecuteCallsProcedure = "/pomona.peer.v1.PeerService/ExecuteCalls"
+	// PeerServiceExecuteCallProcedure is the fully-qualified name of the PeerService's ExecuteCall RPC.
+	PeerServiceExecuteCallProcedure = "/pomona.peer.v1.PeerService/ExecuteCall"
 	// PeerServiceListReplicasProcedure is the fully-qualified name of the PeerService's ListReplicas
 	// RPC.
 	PeerServiceListReplicasProcedure = "/pomona.peer.v1.PeerService/ListReplicas"
@@ -54,8 +53,8 @@ const (
 
 // PeerServiceClient is a client for the pomona.peer.v1.PeerService service.
 type PeerServiceClient interface {
-	// Runs independent calls on a group that the node leads.
-	ExecuteCalls(context.Context, *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error)
+	// Runs a call on a group that the node leads. A small call is a Datagram instead.
+	ExecuteCall(context.Context, *v1.ExecuteCallRequest) (*v1.ExecuteCallResponse, error)
 	// Describes the node's replicas.
 	ListReplicas(context.Context, *v1.ListReplicasRequest) (*v1.ListReplicasResponse, error)
 	// Gives both nodes the newer of their policy lists.
@@ -80,10 +79,10 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 	baseURL = strings.TrimRight(baseURL, "/")
 	peerServiceMethods := v1.File_pomona_peer_v1_peer_proto.Services().ByName("PeerService").Methods()
 	return &peerServiceClient{
-		executeCalls: connect.NewClient[v1.ExecuteCallsRequest, v1.ExecuteCallsResponse](
+		executeCall: connect.NewClient[v1.ExecuteCallRequest, v1.ExecuteCallResponse](
 			httpClient,
-			baseURL+PeerServiceExecuteCallsProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("ExecuteCalls")),
+			baseURL+PeerServiceExecuteCallProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ExecuteCall")),
 			connect.WithClientOptions(opts...),
 		),
 		listReplicas: connect.NewClient[v1.ListReplicasRequest, v1.ListReplicasResponse](
@@ -121,7 +120,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	executeCalls     *connect.Client[v1.ExecuteCallsRequest, v1.ExecuteCallsResponse]
+	executeCall      *connect.Client[v1.ExecuteCallRequest, v1.ExecuteCallResponse]
 	listReplicas     *connect.Client[v1.ListReplicasRequest, v1.ListReplicasResponse]
 	exchangePolicies *connect.Client[v1.ExchangePoliciesRequest, v1.ExchangePoliciesResponse]
 	exchangeManifest *connect.Client[v1.ExchangeManifestRequest, v1.ExchangeManifestResponse]
@@ -129,9 +128,9 @@ type peerServiceClient struct {
 	excusePeer       *connect.Client[v1.ExcusePeerRequest, v1.ExcusePeerResponse]
 }
 
-// ExecuteCalls calls pomona.peer.v1.PeerService.ExecuteCalls.
-func (c *peerServiceClient) ExecuteCalls(ctx context.Context, req *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error) {
-	response, err := c.executeCalls.CallUnary(ctx, connect.NewRequest(req))
+// ExecuteCall calls pomona.peer.v1.PeerService.ExecuteCall.
+func (c *peerServiceClient) ExecuteCall(ctx context.Context, req *v1.ExecuteCallRequest) (*v1.ExecuteCallResponse, error) {
+	response, err := c.executeCall.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -185,8 +184,8 @@ func (c *peerServiceClient) ExcusePeer(ctx context.Context, req *v1.ExcusePeerRe
 
 // PeerServiceHandler is an implementation of the pomona.peer.v1.PeerService service.
 type PeerServiceHandler interface {
-	// Runs independent calls on a group that the node leads.
-	ExecuteCalls(context.Context, *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error)
+	// Runs a call on a group that the node leads. A small call is a Datagram instead.
+	ExecuteCall(context.Context, *v1.ExecuteCallRequest) (*v1.ExecuteCallResponse, error)
 	// Describes the node's replicas.
 	ListReplicas(context.Context, *v1.ListReplicasRequest) (*v1.ListReplicasResponse, error)
 	// Gives both nodes the newer of their policy lists.
@@ -207,10 +206,10 @@ type PeerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	peerServiceMethods := v1.File_pomona_peer_v1_peer_proto.Services().ByName("PeerService").Methods()
-	peerServiceExecuteCallsHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceExecuteCallsProcedure,
-		svc.ExecuteCalls,
-		connect.WithSchema(peerServiceMethods.ByName("ExecuteCalls")),
+	peerServiceExecuteCallHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceExecuteCallProcedure,
+		svc.ExecuteCall,
+		connect.WithSchema(peerServiceMethods.ByName("ExecuteCall")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceListReplicasHandler := connect.NewUnaryHandlerSimple(
@@ -245,8 +244,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 	)
 	return "/pomona.peer.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case PeerServiceExecuteCallsProcedure:
-			peerServiceExecuteCallsHandler.ServeHTTP(w, r)
+		case PeerServiceExecuteCallProcedure:
+			peerServiceExecuteCallHandler.ServeHTTP(w, r)
 		case PeerServiceListReplicasProcedure:
 			peerServiceListReplicasHandler.ServeHTTP(w, r)
 		case PeerServiceExchangePoliciesProcedure:
@@ -266,8 +265,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 // UnimplementedPeerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedPeerServiceHandler struct{}
 
-func (UnimplementedPeerServiceHandler) ExecuteCalls(context.Context, *v1.ExecuteCallsRequest) (*v1.ExecuteCallsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.peer.v1.PeerService.ExecuteCalls is not implemented"))
+func (UnimplementedPeerServiceHandler) ExecuteCall(context.Context, *v1.ExecuteCallRequest) (*v1.ExecuteCallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.peer.v1.PeerService.ExecuteCall is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListReplicas(context.Context, *v1.ListReplicasRequest) (*v1.ListReplicasResponse, error) {

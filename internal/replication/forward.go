@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// This file lets a node serve other nodes' small calls with no goroutine and no RPC of their own. The calls and
+// their results travel as datagrams, and share writes with each other and with the Raft messages.
+
+// SetDatagramHandler sets the receiver of other nodes' datagrams. handle owns payload. It runs on the goroutine
+// that reads the sender's heartbeats, so it must not wait.
+func (host *Host) SetDatagramHandler(handle func(senderID uint64, payload []byte)) {
+	host.handleDatagram.Store(&handle)
+}
+
+func (host *Host) deliverDatagram(senderID uint64, payload []byte) {
+	if handle := host.handleDatagram.Load(); handle != nil {
+		(*handle)(senderID, payload)
+	}
+}
+
+// SendDatagram sends payload, which must be small. It never blocks. Datagrams can be lost, and are reordered only
+// when a connection is replaced.
+func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
+	host.network.SendDatagram(nodeID, payload)
+}
+
+// StartProposal is like [Host.Propose], but passes the result to done, which must not block. It drops a command
+// that is still queued at deadline, unless that is zero. If the replica stops, done may never be called.
+func (host *Host) StartProposal(groupID uint32, command []byte, deadline time.Time, done func([]byte, error)) {
+	host.startRequest(groupID, deadline, done, func(runner *runner) {
+		runner.core.Propose(command, func(outcome Outcome) { done(outcome.Result, outcome.Err) })
+	})
+}
+
+// StartQuery is to [Host.Query] what [Host.StartProposal] is to [Host.Propose].
+func (host *Host) StartQuery(groupID uint32, query []byte, deadline time.Time, done func([]byte, error)) {
+	host.startRequest(groupID, deadline, done, func(runner *runner) {
+		runner.core.RequestRead(func(err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			runner.Submit(replica.QueueApply, func() { done(runner.runQuery(query)) }, nil)
+		})
+	})
+}
+
+func (runner *runner) runQuery(query []byte) (result []byte, err error) {
+	err = runner.readMachine(func(machine statestore.StateMachine) { result = machine.Query(query) })
+	return result, err
+}
+
+func (host *Host) startRequest(groupID uint32, deadline time.Time, done func([]byte, error), start func(*runner)) {
+	runner, err := host.getRunner(groupID)
+	if err != nil || !runner.post(nil, func() {
+		if deadline.IsZero() || time.Until(deadline) > 0 {
+			start(runner)
+		} else {
+			done(nil, context.DeadlineExceeded)
+		}
+	}) {
+		done(nil, newNoReplicaError(groupID))
+	}
+}

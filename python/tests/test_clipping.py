@@ -6,17 +6,17 @@ import torch
 
 from pomona._clipping import (
     CLIP_FRACTION,
-    MAX_BATCH_SIZE,
     ClippedSum,
+    DeferredGradient,
     FactoredGradient,
     Segment,
     SparseGradient,
-    should_factor,
+    get_max_factored_row_count,
 )
 
 WIDTH = 32
 SHAPE = torch.Size([WIDTH, WIDTH])
-KINDS = ["single", "stored", "factored", "sparse"]
+KINDS = ["single", "stored", "factored", "deferred", "sparse"]
 
 
 def compute_products(kind, left, right):
@@ -27,7 +27,7 @@ def compute_products(kind, left, right):
 def sum_products(kind, left, right, clip_norm):
     """Return the clipped sum of `left.mT @ right`, whose factors have dimensions (patient, row, feature)."""
     total = ClippedSum([SHAPE], clip_norm)
-    for factors in zip(left.split(MAX_BATCH_SIZE), right.split(MAX_BATCH_SIZE), strict=True):
+    for factors in zip(left.split(1024), right.split(1024), strict=True):
         products = factors[0].mT @ factors[1]
         if kind == "single":
             for product in products:
@@ -36,6 +36,7 @@ def sum_products(kind, left, right, clip_norm):
         gradient = {
             "stored": products,
             "factored": FactoredGradient(*factors),
+            "deferred": DeferredGradient(*factors),
             "sparse": SparseGradient(products, torch.arange(WIDTH).expand(len(products), -1)),
         }[kind]
         total.add_batch([gradient], [Segment(0, len(products), 1)], torch.ones(len(products), dtype=torch.bool))
@@ -103,7 +104,11 @@ def test_reduced_precision_modes_do_not_affect_sum():
         torch.set_float32_matmul_precision("highest")
 
 
-def test_dimensions_outside_rounding_bound_are_not_factored():
-    assert should_factor(32, 32768, 32768)
-    assert not should_factor(33, 32768, 32768)
-    assert not should_factor(32, 32768, 32769)
+@pytest.mark.parametrize("width", [8, 1000, 60_000])
+def test_floor_does_not_affect_the_most_independent_rows_that_a_patient_may_have(width):
+    torch.manual_seed(0)
+    slot_count = get_max_factored_row_count(8 + width)
+    gradient = FactoredGradient(torch.randn(slot_count, 1, 8), torch.randn(slot_count, 1, width))
+    total = ClippedSum([torch.Size([8, width])], 1)
+    total.add_batch([gradient], [Segment(0, 1, slot_count)], torch.tensor([True]))
+    assert total.vector.norm() == pytest.approx(CLIP_FRACTION, rel=1e-9)

@@ -4,14 +4,17 @@ Each patient's float32 gradient is taken as given, and must not depend on any ot
 computed in float64, where no square of a float32 value overflows or underflows, and in any order. With clip norm C,
 u = 2^-53, n <= 2^21 patients and at most 2^23 parameters, two sums that differ in one patient differ by at most
 
-    0.99 C                              that patient
-    + 2 n 2^23 u C / 2                  the error of the stored and sparse norms in both sums: below 0.002 C
-    + 2 n (2^16 + 2^14) u 16^2 C / 2    the error of the factored norms in both sums: below 0.005 C
-    + 2 n 2^15 u 16 C                   the error of each batch's product, of at most 2^15 rows: below 0.0003 C
-    + 2 n^2 u C                         the error of adding the batches: below 0.001 C
+    0.99 C                  that patient
+    + 2 n 2^24 u C / 2      the error of the norms in both sums: below 0.004 C
+    + 2 n 2^15 u 2^7 C      the error of each batch's product, of at most 2^15 rows: below 0.002 C
+    + 2 n^2 u C             the error of adding the batches: below 0.001 C
 
-which is below C. The rounding errors of a FactoredGradient are relative to S, the sum of its rows' norms. Rows can
-cancel, so its norm counts as at least S/16. It has at most 2^16 features, and 2^7 rows for each patient.
+which is below C. The second term needs each squared norm to have a relative error of at most 2^24 u. For a gradient that is
+formed in float32, that follows from the parameter count.
+
+The rounding errors of a FactoredGradient are instead relative to S, the sum of its rows' norms, and rows can cancel.
+With w features and r rows, the error of its squared norm is at most (w + 2 r) u S^2. So its norm counts as at least
+S / k, where k = min(2^7, sqrt(2^24 / (w + 2 r))). That gives the second term, and the factor 2^7 of the third.
 """
 
 import math
@@ -24,14 +27,19 @@ CLIP_FRACTION = 0.99
 
 # The limits that the bound assumes.
 MAX_PATIENT_COUNT = 1 << 21
-MAX_BATCH_SIZE = 1 << 10
-MAX_FACTORED_PATIENT_ROW_COUNT = 1 << 7
-_MAX_FACTORED_SLOT_ROW_COUNT = 1 << 5
-_MAX_FACTORED_WIDTH = 1 << 16
-_MAX_CANCELLATION_RATIO = 16
+MAX_PRODUCT_ROW_COUNT = 1 << 15
+_MAX_NORM_ERROR_FACTOR = 1 << 24
+_MAX_CANCELLATION_RATIO = 1 << 7
+
+# These keep S / k below the norm of a patient whose rows are orthogonal, which is at least S / sqrt(r).
+_MAX_FACTORED_ROW_COUNT = 1 << 10
+_MAX_FACTORED_VALUE_COUNT = 1 << 22
 
 # Stored gradients are converted to float64 in blocks of about this many values, which fit in the L2 cache.
 _BLOCK_VALUE_COUNT = 1 << 16
+# Stored gradients up to this size, such as those of biases, are concatenated to save PyTorch calls.
+_MAX_CONCATENATED_VALUE_COUNT = 1 << 8
+_ALIGNMENT_BYTES = 64
 
 
 class FactoredGradient(NamedTuple):
@@ -39,6 +47,19 @@ class FactoredGradient(NamedTuple):
 
     output_gradients: torch.Tensor
     inputs: torch.Tensor
+
+
+class DeferredGradient(NamedTuple):
+    """The same product in float32, which is formed for one patient at a time, so that it stays in the cache.
+
+    The rows and the features of `inputs` may each span several dimensions, as in a view of a convolution's patches.
+    """
+
+    output_gradients: torch.Tensor
+    inputs: torch.Tensor
+
+    def flatten_inputs(self) -> torch.Tensor:
+        return self.inputs.reshape(*self.output_gradients.shape[:2], -1)
 
 
 class SparseGradient(NamedTuple):
@@ -49,7 +70,7 @@ class SparseGradient(NamedTuple):
 
 
 # One parameter's gradient for each slot of a batch. None is zero.
-Gradient = torch.Tensor | FactoredGradient | SparseGradient | None
+Gradient = torch.Tensor | FactoredGradient | DeferredGradient | SparseGradient | None
 
 
 class Segment(NamedTuple):
@@ -65,16 +86,29 @@ class Segment(NamedTuple):
         return part.view(self.patient_count, self.slot_count, *tensor.shape[1:])
 
 
-def should_factor(row_count: int, output_count: int, input_count: int) -> bool:
-    """Return True if the rounding bound covers a slot's dimensions, and the factors are smaller than their product."""
-    width = output_count + input_count
-    is_covered = row_count <= _MAX_FACTORED_SLOT_ROW_COUNT and width <= _MAX_FACTORED_WIDTH
-    return is_covered and 0 < 4 * row_count * width <= output_count * input_count
+def get_max_factored_row_count(width: int) -> int:
+    """Return the most rows that one patient may have in a FactoredGradient with `width` features in total."""
+    return min(_MAX_FACTORED_ROW_COUNT, _MAX_FACTORED_VALUE_COUNT // width)
+
+
+def _add_product(total: torch.Tensor, product: torch.Tensor) -> None:
+    """Add a product of factors to a weight's sum. In a convolution's patches, the input channel is last."""
+    (destination := total.movedim(1, -1)).add_(product.view(destination.shape))
 
 
 class _StoredTerm:
-    def __init__(self, gradient: torch.Tensor, owners: torch.Tensor, patient_count: int) -> None:
-        self._matrix = gradient[: len(owners)].reshape(len(owners), -1)
+    def __init__(
+        self,
+        totals: Sequence[torch.Tensor],
+        gradients: Sequence[torch.Tensor],
+        owners: torch.Tensor,
+        patient_count: int,
+    ) -> None:
+        matrices = [gradient.reshape(len(gradient), -1) for gradient in gradients]
+        self._totals, self._matrix = (
+            totals,
+            (torch.cat(matrices, dim=1) if matrices[1:] else matrices[0])[: len(owners)],
+        )
         if len(owners) > patient_count:
             # index_add_ adds each patient's slots in their order, so the float32 result depends on no other patient.
             self._matrix = torch.zeros(patient_count, self._matrix.shape[1]).index_add_(0, owners, self._matrix)
@@ -88,51 +122,68 @@ class _StoredTerm:
     def compute_squared_norms(self) -> torch.Tensor:
         return torch.cat([torch.linalg.vector_norm(block, dim=1) for block in self._convert_blocks()]).square()
 
-    def add_scaled(self, total: torch.Tensor, scales: torch.Tensor, has_non_finite: bool) -> None:
-        vector = total.view(-1)
+    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
+        vector = scales.new_zeros(self._matrix.shape[1])
         for block, block_scales in zip(self._convert_blocks(), torch.split(scales, self._block_size), strict=True):
             vector.addmv_((block.nan_to_num_(0, 0, 0) if has_non_finite else block).T, block_scales)
+        for total, part in zip(self._totals, torch.split(vector, [item.numel() for item in self._totals]), strict=True):
+            total += part.view_as(total)
+
+
+def _compute_row_norms(left: torch.Tensor, right: torch.Tensor) -> torch.Tensor:
+    """Return the norm of each row's outer product."""
+    norms: torch.Tensor = torch.linalg.vector_norm(left, dim=2) * torch.linalg.vector_norm(right, dim=2)
+    return norms
 
 
 class _FactoredTerm:
-    def __init__(self, gradient: FactoredGradient, owners: torch.Tensor, segments: Sequence[Segment]) -> None:
-        self._factors = [factor[: len(owners)].double() for factor in gradient]
-        self._owners, self._segments = owners, segments
+    def __init__(
+        self, total: torch.Tensor, gradient: FactoredGradient, owners: torch.Tensor, segments: Sequence[Segment]
+    ) -> None:
+        self._factors = [
+            factor[: len(owners)].to(torch.float64, memory_format=torch.contiguous_format) for factor in gradient
+        ]
+        self._total, self._owners, self._segments = total, owners, segments
 
     def compute_squared_norms(self) -> torch.Tensor:
         parts = []
         for segment in self._segments:
             left, right = (segment.select_slots(factor).flatten(1, 2) for factor in self._factors)
             if left.shape[1] == 1:
-                norms = torch.linalg.vector_norm(left, dim=(1, 2)) * torch.linalg.vector_norm(right, dim=(1, 2))
-                parts.append(norms.square())
+                parts.append(_compute_row_norms(left, right)[:, 0].square())
                 continue
-            row_products = (left @ left.mT).mul_(right @ right.mT)
-            floors = row_products.diagonal(dim1=1, dim2=2).sqrt().sum(dim=1) / _MAX_CANCELLATION_RATIO
-            parts.append(row_products.sum(dim=(1, 2)).maximum(floors.square()))
+            row_count, width = left.shape[1], left.shape[2] + right.shape[2]
+            if row_count * width <= left.shape[2] * right.shape[2]:
+                row_products = (left @ left.mT).mul_(right @ right.mT)
+                squares, row_norms = row_products.sum(dim=2).sum(dim=1), row_products.diagonal(dim1=1, dim2=2).sqrt()
+            else:
+                squares = torch.linalg.vector_norm(left.mT @ right, dim=(1, 2)).square()
+                row_norms = _compute_row_norms(left, right)
+            squared_ratio = min(_MAX_CANCELLATION_RATIO**2, _MAX_NORM_ERROR_FACTOR / (width + 2 * row_count))
+            parts.append(squares.maximum(row_norms.sum(dim=1).square() / squared_ratio))
         return torch.cat(parts)
 
-    def add_scaled(self, total: torch.Tensor, scales: torch.Tensor, has_non_finite: bool) -> None:
+    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
         left, right = (factor.nan_to_num_(0, 0, 0) if has_non_finite else factor for factor in self._factors)
         (left if left.shape[2] < right.shape[2] else right).mul_(scales[self._owners, None, None])
-        total += (left.flatten(0, 1).T @ right.flatten(0, 1)).view_as(total)
+        _add_product(self._total, left.flatten(0, 1).T @ right.flatten(0, 1))
 
 
 class _SparseTerm:
-    def __init__(self, gradient: SparseGradient, owners: torch.Tensor, patient_count: int, table_length: int) -> None:
+    def __init__(self, total: torch.Tensor, gradient: SparseGradient, owners: torch.Tensor, patient_count: int) -> None:
+        self._total, self._patient_count, table_length = total, patient_count, len(total)
         values, indexes = (part[: len(owners)] for part in gradient)
         keys, key_indexes = torch.unique(owners[:, None] * table_length + indexes, return_inverse=True)
         merged = torch.zeros(len(keys), values.shape[2]).index_add_(0, key_indexes.flatten(), values.flatten(0, 1))
         self._values, self._owners, self._indexes = merged.double(), keys // table_length, keys % table_length
-        self._patient_count = patient_count
 
     def compute_squared_norms(self) -> torch.Tensor:
         squares = torch.linalg.vector_norm(self._values, dim=1).square()
         return self._values.new_zeros(self._patient_count).index_add_(0, self._owners, squares)
 
-    def add_scaled(self, total: torch.Tensor, scales: torch.Tensor, has_non_finite: bool) -> None:
+    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
         values = self._values.nan_to_num_(0, 0, 0) if has_non_finite else self._values
-        total.index_add_(0, self._indexes, values.mul_(scales[self._owners, None]))
+        self._total.index_add_(0, self._indexes, values.mul_(scales[self._owners, None]))
 
 
 class ClippedSum:
@@ -167,18 +218,72 @@ class ClippedSum:
         """
         slot_counts = torch.tensor([item.slot_count for item in segments for _ in range(item.patient_count)])
         owners, patient_count = torch.repeat_interleave(slot_counts), len(slot_counts)
-        terms: list[tuple[torch.Tensor, _StoredTerm | _FactoredTerm | _SparseTerm]] = []
+        terms: list[_StoredTerm | _FactoredTerm | _SparseTerm] = []
+        deferred, small_totals, small_gradients = [], [], []
         for total, gradient in zip(self.tensors, gradients, strict=True):
-            if isinstance(gradient, FactoredGradient):
-                terms.append((total, _FactoredTerm(gradient, owners, segments)))
+            if isinstance(gradient, DeferredGradient):
+                deferred.append((total, gradient))
+            elif isinstance(gradient, FactoredGradient):
+                terms.append(_FactoredTerm(total, gradient, owners, segments))
             elif isinstance(gradient, SparseGradient):
-                terms.append((total, _SparseTerm(gradient, owners, patient_count, len(total))))
+                terms.append(_SparseTerm(total, gradient, owners, patient_count))
+            elif gradient is not None and total.numel() > _MAX_CONCATENATED_VALUE_COUNT:
+                terms.append(_StoredTerm([total], [gradient], owners, patient_count))
             elif gradient is not None:
-                terms.append((total, _StoredTerm(gradient, owners, patient_count)))
-        norms = sum((term.compute_squared_norms() for _, term in terms), self.vector.new_zeros(patient_count)).sqrt()
-        is_finite = norms.isfinite()
-        scales = (self._target_norm / norms).clamp(max=1).where(is_finite & is_included, 0)
-        has_non_finite = not is_finite.all()
-        for total, term in terms:
-            term.add_scaled(total, scales, has_non_finite)
+                small_totals.append(total)
+                small_gradients.append(gradient)
+        if small_totals:
+            terms.append(_StoredTerm(small_totals, small_gradients, owners, patient_count))
+        squares = sum((term.compute_squared_norms() for term in terms), self.vector.new_zeros(patient_count))
+        squares[~is_included] = math.nan
+        if deferred:
+            squares = squares.new_tensor(self._add_deferred(deferred, slot_counts.tolist(), squares.tolist()))
+        is_finite = squares.isfinite()
+        scales, has_non_finite = (
+            (self._target_norm / squares.sqrt()).clamp(max=1).where(is_finite, 0),
+            not is_finite.all(),
+        )
+        for term in terms:
+            term.add_scaled(scales, has_non_finite)
         return int((is_included & ~is_finite).sum())
+
+    def _add_deferred(
+        self, deferred: Sequence[tuple[torch.Tensor, DeferredGradient]], slot_counts: list[int], squares: list[float]
+    ) -> list[float]:
+        """Add each patient's clipped products. Given the squared norms of their other tensors, return the totals."""
+        sizes = [total.numel() for total, _ in deferred]
+        products, converted, batch_sum = (
+            torch.empty(sum(sizes)),
+            self._gradient[: sum(sizes)],
+            self.vector.new_zeros(sum(sizes)),
+        )
+        layers = [
+            (
+                _split_patients(gradient.output_gradients, slot_counts, len(total)),
+                _split_patients(gradient.inputs, slot_counts, total[0].numel()),
+                product.view(len(total), -1),
+            )
+            for (total, gradient), product in zip(deferred, torch.split(products, sizes), strict=True)
+        ]
+        total_squares = []
+        for square in squares:
+            for output_gradients, inputs, product in layers:
+                torch.mm(next(output_gradients).t(), next(inputs), out=product)
+            converted.copy_(products)
+            total_squares.append(square + torch.dot(converted, converted).item())
+            if math.isfinite(norm := math.sqrt(total_squares[-1])):
+                batch_sum.add_(converted, alpha=self._target_norm / max(norm, self._target_norm))
+        for (total, _), product in zip(deferred, torch.split(batch_sum, sizes), strict=True):
+            _add_product(total, product)
+        return total_squares
+
+
+def _split_patients(factor: torch.Tensor, slot_counts: list[int], feature_count: int) -> Iterator[torch.Tensor]:
+    """Yield each patient's matrix, with a memory alignment that does not depend on their position.
+
+    A BLAS may choose its kernel, and so its rounding, by the alignment.
+    """
+    is_aligned = factor.stride(0) * factor.element_size() % _ALIGNMENT_BYTES == 0
+    for slots in factor[: sum(slot_counts)].split_with_sizes(slot_counts):
+        matrix = slots.reshape(-1, feature_count)
+        yield matrix if is_aligned else matrix.clone()

@@ -42,6 +42,29 @@ def _compute_attention(
     return functional.dropout(weights, dropout_p) @ value
 
 
+def _compute_self_attention(
+    query: torch.Tensor, key: torch.Tensor, value: torch.Tensor, *arguments: Any, **options: Any
+) -> Any:
+    """The case of a transformer layer, without the copies that PyTorch makes to separate the three projections."""
+    _, head_count, weight, bias, key_bias, _, has_zero_attention, drop_probability, *output_parameters = arguments
+    is_special = options["need_weights"] or has_zero_attention or key_bias is not None or weight is None
+    has_static_input = options["static_k"] is not None or options["static_v"] is not None
+    if is_special or has_static_input or not (query is key is value) or query.ndim != 3:
+        return NotImplemented
+    length, row_count, _ = query.shape
+    masks = []
+    if (mask := options["attn_mask"]) is not None:
+        masks.append(mask if mask.ndim == 2 else mask.reshape(row_count, head_count, length, length))
+    if (mask := options["key_padding_mask"]) is not None:
+        masks.append(mask[:, None, None])
+    masks = [torch.where(mask, -math.inf, 0.0) if mask.dtype == torch.bool else mask for mask in masks]
+    projections = functional.linear(query, weight, bias).reshape(length, row_count, 3, head_count, -1).unbind(2)
+    query, key, value = (projection.permute(1, 2, 0, 3) for projection in projections)
+    mask = sum(masks[1:], masks[0]) if masks else None
+    outputs = _compute_attention(query, key, value, mask, drop_probability if options["training"] else 0)
+    return functional.linear(outputs.permute(2, 0, 1, 3).flatten(2), *output_parameters), None
+
+
 def _compute_embedding_bag(input: torch.Tensor, weight: torch.Tensor, **options: Any) -> Any:
     if input.ndim != 2 or options["mode"] == "max":
         return NotImplemented
@@ -100,6 +123,7 @@ def _compute_recurrence(step_cell: _Cell, inputs: torch.Tensor, initial: Any, we
 
 _DECOMPOSITIONS: dict[Any, Callable[..., Any]] = {
     functional.scaled_dot_product_attention: _compute_attention,
+    functional.multi_head_attention_forward: _compute_self_attention,
     functional.embedding_bag: _compute_embedding_bag,
     torch.lstm: partial(_compute_recurrence, _step_lstm),
     torch.gru: partial(_compute_recurrence, _step_gru),
@@ -114,7 +138,7 @@ def call_decomposed(mode: TorchFunctionMode, function: Any, types: Any, argument
     if function in _DECOMPOSITIONS:
         with mode:
             result = _DECOMPOSITIONS[function](*arguments, **keywords)
-    elif function is functional.multi_head_attention_forward:
+    if result is NotImplemented and function is functional.multi_head_attention_forward:
         with mode:
             result = redispatch_function(function, types, arguments, keywords)  # type: ignore[no-untyped-call]
     return function(*arguments, **keywords) if result is NotImplemented else result

@@ -18,7 +18,7 @@ from torch.autograd.graph import GradientEdge, get_gradient_edge
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
-from pomona._clipping import FactoredGradient, Gradient, SparseGradient
+from pomona._clipping import DeferredGradient, Gradient, SparseGradient
 from pomona._decompositions import call_decomposed
 from pomona._randomness import BatchStreams
 
@@ -60,14 +60,20 @@ class _OneDNNLinear(torch.autograd.Function):
         return _multiply_transposed(gradients[0], context.weight.T, None) if is_needed else None, None, None
 
 
+def _sum_rows(values: torch.Tensor) -> torch.Tensor:
+    return values[:, 0] if values.shape[1] == 1 else values.sum(dim=1)
+
+
 def _extract_patches(inputs: torch.Tensor, kernel_shape: Sequence[int], *options: Sequence[int]) -> torch.Tensor:
-    """Return a view of a convolution's patches, with dimensions (row, channel, *output position, *kernel position)."""
+    """Return a view of a convolution's patches, with dimensions (row, *output position, *kernel position, channel)."""
     strides, paddings, dilations = options
     if any(paddings):
         inputs = functional.pad(inputs, [padding for padding in reversed(paddings) for _ in range(2)])
+    # With the channels last, copying a patch reads long contiguous runs.
+    inputs = inputs.movedim(1, -1).contiguous().movedim(-1, 1)
     for dimension, (size, stride, dilation) in enumerate(zip(kernel_shape, strides, dilations, strict=True), 2):
         inputs = inputs.unfold(dimension, (size - 1) * dilation + 1, stride)[..., ::dilation]
-    return inputs
+    return inputs.movedim(1, -1)
 
 
 class LayerInterceptor(TorchFunctionMode):
@@ -121,8 +127,8 @@ class LayerInterceptor(TorchFunctionMode):
             else:
                 outputs = functional.linear(rows, *shared)
         inputs, shape = rows.detach().view(batch_size, -1, input_count), (batch_size, -1, output_count)
-        self._record_call(weight, outputs, lambda gradients: FactoredGradient(gradients.reshape(shape), inputs))
-        self._record_call(bias, outputs, lambda gradients: gradients.reshape(shape).sum(dim=1))
+        self._record_call(weight, outputs, lambda gradients: DeferredGradient(gradients.reshape(shape), inputs))
+        self._record_call(bias, outputs, lambda gradients: _sum_rows(gradients.reshape(shape)))
         return self._wrap_slots(outputs, (*input.shape[:-1], output_count))
 
     def _run_convolution(
@@ -148,17 +154,20 @@ class LayerInterceptor(TorchFunctionMode):
             return NotImplemented
         stride, padding, dilation = map(expand_option, (stride, 0 if padding == "valid" else padding, dilation))
         rows = self._unwrap_slots(input).flatten(0, 1)
+        if rank == 2:
+            # In this layout oneDNN needs no reordering, and PyTorch's pooling kernels are vectorized.
+            rows = rows.to(memory_format=torch.channels_last)
         outputs = torch.convolution(rows, shared[0], shared[1], stride, padding, dilation, False, [0] * rank, groups)
         row_count, channel_count, position_count = len(input), len(weight), outputs.shape[2:].numel()
 
-        def compute_weight_gradient(gradients: torch.Tensor) -> torch.Tensor:
+        def compute_weight_gradient(gradients: torch.Tensor) -> Gradient:
             patches = _extract_patches(rows.detach(), kernel_shape, stride, padding, dilation)
-            # The result has dimensions (slot, channel, *kernel position, row, *output position).
-            order = (0, 2, *range(3 + rank, 3 + 2 * rank), 1, *range(3, 3 + rank))
-            patches = torch.unflatten(patches, 0, (batch_size, row_count)).permute(order)
-            gradients = gradients.reshape(batch_size, row_count, channel_count, position_count).transpose(1, 2)
-            shape = (batch_size * groups, -1, row_count * position_count)
-            return (gradients.reshape(shape) @ patches.reshape(shape).mT).view(batch_size, *shared[0].shape)
+            gradients = gradients.movedim(1, -1).reshape(batch_size, -1, channel_count)
+            if groups == 1:
+                return DeferredGradient(gradients, torch.unflatten(patches, 0, (batch_size, row_count)))
+            patches = patches.reshape(*gradients.shape[:2], kernel_shape.numel(), groups, -1)
+            products = torch.einsum("srgo,srkgi->sgoik", torch.unflatten(gradients, 2, (groups, -1)), patches)
+            return products.reshape(batch_size, *shared[0].shape)
 
         self._record_call(weight, outputs, compute_weight_gradient)
         bias_shape = (batch_size, row_count, channel_count, position_count)
@@ -188,6 +197,10 @@ class LayerInterceptor(TorchFunctionMode):
         functional.embedding(indices, torch.empty(len(weight), 1))
         return NotImplemented
 
+    def _run_view(self, input: torch.Tensor, *shape: Any, **keywords: Any) -> Any:
+        """A view that is valid in the layout that the model expects may need a copy in the channels-last layout."""
+        return NotImplemented if keywords or isinstance(shape[0], torch.dtype) else input.reshape(*shape)
+
     def _run_dropout(
         self, input: torch.Tensor, p: float, training: bool, inplace: bool, spatial_rank: int = 0
     ) -> torch.Tensor:
@@ -213,6 +226,7 @@ _HANDLERS: dict[Any, Callable[..., Any]] = {
     functional.conv3d: LayerInterceptor._run_convolution,
     functional.embedding: LayerInterceptor._run_embedding,
     torch.embedding: LayerInterceptor._check_embedding_indexes,
+    torch.Tensor.view: LayerInterceptor._run_view,
     functional.dropout: LayerInterceptor._run_dropout,
     functional.dropout1d: partial(LayerInterceptor._run_dropout, spatial_rank=1),
     functional.dropout2d: partial(LayerInterceptor._run_dropout, spatial_rank=2),

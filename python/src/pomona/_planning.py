@@ -14,7 +14,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from pomona._clipping import MAX_BATCH_SIZE, MAX_FACTORED_PATIENT_ROW_COUNT, ClippedSum, FactoredGradient, Segment
+from pomona._clipping import MAX_PRODUCT_ROW_COUNT, ClippedSum, FactoredGradient, Segment, get_max_factored_row_count
 from pomona._randomness import hash_global_generators, seed_generators
 from pomona._rows import Rows
 from pomona._sequential import PatientResult, SequentialRunner
@@ -142,7 +142,7 @@ class BatchPlanner(NamedTuple):
                 raise VectorizationError("the model or loss_function draws from a global random generator")
 
     def _plan_row_slots(self) -> BatchPlan:
-        batch_format, max_row_count = self._create_format(1, MAX_BATCH_SIZE)
+        batch_format, max_row_count = self._create_format(1, self.max_batch_row_count)
         self._check_row_independence()
         return BatchPlan(dict.fromkeys(range(1, max_row_count + 1), batch_format))
 
@@ -171,14 +171,16 @@ class BatchPlanner(NamedTuple):
         trial = self._run_batch(BatchFormat(1, rows_per_slot, {}), self.generate_rows(rows_per_slot), [1])
         gradient_bytes = sum(leaf.nbytes for leaf in tree_leaves(trial.gradients) if leaf is not None)
         slot_bytes = gradient_bytes + rows_per_slot * self.activation_bytes_per_row
-        limit = min(int(self.max_batch_bytes / slot_bytes), self.max_batch_row_count // rows_per_slot, MAX_BATCH_SIZE)
+        limit = min(int(self.max_batch_bytes / slot_bytes), self.max_batch_row_count // rows_per_slot)
+        for gradient in trial.gradients:
+            if isinstance(gradient, FactoredGradient):
+                row_count, width = gradient.inputs.shape[1], sum(factor.shape[2] for factor in gradient)
+                limit = min(limit, MAX_PRODUCT_ROW_COUNT // row_count)
+                max_slot_count = min(max_slot_count, get_max_factored_row_count(width) // row_count)
         if limit < _MIN_BATCH_SIZE:
             raise VectorizationError(f"max_batch_bytes and max_batch_row_count allow only {limit} slots")
         batch_size = 1 << limit.bit_length() - 1
         max_slot_count = min(max_slot_count, batch_size)
-        for gradient in trial.gradients:
-            if isinstance(gradient, FactoredGradient):
-                max_slot_count = min(max_slot_count, MAX_FACTORED_PATIENT_ROW_COUNT // gradient.inputs.shape[1])
 
         batch_format, rows = BatchFormat(batch_size, rows_per_slot, {}), self.generate_rows(batch_size * rows_per_slot)
         pair = self._run_batch(batch_format, rows, [1]).pair

@@ -86,10 +86,10 @@ class BatchStreams:
         is_kept, start = np.zeros(batch_size * slot_length, np.bool_), 0
         if drop_probability >= 1:
             return torch.zeros(batch_size, slot_length)
-        threshold = np.uint32(drop_probability * 2**32)
+        threshold = np.uint16(drop_probability * 2**16)
         for generator, slot_count in zip(self._generators, self._slot_counts, strict=True):
             length = slot_count * slot_length
-            values = generator.random_raw((length + 1) // 2).view(np.uint32)[:length]
+            values = generator.random_raw((length + 3) // 4).view(np.uint16)[:length]
             np.greater_equal(values, threshold, out=is_kept[start : start + length])
             start += length
         return torch.from_numpy(is_kept * np.float32(1 / (1 - drop_probability))).view(batch_size, slot_length)

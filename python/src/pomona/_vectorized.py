@@ -18,7 +18,8 @@ from torch.autograd.graph import disable_saved_tensors_hooks
 from torch.func import vmap
 from torch.utils._pytree import tree_flatten, tree_unflatten
 
-from pomona._clipping import FactoredGradient, Gradient, Segment, SparseGradient, should_factor
+from pomona._clipping import Gradient, Segment
+from pomona._gradient_forms import merge_gradients
 from pomona._layers import LayerCall, LayerInterceptor, SharedParameter
 from pomona._randomness import BatchStreams
 from pomona._replica import LossFunction, Replica
@@ -63,31 +64,6 @@ def _find_segments(slot_counts: Sequence[int]) -> list[Segment]:
         segments.append(Segment(first_slot, len(list(group)), slot_count))
         first_slot += segments[-1].patient_count * slot_count
     return segments
-
-
-def _convert_to_dense(gradient: torch.Tensor | FactoredGradient | SparseGradient, shape: torch.Size) -> torch.Tensor:
-    if isinstance(gradient, FactoredGradient):
-        left, right = gradient.output_gradients.mT, gradient.inputs
-        return left * right if right.shape[1] == 1 else left @ right
-    if isinstance(gradient, SparseGradient):
-        values, indexes = gradient
-        return torch.zeros(len(values), *shape).scatter_add_(1, indexes[..., None].expand_as(values), values)
-    return gradient
-
-
-def _merge_gradients(parts: Sequence[Any], shape: torch.Size) -> Gradient:
-    """Return the sum of the gradients from each use of a parameter."""
-    if len(parts) > 1 and {type(part) for part in parts} in ({FactoredGradient}, {SparseGradient}):
-        parts = [type(parts[0])(*(torch.cat(tensors, dim=1) for tensors in zip(*parts, strict=True)))]
-    match parts:
-        case []:
-            return None
-        case [SparseGradient() as sparse]:
-            return sparse
-        case [FactoredGradient() as factored] if should_factor(factored.inputs.shape[1], *shape):
-            return factored
-    first, *others = (_convert_to_dense(part, shape) for part in parts)
-    return sum(others, first)
 
 
 class BatchRunner:
@@ -150,7 +126,7 @@ class BatchRunner:
             for call, derivative in zip(calls, derivatives[len(weights) :], strict=True):
                 if derivative is not None:
                     parts[call.name].append(call.compute_gradient(derivative))
-            result.gradients.extend(_merge_gradients(parts[name], weight.shape) for name, weight in weights.items())
+            result.gradients.extend(merge_gradients(parts[name], weight.shape) for name, weight in weights.items())
         return result
 
     def _run_model(

@@ -38,7 +38,7 @@ __all__ = [
 ]
 
 _DEFAULT_MAX_BATCH_BYTES = 64 << 20
-_DEFAULT_MAX_BATCH_ROW_COUNT = 512
+_DEFAULT_MAX_BATCH_ROW_COUNT = 1024
 # Covers the error of a round's estimated duration.
 _DURATION_MARGIN = 1.25
 

@@ -5,11 +5,13 @@ Run it with `pomona` on PATH, the package installed, and examples/ on PYTHONPATH
 
 import argparse
 import multiprocessing
+import os
 import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
@@ -42,6 +44,13 @@ def create_baselines(
     return {f"{name}, batch {size}": partial(item, size) for name, item in functions.items() for size in batch_sizes}
 
 
+def get_cpu_seconds() -> float:
+    """Return the CPU time of this process and of the package's worker processes."""
+    workers = [child for child in multiprocessing.active_children() if child.daemon]
+    statuses = [Path(f"/proc/{worker.pid}/stat").read_text().rpartition(")")[2].split() for worker in workers]
+    return time.process_time() + sum(int(item[11]) + int(item[12]) for item in statuses) / os.sysconf("SC_CLK_TCK")
+
+
 def join_without_gradients(socket_path: str) -> None:
     with pomona.open_study("comparison", [], socket_path=socket_path) as study:
         for _ in study:
@@ -56,19 +65,19 @@ def time_rounds(
     iterate_rounds = pomona.Study.__iter__
 
     def iterate_timed_rounds(study: pomona.Study) -> object:
-        print(f"the checks before joining took {time.process_time() - initial_cpu_time:.1f} s of CPU")
+        print(f"the checks before joining took {get_cpu_seconds() - initial_cpu_time:.1f} s of CPU")
         # The package's time includes receiving, parsing and submitting a round.
-        cpu_time = time.process_time()
+        cpu_time = get_cpu_seconds()
         for current in iterate_rounds(study):
             start_time = time.monotonic()
             yield current
-            seconds["package"].append(time.process_time() - cpu_time)
+            seconds["package"].append(get_cpu_seconds() - cpu_time)
             seconds["package, elapsed"].append(time.monotonic() - start_time)
             for name, baseline in baselines.items():
-                cpu_time = time.process_time()
+                cpu_time = get_cpu_seconds()
                 baseline()
-                seconds[name].append(time.process_time() - cpu_time)
-            cpu_time = time.process_time()
+                seconds[name].append(get_cpu_seconds() - cpu_time)
+            cpu_time = get_cpu_seconds()
 
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor, start_cluster() as cluster:
         cluster.run_command("admin", "policy", "create", "standard", "--epsilon", 8, "--delta", 1e-5)
@@ -81,7 +90,7 @@ def time_rounds(
         for hospital in range(1, HOSPITAL_COUNT):
             executor.submit(join_without_gradients, str(cluster.get_socket_path(hospital)))
         with patch.object(pomona.Study, "__iter__", iterate_timed_rounds):
-            loss_function, initial_cpu_time = torch.nn.BCEWithLogitsLoss(), time.process_time()
+            loss_function, initial_cpu_time = torch.nn.BCEWithLogitsLoss(), get_cpu_seconds()
             train_model("comparison", model, dataset, tokens, loss_function, socket_path=cluster.get_socket_path(0))
     return seconds
 

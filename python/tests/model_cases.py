@@ -198,6 +198,10 @@ DETERMINISTIC_CASES = {
     "conv1d": Case(partial(nn.Conv1d, 12, 16, 3, stride=2, padding=2, dilation=3, bias=False), (12, 12)),
     "conv2d": Case(partial(nn.Conv2d, 16, 24, (3, 2), (1, 2), (0, 1), (2, 1)), (16, 7, 5)),
     "conv3d": Case(partial(nn.Conv3d, 4, 6, (1, 2, 3), (2, 1, 1), (0, 1, 0)), (4, 3, 2, 6)),
+    "deferred convolution": Case(partial(nn.Conv2d, 15, 45, 3, padding=1), (15, 7, 5)),
+    "factored convolution": Case(partial(nn.Conv2d, 32, 96, 3), (32, 4, 3)),
+    "convolution called twice": Case(lambda: nn.Sequential(*[nn.Conv1d(45, 45, 3)] * 2), (45, 21)),
+    "deferred odd widths": Case(partial(nn.Linear, 105, 67), (33, 105)),
     "circular padding": Case(partial(nn.Conv1d, 4, 6, 3, padding=1, padding_mode="circular"), (4, 9)),
     "same padding": Case(partial(nn.Conv1d, 4, 6, 3, padding="same", dilation=2), (4, 9)),
     "asymmetric padding": Case(partial(nn.Conv1d, 4, 6, 4, padding="same"), (4, 9)),
@@ -240,6 +244,14 @@ DETERMINISTIC_CASES = {
         ),
         (5, 8),
     ),
+    "mask for each head": Case(
+        lambda: Composite(
+            lambda layer, rows: layer(rows, (rows @ rows.mT).repeat_interleave(2, dim=0) / 8),
+            nn.TransformerEncoderLayer(8, 2, 16, 0, batch_first=True, norm_first=True),
+        ),
+        (5, 8),
+    ),
+    "attention over rows": Case(partial(nn.TransformerEncoderLayer, 8, 2, 16, 0), (1, 8), "patients"),
     "attention weights": Case(
         lambda: Composite(lambda layer, rows: layer(*[rows] * 3)[0], nn.MultiheadAttention(8, 2, batch_first=True)),
         (5, 8),

@@ -2,8 +2,9 @@
 
 import copy
 import random
-import threading
+import timeit
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -23,19 +24,6 @@ from pomona.torch import measure_round
 @pytest.fixture(autouse=True)
 def seed_torch():
     torch.manual_seed(0)
-
-
-@pytest.fixture
-def batch_threads(monkeypatch):
-    """The thread and its intra-op thread count, for each vectorized batch."""
-    calls, run_batch = [], BatchRunner.run_batch
-
-    def record_batch(*arguments):
-        calls.append((threading.get_ident(), torch.get_num_threads()))
-        return run_batch(*arguments)
-
-    monkeypatch.setattr(BatchRunner, "run_batch", record_batch)
-    return calls
 
 
 def check_against_loop(model, dataset, ledger_indexes, loss_function, **options):
@@ -250,15 +238,15 @@ def test_only_a_majority_of_invalid_patients_is_refused():
 
 
 @pytest.mark.parametrize(("column", "max_batch_count"), [(1, 4), (0, 4 + 2 * 8)], ids=["label", "embedding index"])
-def test_invalid_patient_counts_as_zero_and_adds_bounded_work(column, max_batch_count, batch_threads, caplog):
+def test_invalid_patient_counts_as_zero_and_adds_bounded_work(column, max_batch_count, caplog):
     model = nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 3))
     dataset = TensorDataset(torch.randint(3, (1024,)), torch.randint(3, (1024,)))
     trainer = LocalTrainer(model, dataset, range(1024), nn.CrossEntropyLoss(), max_batch_row_count=256)
     expected = trainer.run_round([index for index in range(1024) if index != 200])
     dataset.tensors[column][200] = 987654
-    batch_threads.clear()
-    assert compute_relative_error(trainer.run_round(), expected) < 1e-12
-    assert len(batch_threads) <= max_batch_count
+    with patch.object(BatchRunner, "run_batch", autospec=True, side_effect=BatchRunner.run_batch) as run_batch:
+        assert compute_relative_error(trainer.run_round(), expected) < 1e-12
+    assert 4 <= run_batch.call_count <= max_batch_count
     assert "1 patients count as zero {'IndexError': 1}" in caplog.text
     assert "987654" not in caplog.text
 
@@ -331,29 +319,14 @@ def test_large_patient_uses_a_tenth_of_the_window_at_most(lengths, expected_mess
     dataset = [(torch.ones(length, 16), torch.ones(1)) for length in lengths + [4] * 10]
     ledger_indexes = [0] * len(lengths) + [*range(1, 11)]
     model = Composite(advance_clock, nn.Linear(16, 1))
+    monkeypatch.setattr(timeit, "repeat", lambda *_, **__: [0.03])
     trainer = LocalTrainer(model, dataset, ledger_indexes, nn.MSELoss(), vectorize=False, window_seconds=100)
-    trainer.engine.patient_limit = trainer.engine.patient_limit._replace(typical_seconds=0.03)
     monkeypatch.setattr(_time_limit, "time", clock)
     clock.seconds = 0
     assert trainer.run_round([0]).any() == ("TimeoutError" not in expected_message)
     assert clock.seconds <= 10
     assert expected_message in caplog.text
     assert bool(caplog.text) == bool(expected_message)
-
-
-def test_batches_run_on_every_allowed_thread(batch_threads):
-    model = nn.Sequential(nn.Linear(200, 200), nn.Dropout(0.5), nn.GELU(), nn.Linear(200, 1))
-    arguments = model, TensorDataset(torch.randn(3000, 200), torch.ones(3000, 1)), np.arange(3000) % 1700, nn.MSELoss()
-    expected = LocalTrainer(*arguments, max_batch_row_count=64).run_round()
-    torch.set_num_threads(3)
-    try:
-        trainer = LocalTrainer(*arguments, max_batch_row_count=64)
-        batch_threads.clear()
-        assert compute_relative_error(trainer.run_round(), expected) < 1e-12
-        assert [thread_count for _, thread_count in set(batch_threads)] == [1, 1, 1]
-        assert torch.get_num_threads() == 3
-    finally:
-        torch.set_num_threads(1)
 
 
 def test_measure_round_counts_invalid_patients():

@@ -9,8 +9,8 @@ u = 2^-53, n <= 2^21 patients and at most 2^23 parameters, two sums that differ 
     + 2 n 2^15 u 2^7 C      the error of each batch's product, of at most 2^15 rows: below 0.002 C
     + 2 n^2 u C             the error of adding the batches: below 0.001 C
 
-which is below C. The second term needs each squared norm to have a relative error of at most 2^24 u. For a gradient that is
-formed in float32, that follows from the parameter count.
+which is below C. The second term needs each squared norm to have a relative error of at most 2^24 u. For a gradient
+that is formed in float32, that follows from the parameter count.
 
 The rounding errors of a FactoredGradient are instead relative to S, the sum of its rows' norms, and rows can cancel.
 With w features and r rows, the error of its squared norm is at most (w + 2 r) u S^2. So its norm counts as at least

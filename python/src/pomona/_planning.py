@@ -107,7 +107,7 @@ def _is_position_invariant(
 
 
 class BatchPlanner(NamedTuple):
-    """Use it in a worker thread, because PyTorch's kernels and their rounding depend on the thread count."""
+    """Use it with one intra-op thread, because PyTorch's kernels and their rounding depend on the thread count."""
 
     sequential: SequentialRunner
     vectorized: BatchRunner

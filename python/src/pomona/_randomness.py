@@ -20,7 +20,7 @@ _GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState,
 
 # Held from seeding the process's global generators until the patient's last draw, because several trainers may run in
 # threads of one process.
-_global_generator_lock = threading.RLock()
+global_generator_lock = threading.RLock()
 
 
 def derive_seed(key: bytes, ledger_index: int) -> int:
@@ -29,7 +29,7 @@ def derive_seed(key: bytes, ledger_index: int) -> int:
 
 def hash_global_generators() -> bytes:
     """Return a digest of the global generators' states, which changes with each draw."""
-    with _global_generator_lock:
+    with global_generator_lock:
         states = torch.get_rng_state().numpy(), np.random.get_state(), random.getstate()
     return hashlib.blake2b(pickle.dumps(states)).digest()
 
@@ -43,7 +43,7 @@ def find_generators(owners: Iterable[object]) -> list[Any]:
 @contextmanager
 def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]:
     """Seed `generators` and the global generators of PyTorch, NumPy and Python, and reserve the global ones."""
-    with _global_generator_lock:
+    with global_generator_lock:
         if torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
             torch.cuda.manual_seed_all(seed)
         for index, generator in enumerate([torch.default_generator, np.random, random, *generators]):
@@ -60,12 +60,12 @@ def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]
 @contextmanager
 def preserve_global_generators() -> Iterator[None]:
     """Restore the global generators' states on exit."""
-    with _global_generator_lock:
+    with global_generator_lock:
         torch_state, numpy_state, python_state = torch.get_rng_state(), np.random.get_state(), random.getstate()
     try:
         yield
     finally:
-        with _global_generator_lock:
+        with global_generator_lock:
             torch.set_rng_state(torch_state)
             np.random.set_state(numpy_state)
             random.setstate(python_state)

@@ -83,7 +83,7 @@ def generate_rows(layout: Layout, row_count: int, integer_range: range) -> Rows:
 
 
 class RowSource:
-    """Reads a dataset. Only the thread that called the trainer uses it, so the dataset need not be thread-safe."""
+    """Reads a dataset with each patient's own random stream."""
 
     def __init__(self, dataset: Dataset[Any] | Rows) -> None:
         self._dataset = dataset

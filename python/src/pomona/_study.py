@@ -39,12 +39,12 @@ class StudyResult:
 
 
 def encode_evaluations(
-    patients: Sequence[Patient], losses: ArrayLike, labels: ArrayLike, predictions: ArrayLike
+    ledger_indexes: Sequence[int], losses: ArrayLike, labels: ArrayLike, predictions: ArrayLike
 ) -> NDArray[np.void]:
     """Return the rows of an add_evaluation request. Like `labels`, they have dimensions (patient, row)."""
     rows = np.zeros(np.shape(labels), _EVALUATED_ROW)
     with np.errstate(over="ignore"):
-        rows["patient"] = [[patient._ledger_index] for patient in patients]
+        rows["patient"] = np.reshape(ledger_indexes, (-1, 1))
         rows["loss"] = np.asarray(losses).reshape(-1, 1)
         rows["label"], rows["prediction"] = np.asarray(labels), np.asarray(predictions)
     return rows
@@ -122,7 +122,7 @@ class Round:
                 "expected one of each for every row"
             )
         columns = (label_array[None], prediction_array[None]) if needs_labels else ([[0]], [[0]])
-        self._add_encoded_evaluations(encode_evaluations([patient], [loss], *columns))
+        self._add_encoded_evaluations(encode_evaluations([patient._ledger_index], [loss], *columns))
 
     def _add_encoded_evaluations(self, rows: NDArray[np.void]) -> None:
         self._send_request("add_evaluation", rows.tobytes())

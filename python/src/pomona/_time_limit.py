@@ -11,7 +11,10 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from pomona._rows import Layout, Rows, RowSource
+import numpy as np
+from numpy.typing import NDArray
+
+from pomona._rows import Layout, Rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient
 
@@ -28,22 +31,28 @@ class _Prefix(NamedTuple):
 class PatientLimit(NamedTuple):
     """Sizes are in rows of `typical_layout`. A row's cost is the square of its size, as for attention within it."""
 
-    max_seconds: float
+    load_seconds: float
+    compute_seconds: float
     max_size: float
     typical_layout: Layout
     typical_row_count: int
     typical_seconds: float
 
-    def run_patient(
-        self, runner: SequentialRunner, source: RowSource, patient: Patient, seed: int
-    ) -> tuple[PatientResult, bool]:
-        """Return the result for as many of the patient's first rows as fit, and whether that is all of them.
+    @property
+    def max_seconds(self) -> float:
+        """A patient who does not fit a batch is loaded twice."""
+        return 2 * self.load_seconds + self.compute_seconds
+
+    def select_row_indexes(self, patient: Patient) -> NDArray[np.intp]:
+        return patient.row_indexes[: int(self.max_size)]
+
+    def run_patient(self, runner: SequentialRunner, parts: Sequence[Rows], seed: int) -> tuple[PatientResult, int]:
+        """Return the result for as many of the patient's first rows as fit, and their number.
 
         Raises:
             TimeoutError: Not even the first row fits.
         """
-        deadline = time.monotonic() + self.max_seconds
-        parts = source.load_rows(patient.row_indexes[: int(self.max_size)], seed, self.max_seconds / 2)
+        deadline = time.monotonic() + self.compute_seconds
         # The model's stream must differ from the dataset's, which uses the low 32 bits.
         model_seed = seed >> 32
         cost, seconds = float(self.typical_row_count), self.typical_seconds
@@ -54,7 +63,7 @@ class PatientLimit(NamedTuple):
             growth = min(time_ratio, max(math.sqrt(time_ratio), _MAX_LINEAR_GROWTH))
             if not is_first and (growth < _MIN_GROWTH or cost > self.max_size**2):
                 break
-            timeout_seconds = max(deadline - start_time, self.max_seconds / 2 if is_first else 0)
+            timeout_seconds = self.compute_seconds if is_first else deadline - start_time
             cost, is_first = cost * max(growth, 1), False
             prefix = self._select_prefix(parts, cost)
             try:
@@ -72,7 +81,7 @@ class PatientLimit(NamedTuple):
                     row_count = _count_rows(whole_parts)
         if result is None:
             raise TimeoutError("the patient exceeded the time limit")
-        return result, row_count == len(patient.row_indexes)
+        return result, row_count
 
     def _select_prefix(self, parts: Sequence[Rows], max_cost: float) -> _Prefix:
         selected: list[Rows] = []

@@ -1,4 +1,4 @@
-"""What one thread has accumulated in a round: clipped gradients in training, and predictions in evaluation."""
+"""What one worker has accumulated in a round: clipped gradients in training, and predictions in evaluation."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any, Protocol
@@ -10,53 +10,63 @@ from torch.utils._pytree import tree_leaves, tree_unflatten
 
 from pomona._clipping import ClippedSum
 from pomona._sequential import PatientResult
-from pomona._study import Patient, encode_evaluations
+from pomona._study import _EVALUATED_ROW, encode_evaluations
 from pomona._vectorized import BatchResult
 
 
 class Total(Protocol):
-    """Each method returns the number of patients who count as zero because their gradient is not finite."""
+    """Each addition returns the number of patients who count as zero because their gradient is not finite."""
 
-    def add_patient(self, patient: Patient, result: PatientResult) -> int: ...
+    def add_patient(self, ledger_index: int, result: PatientResult) -> int: ...
 
-    def add_batch(self, patients: Sequence[Patient], result: BatchResult) -> int: ...
+    def add_batch(self, ledger_indexes: Sequence[int], result: BatchResult) -> int: ...
+
+    def get_values(self) -> NDArray[Any]: ...
 
 
 class GradientTotal:
     def __init__(self, shapes: Sequence[torch.Size], clip_norm: float) -> None:
-        self.clipped_sum = ClippedSum(shapes, clip_norm)
+        self._sum = ClippedSum(shapes, clip_norm)
 
-    def add_patient(self, patient: Patient, result: PatientResult) -> int:
-        return int(not self.clipped_sum.add_gradient(result.gradients))
+    def add_patient(self, ledger_index: int, result: PatientResult) -> int:
+        return int(not self._sum.add_gradient(result.gradients))
 
-    def add_batch(self, patients: Sequence[Patient], result: BatchResult) -> int:
-        return self.clipped_sum.add_batch(result.gradients, result.segments, result.is_included)
+    def add_batch(self, ledger_indexes: Sequence[int], result: BatchResult) -> int:
+        return self._sum.add_batch(result.gradients, result.segments, result.is_included)
+
+    def get_values(self) -> NDArray[np.float64]:
+        """Return the sums of the parameters' gradients, concatenated."""
+        return self._sum.vector.numpy()
 
 
 class EvaluationTotal:
     def __init__(self, task: str) -> None:
         self._task = task
-        self.encoded_rows: list[NDArray[np.void]] = []
+        self._encoded_rows: list[NDArray[np.void]] = [np.empty(0, _EVALUATED_ROW)]
 
-    def add_patient(self, patient: Patient, result: PatientResult) -> int:
+    def add_patient(self, ledger_index: int, result: PatientResult) -> int:
         columns = [
             self._compute_predictions(_select_tensor(outputs, "logits")[None], _select_tensor(targets, "labels")[None])
             for outputs, targets in result.pairs
         ]
         labels, predictions = (torch.cat(column, dim=1) for column in zip(*columns, strict=True))
-        self.encoded_rows.append(encode_evaluations([patient], [float(result.loss)], labels, predictions).ravel())
+        self._encoded_rows.append(encode_evaluations([ledger_index], [float(result.loss)], labels, predictions).ravel())
         return 0
 
-    def add_batch(self, patients: Sequence[Patient], result: BatchResult) -> int:
+    def add_batch(self, ledger_indexes: Sequence[int], result: BatchResult) -> int:
         outputs, targets = tree_unflatten(result.pair.columns, result.pair.structure)
         tensors, start = (_select_tensor(outputs, "logits"), _select_tensor(targets, "labels")), 0
         for segment in result.segments:
             logits, labels = map(segment.select_slots, tensors)
             part = slice(start, start := start + segment.patient_count)
             columns = self._compute_predictions(logits, labels.flatten(1, 2))
-            rows = encode_evaluations(patients[part], result.losses[part], *columns)
-            self.encoded_rows.append(rows[result.is_included[part].numpy()].ravel())
+            rows = encode_evaluations(ledger_indexes[part], result.losses[part], *columns)
+            self._encoded_rows.append(rows[result.is_included[part].numpy()].ravel())
         return 0
+
+    def get_values(self) -> NDArray[np.void]:
+        """Return the rows of an add_evaluation request."""
+        return np.concatenate(self._encoded_rows)
 
     def _compute_predictions(self, outputs: torch.Tensor, targets: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """Return the labels and predictions of a batch of logits, each with dimensions (patient, row)."""

@@ -67,7 +67,7 @@ def _find_segments(slot_counts: Sequence[int]) -> list[Segment]:
 
 
 class BatchRunner:
-    """Runs a replica that shares its parameters with other threads, so the model must not modify them."""
+    """Runs a replica that shares its frozen parameters with the caller's model, so it must not modify any parameter."""
 
     def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
         trainable, frozen = split_tensors(model)

@@ -1,20 +1,22 @@
 """Train a PyTorch model in a study."""
 
 import math
+import operator
 import os
 import time
 from collections.abc import Collection, Mapping, Sequence, Sized
 from contextlib import closing
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, reduce
 from typing import Any, cast
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch.utils.data import Dataset
 
 from pomona._clipping import MAX_PATIENT_COUNT
-from pomona._engine import Engine, Options, RoundResult, WorkerPool
+from pomona._engine import Engine, Options
 from pomona._replica import LossFunction
 from pomona._study import Round, Study, StudyResult, _Cohort, _logger, open_study
 from pomona._totals import EvaluationTotal, GradientTotal
@@ -37,7 +39,7 @@ __all__ = [
     "train_model",
 ]
 
-_DEFAULT_MAX_BATCH_BYTES = 64 << 20
+_DEFAULT_MAX_BATCH_BYTES = 128 << 20
 _DEFAULT_MAX_BATCH_ROW_COUNT = 1024
 # Covers the error of a round's estimated duration.
 _DURATION_MARGIN = 1.25
@@ -63,7 +65,7 @@ def train_model(
 ) -> StudyResult:
     """Take part in every round of an approved study, and return when it ends or the approved rounds are used.
 
-    It uses `torch.get_num_threads()` cores.
+    It uses up to `torch.get_num_threads()` cores.
 
     Args:
         study_name: The study's name.
@@ -156,12 +158,15 @@ def measure_round(
     patients = cohort.find_patients(cohort.ledger_indexes)
     options = Options(max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts)
     create_total = partial(GradientTotal, [parameter.shape for parameter in split_tensors(model)[0].values()], 1)
-    with WorkerPool() as pool:
-        engine = Engine(model, loss_function, dataset, patients, create_total, True, options, pool)
+    engine = Engine(model, loss_function, dataset, patients, create_total, True, options)
+    try:
+        engine.prepare_rounds(len(patients))
         start_time = time.monotonic()
-        result = engine.run_round(weights, patients, b"", lambda: False)
+        outcome = engine.run_round(weights, patients, b"", lambda: False).outcome
         seconds = time.monotonic() - start_time
-    return RoundMeasurement(seconds, len(patients), dict(result.zeroed_counts), engine.sequential_reason)
+    finally:
+        engine.pool.stop_processes()
+    return RoundMeasurement(seconds, len(patients), dict(outcome.zeroed_counts), engine.sequential_reason)
 
 
 def _check_row_count(argument_name: str, tokens: Collection[str], dataset: Dataset[Any]) -> None:
@@ -190,14 +195,14 @@ class _Trainer:
     def __init__(self, study: Study, model: torch.nn.Module, loss_function: LossFunction, *options: Any) -> None:
         self._study, self._model, self._loss_function, self._options = study, model, loss_function, Options(*options)
         self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
-        self._engines: dict[bool, Engine[Any]] = {}
+        self._engines: dict[bool, Engine] = {}
         self._key_generator = np.random.default_rng(torch.initial_seed())
-        self._pool = WorkerPool()
 
     def close(self) -> None:
-        self._pool.shutdown(cancel_futures=True)
+        for engine in self._engines.values():
+            engine.pool.stop_processes()
 
-    def get_engine(self, dataset: Dataset[Any], is_evaluation: bool) -> Engine[Any]:
+    def get_engine(self, dataset: Dataset[Any], is_evaluation: bool) -> Engine:
         if is_evaluation not in self._engines:
             cohort = self._get_cohort(is_evaluation)
             if (patient_count := len(cohort.ledger_indexes)) > MAX_PATIENT_COUNT:
@@ -206,9 +211,7 @@ class _Trainer:
             if is_evaluation:
                 create_total = partial(EvaluationTotal, str(self._study.evaluation_task))
             arguments = self._model, self._loss_function, dataset, cohort.find_patients(cohort.ledger_indexes)
-            self._engines[is_evaluation] = Engine(
-                *arguments, create_total, not is_evaluation, self._options, self._pool
-            )
+            self._engines[is_evaluation] = Engine(*arguments, create_total, not is_evaluation, self._options)
         return self._engines[is_evaluation]
 
     def estimate_seconds(self, dataset: Dataset[Any], is_evaluation: bool) -> float:
@@ -219,54 +222,53 @@ class _Trainer:
         mean_count = patient_count * study.sampling_rate
         sample_size = min(math.ceil(mean_count + 5 * math.sqrt(mean_count)) + 5, patient_count)
         engine = self.get_engine(dataset, is_evaluation)
-        seconds = engine.estimate_seconds(sample_size)
+        seconds = engine.prepare_rounds(sample_size)
         _logger.info(
-            "%s: %s round with %d patients will take about %.2f s of the %.1f s allowed, %s",
+            "%s: %s round with %d patients will take about %.2f s of the %.1f s allowed, with process count %d, %s",
             study.name,
             "an evaluation" if is_evaluation else "a training",
             sample_size,
             seconds,
             study.max_training_seconds,
-            f"one patient at a time: {engine.sequential_reason}"
-            if engine.sequential_reason
-            else f"with thread count {self._pool.worker_count}",
+            max(engine.pool.process_count, 1),
+            f"one patient at a time: {engine.sequential_reason}" if engine.sequential_reason else "vectorized",
         )
-        return _DURATION_MARGIN * seconds + engine.patient_limit.max_seconds
+        return _DURATION_MARGIN * seconds + engine.estimate_worst_patient_seconds(sample_size)
 
     def train_round(self, current: Round, dataset: Dataset[Any]) -> None:
         if not current.patients:
             return
-        totals: Collection[GradientTotal] = self._run_round(current, dataset).totals.values()
-        sizes = [math.prod(shape) for shape in self._study.shapes.values()]
-        vector = np.zeros(sum(sizes))
-        parts = dict(zip(self._study.shapes, np.split(vector, np.cumsum(sizes[:-1], dtype=int)), strict=True))
-        for total in totals:
-            for name, tensor in zip(self._shapes, total.clipped_sum.tensors, strict=True):
-                parts[name] += tensor.numpy().ravel()
+        total = reduce(operator.iadd, self._run_round(current, dataset))
+        offsets = np.cumsum([shape.numel() for shape in self._shapes.values()])
+        sums = dict(zip(self._shapes, np.split(total, offsets[:-1]), strict=True))
+        # Only the placeholder tensor is not among the model's parameters.
+        vector = np.concatenate(
+            [sums[name] if name in sums else np.zeros(math.prod(shape)) for name, shape in self._study.shapes.items()]
+        )
         if not current.is_expired:
             current._add_clipped_sum(vector, len(current.patients))
 
     def evaluate_round(self, current: Round, dataset: Dataset[Any]) -> None:
         if not current.patients:
             return
-        totals: Collection[EvaluationTotal] = self._run_round(current, dataset).totals.values()
-        if (parts := [rows for total in totals for rows in total.encoded_rows]) and not current.is_expired:
-            current._add_encoded_evaluations(np.concatenate(parts))
+        rows = np.concatenate(self._run_round(current, dataset))
+        if not current.is_expired:
+            current._add_encoded_evaluations(rows)
 
     def _get_cohort(self, is_evaluation: bool) -> _Cohort:
         return self._study._evaluation_cohort if is_evaluation else self._study._training_cohort
 
-    def _run_round(self, current: Round, dataset: Dataset[Any]) -> RoundResult[Any]:
+    def _run_round(self, current: Round, dataset: Dataset[Any]) -> list[NDArray[Any]]:
         weights = {name: torch.from_numpy(values) for name, values in current.weights.items()}
         engine, key = self.get_engine(dataset, current.is_evaluation), self._key_generator.bytes(16)
-        result = engine.run_round(weights, current.patients, key, lambda: current.is_expired)
-        if result.zeroed_counts or result.truncated_count:
+        totals, outcome = engine.run_round(weights, current.patients, key, lambda: current.is_expired)
+        if outcome.zeroed_counts or outcome.truncated_count:
             _logger.warning(
                 "%s: %d patients count as zero %s, and %d exceeded the time or memory limit and contribute only their "
                 "first rows; these counts must not leave the hospital",
                 self._study.name,
-                result.zeroed_counts.total(),
-                dict(result.zeroed_counts),
-                result.truncated_count,
+                outcome.zeroed_counts.total(),
+                dict(outcome.zeroed_counts),
+                outcome.truncated_count,
             )
-        return result
+        return totals

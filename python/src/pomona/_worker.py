@@ -1,0 +1,107 @@
+"""One core's part of a round."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from pomona._randomness import BatchStreams, derive_seed
+from pomona._rows import Rows
+from pomona._sequential import SequentialRunner
+from pomona._time_limit import PatientLimit
+from pomona._totals import Total
+from pomona._vectorized import BatchFormat, BatchRunner
+
+_NON_FINITE_CAUSE = "non-finite gradient"
+
+
+class TableRows(NamedTuple):
+    """Rows of a table that the worker already has, which saves sending them to its process."""
+
+    table_id: int
+    row_indexes: NDArray[np.intp]
+
+
+@dataclass
+class Outcome:
+    # The ledger indexes of the patients who failed in a batch, and must be computed alone.
+    retry_indexes: list[int] = field(default_factory=list)
+    # The number of patients who count as zero, by cause. An exception's message could quote a record, so the cause is
+    # only its type.
+    zeroed_counts: Counter[str] = field(default_factory=Counter)
+    truncated_count: int = 0
+
+    @property
+    def has_exception(self) -> bool:
+        return bool(self.retry_indexes or self.zeroed_counts.keys() - {_NON_FINITE_CAUSE})
+
+    def add_outcome(self, other: "Outcome") -> None:
+        self.retry_indexes += other.retry_indexes
+        self.zeroed_counts += other.zeroed_counts
+        self.truncated_count += other.truncated_count
+
+
+@dataclass
+class RoundWorker:
+    """Accumulates patients from `start_round` until `finish_round`."""
+
+    sequential: SequentialRunner
+    vectorized: BatchRunner | None
+    patient_limit: PatientLimit
+    create_total: Callable[[], Total]
+    # By id, which a fork preserves.
+    tables: dict[int, Rows]
+
+    def start_round(self, weights: dict[str, NDArray[np.float32]], key: bytes) -> None:
+        # The copies have the memory alignment of the weights that the batch formats were checked with.
+        self._weights = {name: torch.tensor(values) for name, values in weights.items()}
+        self._key, self._total, self._has_sequential_weights = key, self.create_total(), False
+
+    def finish_round(self) -> NDArray[Any]:
+        return self._total.get_values()
+
+    def add_batch(
+        self, batch_format: BatchFormat, ledger_indexes: list[int], slot_counts: list[int], rows: Rows | TableRows
+    ) -> Outcome:
+        """Bisection finds a patient who makes the model raise in 2 log2(len(ledger_indexes)) further batches."""
+        assert self.vectorized is not None
+        outcome, pending = Outcome(), [(ledger_indexes, slot_counts, self._resolve_rows(rows))]
+        while pending:
+            ledger_indexes, slot_counts, rows = pending.pop()
+            streams = BatchStreams(self._key, ledger_indexes, slot_counts)
+            try:
+                result = self.vectorized.run_batch(batch_format, self._weights, rows, slot_counts, streams)
+            except Exception:
+                if half := len(ledger_indexes) // 2:
+                    boundary = sum(slot_counts[:half]) * batch_format.rows_per_slot
+                    pending.append((ledger_indexes[:half], slot_counts[:half], rows.select_rows(slice(boundary))))
+                    pending.append((ledger_indexes[half:], slot_counts[half:], rows.select_rows(slice(boundary, None))))
+                else:
+                    outcome.retry_indexes += ledger_indexes
+            else:
+                outcome.zeroed_counts[_NON_FINITE_CAUSE] += self._total.add_batch(ledger_indexes, result)
+                outcome.retry_indexes += np.compress(~result.is_included.numpy(), ledger_indexes).tolist()
+        return outcome
+
+    def add_patient(self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows]) -> Outcome:
+        """`parts` has the first of the patient's `row_count` rows."""
+        if not self._has_sequential_weights:
+            self.sequential.set_weights(self._weights)
+            self._has_sequential_weights = True
+        try:
+            rows, seed = [self._resolve_rows(part) for part in parts], derive_seed(self._key, ledger_index)
+            result, used_row_count = self.patient_limit.run_patient(self.sequential, rows, seed)
+            non_finite_count = self._total.add_patient(ledger_index, result)
+        except Exception as error:
+            # Ending the round would show the operator, without noise, that such a patient was sampled.
+            return Outcome(zeroed_counts=Counter([type(error).__name__]))
+        return Outcome([], Counter({_NON_FINITE_CAUSE: non_finite_count}), int(used_row_count < row_count))
+
+    def _resolve_rows(self, rows: Rows | TableRows) -> Rows:
+        if isinstance(rows, Rows):
+            return rows
+        return self.tables[rows.table_id].select_rows(torch.from_numpy(rows.row_indexes))

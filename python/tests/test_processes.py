@@ -1,0 +1,112 @@
+import multiprocessing
+import os
+import select
+import subprocess
+import sys
+import time
+from contextlib import closing
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import Dataset, TensorDataset
+
+from local_round import LocalTrainer, compute_relative_error
+from model_cases import Composite
+from pomona import _engine
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="worker processes are forked only on Linux")
+
+
+class ParentOnlyDataset(Dataset):
+    def __init__(self, *tensors):
+        self.tensors, self.process_id = tensors, os.getpid()
+
+    def __getitem__(self, index):
+        assert os.getpid() == self.process_id
+        return tuple(tensor[index] for tensor in self.tensors)
+
+
+def create_trainer(compute_outputs):
+    arguments = TensorDataset(torch.randn(200, 4), torch.ones(200, 1)), range(200), nn.MSELoss()
+    return LocalTrainer(Composite(compute_outputs, nn.Linear(4, 1)), *arguments, vectorize=False)
+
+
+@pytest.mark.parametrize("task", [None, "multiclass"])
+@pytest.mark.parametrize("dataset_class", [TensorDataset, ParentOnlyDataset])
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_processes_give_the_result_of_one_process(vectorize, dataset_class, task, caplog):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(200, 200), nn.Dropout(0.5), nn.GELU(), nn.Linear(200, 3))
+    dataset = dataset_class(torch.randn(300, 200), torch.randint(3, (300,)))
+    dataset.tensors[1][7] = 3
+    options = {"vectorize": vectorize, "task": task, "max_batch_row_count": 32}
+    local = LocalTrainer(model, dataset, np.arange(300) % 170, nn.CrossEntropyLoss(), **options)
+    expected = local.run_round()
+    with closing(local.trainer):
+        local.engine.start_processes(3)
+        assert len(multiprocessing.active_children()) == 3
+        for actual in local.run_round(), local.run_round():
+            if task:
+                assert np.sort(actual).tolist() == np.sort(expected).tolist()
+            else:
+                assert compute_relative_error(actual, expected) < 1e-12
+    assert not multiprocessing.active_children()
+    assert caplog.text.count("{'IndexError': 1}") == 3
+
+
+def test_long_round_uses_every_allowed_core(tmp_path):
+    def record_process(layer, rows):
+        (tmp_path / str(os.getpid())).touch()
+        time.sleep(0.01)
+        return layer(rows)
+
+    local = create_trainer(record_process)
+    torch.set_num_threads(3)
+    try:
+        assert local.engine.prepare_rounds(200) >= 200 * 0.01 / 4
+        for path in tmp_path.iterdir():
+            path.unlink()
+        local.run_round()
+        assert (len(list(tmp_path.iterdir())), torch.get_num_threads()) == (3, 3)
+    finally:
+        torch.set_num_threads(1)
+        local.trainer.close()
+
+
+@pytest.mark.parametrize("inject_fault", [lambda: time.sleep(60), lambda: 1 / 0, lambda: os._exit(1)])
+def test_training_continues_in_one_process_if_forked_ones_fail(inject_fault, monkeypatch, caplog):
+    parent_id = os.getpid()
+    local = create_trainer(lambda layer, rows: layer(rows) if os.getpid() == parent_id else inject_fault())
+    expected = local.run_round()
+    monkeypatch.setattr(_engine, "_PROCESS_START_TIMEOUT_SECONDS", 1)
+    local.engine.start_processes(2)
+    assert "training in one process" in caplog.text
+    assert not multiprocessing.active_children()
+    assert local.run_round().tolist() == expected.tolist()
+
+
+def test_killed_worker_raises_instead_of_losing_patients():
+    local = create_trainer(lambda layer, rows: layer(rows))
+    with closing(local.trainer):
+        local.engine.start_processes(2)
+        multiprocessing.active_children()[0].kill()
+        with pytest.raises(ChildProcessError, match="exited with code -9"):
+            local.run_round()
+
+
+def test_workers_exit_when_the_parent_is_killed():
+    program = f"""
+import sys; sys.path = {sys.path}
+from pomona._processes import WorkerPool
+WorkerPool(None).start_processes(2)
+print(flush=True)
+input()
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() == b"\n"
+        parent.kill()
+        # The pipe closes once no process has it open.
+        assert select.select([parent.stdout], [], [], 60)[0]
+        assert parent.stdout.read() == b""

@@ -74,7 +74,8 @@ type Controller struct {
 	mutex                           sync.Mutex // guards the fields below, and all tickets
 	smallPool, largePool, roundPool pool
 	// usage leaves out the calls of rounds.
-	usage tenantUsage
+	usage          tenantUsage
+	dominantTenant string
 	// bottleneck is the resource that last exceeded its target.
 	bottleneck pomonav1.Resource
 	backlog    Backlog
@@ -112,6 +113,7 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	defer controller.mutex.Unlock()
 	if request.Priority != PriorityRound {
 		controller.usage[request.Tenant] += request.Cost
+		ticket.isProtected = controller.dominantTenant != "" && controller.dominantTenant != request.Tenant
 	}
 	if !pool.addTicket(ticket) {
 		return nil, controller.refuseCall(request)
@@ -172,7 +174,8 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
 	controller.roundPool.updateLimit(pressure)
-	if controller.usage.decayCosts(); controller.usage.hasDominantTenant() {
+	controller.usage.decayCosts()
+	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {
 		pressure *= dominantTargetDivisor
 	}
 	controller.smallPool.updateLimit(pressure)

@@ -8,6 +8,8 @@ import (
 const (
 	// A flow below PriorityFinishing refuses new calls at once while its oldest has waited for maxStandingDelay.
 	maxStandingDelay = 250 * time.Millisecond
+	// protectedCost lets the other tenants start their calls at once while a dominant one fills the limit.
+	protectedCost = minCostLimit
 	// maxFlowLength bounds the waiting calls of one flow.
 	maxFlowLength = 2048
 	// maxUnreadBytes keeps the unread bodies of a flow's waiting calls from filling the flow-control window of
@@ -23,6 +25,8 @@ var weightsByPriority = [...]float64{PriorityBulk: 1, PriorityNew: 8, PriorityFi
 type ticket struct {
 	Request
 	arrivalTime time.Time
+	// isProtected is set if another tenant is dominant. The call may then exceed the limit by protectedCost.
+	isProtected bool
 	// startTime is zero while the call waits.
 	startTime time.Time
 	// started is nil unless the call has had to wait. It is closed when the call starts.
@@ -72,7 +76,11 @@ func newPool(limit costLimit, minRunningCount int) pool {
 }
 
 func (pool *pool) hasCapacity(ticket *ticket) bool {
-	return pool.runningCount < pool.minRunningCount || pool.runningCost+ticket.Cost <= pool.limit.value
+	limit := pool.limit.value
+	if ticket.isProtected {
+		limit += protectedCost
+	}
+	return pool.runningCount < pool.minRunningCount || pool.runningCost+ticket.Cost <= limit
 }
 
 // canExceedLimit reports whether a tenant without a call in progress may start one beyond the limit.

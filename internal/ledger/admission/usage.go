@@ -23,10 +23,16 @@ func (usage tenantUsage) decayCosts() {
 	}
 }
 
-func (usage tenantUsage) hasDominantTenant() bool {
-	var totalCost, highestCost float64
+// findDominantTenant returns the empty name if no tenant is dominant.
+func (usage tenantUsage) findDominantTenant() string {
+	var totalCost float64
 	for _, cost := range usage {
-		totalCost, highestCost = totalCost+cost, max(highestCost, cost)
+		totalCost += cost
 	}
-	return len(usage) > 1 && highestCost >= dominantShare*totalCost
+	for tenant, cost := range usage {
+		if len(usage) > 1 && cost >= dominantShare*totalCost {
+			return tenant
+		}
+	}
+	return ""
 }

@@ -11,6 +11,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	// A call costs 1, and 1 more for each of these lengths.
 	requestBytesPerCost  = 8 << 10
 	responseBytesPerCost = 32 << 10
+	// patientsPerCost applies to a patient set, in which a few bytes can name millions.
+	patientsPerCost = 4 << 10
 	// statementCost is the cost of a statement, which reads the disk for each study.
 	statementCost = 3
 	// locationCost is the cost of a study in LocateStudies, whose read concurrent calls share.
@@ -135,7 +138,8 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 	case *pomonav1.BatchTransactionsRequest:
 		call.Method, call.Priority = "CommitBudget", admission.PriorityFinishing
 		for _, batched := range message.Calls {
-			if call.Cost++; batched.GetCommit() == nil {
+			call.Cost += 1 + computeSetCost(batched.GetReserve().GetPatients().GetPatientSet())
+			if batched.GetCommit() == nil {
 				call.Method, call.Priority = "ReserveBudget", admission.PriorityNew
 			}
 		}
@@ -146,6 +150,10 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		}
 	case *pomonav1.LocateStudiesRequest:
 		call.Cost += locationCost * float64(len(message.Studies))
+	case *pomonav1.ReserveBudgetRequest:
+		call.Cost += computeSetCost(message.GetPatients().GetPatientSet())
+	case *pomonav1.ReserveAttemptRequest:
+		call.Cost += computeSetCost(message.GetPatientSet())
 	case *pomonav1.GetBudgetRequest:
 		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:
@@ -153,6 +161,15 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 	}
 	state.finishCall, err = service.admission.AdmitCall(ctx, call)
 	return call.Cost, err
+}
+
+// computeSetCost returns zero for an invalid set, which the call's handler rejects.
+func computeSetCost(encoded []byte) float64 {
+	set, err := patient.ParsePackedSet(encoded)
+	if err != nil {
+		return 0
+	}
+	return float64(set.CountMembers()) / patientsPerCost
 }
 
 func getStatementCost(request *pomonav1.GetBudgetRequest) float64 {

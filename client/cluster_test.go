@@ -169,6 +169,7 @@ func TestLibraryOnCluster(t *testing.T) {
 
 	t.Run("enrollment", cluster.testEnrollment)
 	t.Run("direct transaction", cluster.testDirectTransaction)
+	t.Run("model ranges", cluster.testModelRanges)
 	t.Run("stages", cluster.testStages)
 	t.Run("secret sample", cluster.testSecretSample)
 	t.Run("aggregator faults", cluster.testAggregatorFaults)

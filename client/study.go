@@ -78,12 +78,42 @@ func (ledger *Ledger) SubmitStudy(
 
 // FetchModel downloads and decodes one retained version of a study's model.
 func (ledger *Ledger) FetchModel(ctx context.Context, study string, version uint64) (*Model, error) {
-	response, err := ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: study, Version: &version})
+	response, err := ledger.DownloadModel(ctx, study, &version)
 	if err != nil {
 		return nil, err
 	}
-	if hash, expected := sha256.Sum256(response.GetWeights()), response.GetModel().GetSha256(); !bytes.Equal(hash[:], expected) {
-		return nil, fmt.Errorf("version %d of study %q has SHA-256 %x, expected %x", version, study, hash, expected)
-	}
 	return DecodeModel(response.GetWeights())
+}
+
+// modelRangeBytes is the size of the chunks in which the ledger stores a model.
+const modelRangeBytes = 1 << 20
+
+// DownloadModel returns a retained version, or the latest if version is nil, with its safetensors file verified
+// against its hash. It reads the file in ranges, so a failed call repeats only one range.
+func (ledger *Ledger) DownloadModel(
+	ctx context.Context, study string, version *uint64,
+) (*pomonav1.GetModelResponse, error) {
+	whole, err := ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: study, Version: version, MaxBytes: modelRangeBytes})
+	for err == nil && uint64(len(whole.Weights)) < whole.Model.GetSizeBytes() {
+		var part *pomonav1.GetModelResponse
+		part, err = ledger.GetModel(ctx, &pomonav1.GetModelRequest{
+			Study: study, Version: &whole.Model.Version, OffsetBytes: uint64(len(whole.Weights)), MaxBytes: modelRangeBytes,
+		})
+		if version == nil && GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_NOT_FOUND {
+			// The study deletes versions faster than their ranges arrive.
+			whole, err = ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: study})
+		}
+		if len(part.GetWeights()) == 0 {
+			break
+		}
+		whole.Weights = append(whole.Weights, part.Weights...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if hash, expected := sha256.Sum256(whole.Weights), whole.Model.GetSha256(); !bytes.Equal(hash[:], expected) {
+		return nil, fmt.Errorf("version %d of study %q has SHA-256 %x, expected %x",
+			whole.Model.GetVersion(), study, hash, expected)
+	}
+	return whole, nil
 }

@@ -103,7 +103,7 @@ func (app *application) newModelDownloadCommand() *cobra.Command {
 		if command.Flags().Changed("version") {
 			request.Version = &version
 		}
-		response, err := session.GetModel(ctx, request)
+		response, err := session.DownloadModel(ctx, request.Study, request.Version)
 		if err != nil {
 			return err
 		}

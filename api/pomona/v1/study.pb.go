@@ -1554,8 +1554,13 @@ type GetModelRequest struct {
 	IncludeOptimizerState bool `protobuf:"varint,4,opt,name=include_optimizer_state,json=includeOptimizerState,proto3" json:"include_optimizer_state,omitempty"`
 	// For the operator and auditors.
 	IncludeSurvivors bool `protobuf:"varint,5,opt,name=include_survivors,json=includeSurvivors,proto3" json:"include_survivors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Selects a range of the weights, so that a download can be resumed and is
+	// admitted in parts. offset_bytes is at most the model's size_bytes, and a
+	// max_bytes of 0 selects the rest of the file. Ranges of 1 MiB are cheapest.
+	OffsetBytes   uint64 `protobuf:"varint,6,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	MaxBytes      uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetModelRequest) Reset() {
@@ -1621,6 +1626,20 @@ func (x *GetModelRequest) GetIncludeSurvivors() bool {
 		return x.IncludeSurvivors
 	}
 	return false
+}
+
+func (x *GetModelRequest) GetOffsetBytes() uint64 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
+func (x *GetModelRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type GetModelResponse struct {
@@ -2011,13 +2030,15 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"F\n" +
 	"\x14ListAttemptsResponse\x12.\n" +
-	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\xdc\x01\n" +
+	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\x9c\x02\n" +
 	"\x0fGetModelRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01\x12#\n" +
 	"\rmetadata_only\x18\x03 \x01(\bR\fmetadataOnly\x126\n" +
 	"\x17include_optimizer_state\x18\x04 \x01(\bR\x15includeOptimizerState\x12+\n" +
-	"\x11include_survivors\x18\x05 \x01(\bR\x10includeSurvivorsB\n" +
+	"\x11include_survivors\x18\x05 \x01(\bR\x10includeSurvivors\x12!\n" +
+	"\foffset_bytes\x18\x06 \x01(\x04R\voffsetBytes\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytesB\n" +
 	"\n" +
 	"\b_version\"\xa2\x01\n" +
 	"\x10GetModelResponse\x12-\n" +

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
-	"math"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -12,27 +14,75 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
 
-// maxParallelProposalCount bounds the chunks that one call has in flight.
-const maxParallelProposalCount = 8
+const (
+	// maxParallelProposalCount bounds the chunks that one call has in flight.
+	maxParallelProposalCount = 8
+	// maxAttachedBytes bounds the chunks in a command's own log entry. It covers a round of a million parameters.
+	maxAttachedBytes = 6 << 20
+)
 
 // Staging collects the large values that one command refers to. Its zero value is empty.
-type Staging struct{ Chunks []*statev1.DecisionCommand }
+type Staging struct {
+	// RequestDigest, unless it is nil, identifies the request and its values, and determines the blobs' IDs. A retry
+	// then builds the same command, and joins the proposal in progress.
+	RequestDigest []byte
+	Chunks        []*statev1.DecisionCommand
+}
 
 // AddBlob returns the reference to value, which is nil if value is empty.
 func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
-	blob, chunks := decision.SplitBlob(1+rand.Uint64N(math.MaxUint64), value)
+	id := rand.Uint64()
+	if staging.RequestDigest != nil {
+		hash := sha256.Sum256(binary.AppendUvarint(slices.Clip(staging.RequestDigest), uint64(len(staging.Chunks))))
+		id = binary.BigEndian.Uint64(hash[:])
+	}
+	blob, chunks := decision.SplitBlob(max(id, 1), value)
 	staging.Chunks = append(staging.Chunks, chunks...)
 	return blob
 }
 
-// ProposeStaged replicates the staged values, and then command.
+// ProposeStaged replicates the staged values and command. The last maxAttachedBytes share the command's log
+// entry, so that most calls take one commit.
 func (protocol *Protocol) ProposeStaged(
 	ctx context.Context, id sharding.GroupID, staging *Staging, command *statev1.DecisionCommand,
 ) (*statev1.DecisionResult, error) {
-	if err := protocol.proposeAll(ctx, id, staging.Chunks); err != nil {
+	separateCount := len(staging.Chunks)
+	for attachedBytes := 0; separateCount > 0; separateCount-- {
+		if attachedBytes += len(staging.Chunks[separateCount-1].GetStageChunk().Data); attachedBytes > maxAttachedBytes {
+			break
+		}
+	}
+	if err := protocol.proposeAll(ctx, id, staging.Chunks[:separateCount]); err != nil {
 		return nil, err
 	}
-	return protocol.proposeDecision(ctx, id, command)
+	combined := &statev1.DecisionCommand{Operation: command.Operation}
+	for _, chunk := range staging.Chunks[separateCount:] {
+		combined.AttachedChunks = append(combined.AttachedChunks, chunk.GetStageChunk())
+	}
+	return protocol.proposeDecision(ctx, id, combined)
+}
+
+// ReadBlob returns the bytes [start, end) of a blob that a query has named, which must contain that range.
+// Commands are applied between its chunks.
+func (coordinator *Coordinator) ReadBlob(
+	ctx context.Context, id sharding.GroupID, blob *statev1.Blob, start, end uint64,
+) ([]byte, error) {
+	var parts [][]byte
+	for start < end {
+		read := &statev1.ReadChunk{Blob: blob, ChunkIndex: uint32(start / decision.ChunkSize)}
+		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadChunk{ReadChunk: read}}
+		result, err := coordinator.router.QueryDecisions(router.WithLargeResult(ctx), id, query)
+		if err != nil {
+			return nil, err
+		}
+		part := result.Chunk[start%decision.ChunkSize:]
+		parts = append(parts, part[:min(uint64(len(part)), end-start)])
+		start += decision.ChunkSize - start%decision.ChunkSize
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	return bytes.Join(parts, nil), nil
 }
 
 // proposeAll proposes commands in any order.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
 	"strings"
 	"time"
 
@@ -160,7 +162,9 @@ func (service *Service) CommitAttempt(ctx context.Context, request *pomonav1.Com
 	if err != nil {
 		return nil, err
 	}
-	var staging coordinator.Staging
+	// A retry is the same commit with or without the admitted set.
+	request.AdmittedPatientSet = nil
+	staging := coordinator.Staging{RequestDigest: hashRoundRequest(request, &request.SealedSum.MaskedSum)}
 	round := &statev1.RoundCommit{
 		Certificate:       request.Certificate,
 		MaskedSum:         staging.AddBlob(request.SealedSum.MaskedSum),
@@ -172,9 +176,7 @@ func (service *Service) CommitAttempt(ctx context.Context, request *pomonav1.Com
 	for _, prepared := range request.SealedSum.Packages {
 		round.Packages = append(round.Packages, &statev1.StagedPackage{Trustee: prepared.Trustee, Package: staging.AddBlob(prepared.Package)})
 	}
-	// A retry is the same commit with or without the admitted set.
-	request.AdmittedPatientSet = nil
-	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: hashRequest(request), Round: round}
+	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: staging.RequestDigest, Round: round}
 	commit.CheckedSets = checkedSets
 	outcome, err := service.proposeCommit(ctx, study.group, &staging, commit, request.Mechanism, request.UnchargedPatientSet)
 	return &pomonav1.CommitAttemptResponse{Outcome: outcome}, err
@@ -190,6 +192,21 @@ func (service *Service) checkUncharged(
 		return nil, err
 	}
 	return service.coordinator.CheckUncharged(ctx, study.group, request.Attempt, admitted, uncharged)
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// hashRoundRequest is hashRequest, with the length and CRC-32C in place of each of vectors, which are fields of
+// request. That is 20 times as fast. It suffices because a digest only tells an aggregator's retry from a
+// conflicting call, and neither changes what the first call stored.
+func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
+	for _, field := range vectors {
+		vector := *field
+		defer func() { *field = vector }()
+		checksum := crc32.Checksum(vector, castagnoliTable)
+		*field = binary.BigEndian.AppendUint32(binary.AppendUvarint(nil, uint64(len(vector))), checksum)
+	}
+	return hashRequest(request)
 }
 
 // validateRoundCommit refuses a commit that no aggregator could finish, because
@@ -227,6 +244,12 @@ func (service *Service) GetCommittedRound(ctx context.Context, request *pomonav1
 	if err != nil || query.Trustee != "" {
 		return committed, err
 	}
+	if blob := result.MaskedSum; blob != nil {
+		committed.SealedSum.MaskedSum, err = service.coordinator.ReadBlob(ctx, study.group, blob, 0, blob.SizeBytes)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if result, err = service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(committed.Attempt)); err != nil {
 		return nil, err
 	}
@@ -243,14 +266,15 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	if err := checkExplanation(request.RejectionReason, request.RejectionDetail); err != nil {
 		return nil, err
 	}
-	if _, err := study.DecodeWeights(request.Weights); err != nil {
+	if _, err := study.ViewWeights(request.Weights); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "weights: %v", err)
 	}
 	if round := request.Attempt.GetRound(); evaluation.IsEvaluationRound(study.StudySpec, round) != (request.Evaluation != nil) {
 		return nil, apierror.New(apierror.InvalidArgument, "evaluation must be set exactly for an evaluation round; round is %d and evaluation.interval is %d", round, study.GetEvaluation().GetInterval())
 	}
-	var staging coordinator.Staging
 	weightsHash := sha256.Sum256(request.Weights)
+	requestDigest := hashRoundRequest(request, &request.Weights, &request.OptimizerState)
+	staging := coordinator.Staging{RequestDigest: append(requestDigest, weightsHash[:]...)}
 	release := &statev1.ReleaseModel{
 		Attempt:        request.Attempt,
 		Weights:        staging.AddBlob(request.Weights),

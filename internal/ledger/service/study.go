@@ -184,29 +184,6 @@ func (service *Service) ListAttempts(ctx context.Context, request *pomonav1.List
 	return result.Attempts, acquireResponseBytes(ctx, proto.Size(result))
 }
 
-// GetModel implements LedgerService.
-func (service *Service) GetModel(ctx context.Context, request *pomonav1.GetModelRequest) (*pomonav1.GetModelResponse, error) {
-	if request.IncludeOptimizerState && !hasRole(ctx, aggregator) {
-		return nil, apierror.New(apierror.PermissionDenied, "include_optimizer_state is true, which requires role %s", aggregator)
-	}
-	if request.IncludeSurvivors && !hasRole(ctx, operator, auditor) {
-		return nil, apierror.New(apierror.PermissionDenied, "include_survivors is true, which requires role %s or %s", operator, auditor)
-	}
-	study, err := service.findStudy(ctx, request.Study)
-	if err != nil {
-		return nil, err
-	}
-	if !request.MetadataOnly || request.IncludeOptimizerState || request.IncludeSurvivors {
-		if err := acquireResponseBytes(ctx, study.countWeightBytes()); err != nil {
-			return nil, err
-		}
-		ctx = router.WithLargeResult(ctx)
-	}
-	result, err := service.router.QueryDecisions(ctx, study.group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetModel{GetModel: request}})
-	study.redactModel(ctx, result.Model.GetModel())
-	return result.Model, err
-}
-
 // ListModels implements LedgerService.
 func (service *Service) ListModels(ctx context.Context, request *pomonav1.ListModelsRequest) (*pomonav1.ListModelsResponse, error) {
 	study, err := service.findStudy(ctx, request.Study)

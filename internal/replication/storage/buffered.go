@@ -88,13 +88,22 @@ func (store *BufferedStore) GetBufferedBytes() uint64 { return store.activeBytes
 func (store *BufferedStore) Set(key, value []byte) {
 	write := bufferedWrite{key: key, value: value}
 	if engine := store.disk.engine; len(value) >= engine.options.LargeValueBytes {
-		if offset := bytes.Index(store.command, value); offset >= 0 {
+		if offset := findPart(store.command, value); offset >= 0 {
 			write.value, write.reference = nil, new(valuestore.MakeReference(store.commandOffset+int64(offset), value))
 			engine.values.Retain(*write.reference)
 			engine.values.Cache(*write.reference, value)
 		}
 	}
 	store.put(write)
+}
+
+// findPart is [bytes.Index], but needs no search if part is a nonempty slice of whole.
+func findPart(whole, part []byte) int {
+	offset := cap(whole) - cap(part)
+	if len(part) > 0 && offset >= 0 && offset+len(part) <= len(whole) && &whole[offset] == &part[0] {
+		return offset
+	}
+	return bytes.Index(whole, part)
 }
 
 // Delete implements [statestore.Store].

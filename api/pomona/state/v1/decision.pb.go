@@ -96,9 +96,12 @@ type DecisionCommand struct {
 	//	*DecisionCommand_SetSaltKey
 	//	*DecisionCommand_GrantSequences
 	//	*DecisionCommand_ReportPresumptions
-	Operation     isDecisionCommand_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
+	// Staged before the operation, as if each were a command of its own. The
+	// rejection of one is the command's result.
+	AttachedChunks []*StageChunk `protobuf:"bytes,60,rep,name=attached_chunks,json=attachedChunks,proto3" json:"attached_chunks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DecisionCommand) Reset() {
@@ -291,6 +294,13 @@ func (x *DecisionCommand) GetReportPresumptions() *ReportPresumptions {
 	return nil
 }
 
+func (x *DecisionCommand) GetAttachedChunks() []*StageChunk {
+	if x != nil {
+		return x.AttachedChunks
+	}
+	return nil
+}
+
 type isDecisionCommand_Operation interface {
 	isDecisionCommand_Operation()
 }
@@ -415,6 +425,7 @@ type DecisionQuery struct {
 	//	*DecisionQuery_GetReleaseRecord
 	//	*DecisionQuery_ListAccessRecords
 	//	*DecisionQuery_ListUnrestrictedRecords
+	//	*DecisionQuery_ReadChunk
 	Operation     isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -583,6 +594,15 @@ func (x *DecisionQuery) GetListUnrestrictedRecords() *ListUnrestrictedRecords {
 	return nil
 }
 
+func (x *DecisionQuery) GetReadChunk() *ReadChunk {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ReadChunk); ok {
+			return x.ReadChunk
+		}
+	}
+	return nil
+}
+
 type isDecisionQuery_Operation interface {
 	isDecisionQuery_Operation()
 }
@@ -646,6 +666,10 @@ type DecisionQuery_ListUnrestrictedRecords struct {
 	ListUnrestrictedRecords *ListUnrestrictedRecords `protobuf:"bytes,31,opt,name=list_unrestricted_records,json=listUnrestrictedRecords,proto3,oneof"`
 }
 
+type DecisionQuery_ReadChunk struct {
+	ReadChunk *ReadChunk `protobuf:"bytes,60,opt,name=read_chunk,json=readChunk,proto3,oneof"`
+}
+
 func (*DecisionQuery_GetOutcome) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ResolveHolds) isDecisionQuery_Operation() {}
@@ -673,6 +697,8 @@ func (*DecisionQuery_GetReleaseRecord) isDecisionQuery_Operation() {}
 func (*DecisionQuery_ListAccessRecords) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ListUnrestrictedRecords) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ReadChunk) isDecisionQuery_Operation() {}
 
 // DecisionResult answers a command or a query.
 type DecisionResult struct {
@@ -712,8 +738,15 @@ type DecisionResult struct {
 	// For OpenTransaction, in place of reservation: this command opened the
 	// transaction with its presumption.
 	OpenedAsPresumed bool `protobuf:"varint,41,opt,name=opened_as_presumed,json=openedAsPresumed,proto3" json:"opened_as_presumed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For get_model and get_committed_round, in place of a value of more than one
+	// chunk. A query excludes commands, so the caller reads each chunk separately.
+	Weights        *Blob `protobuf:"bytes,60,opt,name=weights,proto3" json:"weights,omitempty"`
+	OptimizerState *Blob `protobuf:"bytes,61,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
+	MaskedSum      *Blob `protobuf:"bytes,62,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
+	// For ReadChunk.
+	Chunk         []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
@@ -877,6 +910,34 @@ func (x *DecisionResult) GetOpenedAsPresumed() bool {
 		return x.OpenedAsPresumed
 	}
 	return false
+}
+
+func (x *DecisionResult) GetWeights() *Blob {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetOptimizerState() *Blob {
+	if x != nil {
+		return x.OptimizerState
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetMaskedSum() *Blob {
+	if x != nil {
+		return x.MaskedSum
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
 }
 
 // Subject is what a transaction is for.
@@ -4230,11 +4291,64 @@ func (x *TransactionAccessRecord) GetEndTimeUnixMs() int64 {
 	return 0
 }
 
+// ReadChunk reads a part of a blob that a query's result has named.
+type ReadChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blob          *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	ChunkIndex    uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChunk) Reset() {
+	*x = ReadChunk{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChunk) ProtoMessage() {}
+
+func (x *ReadChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
+func (*ReadChunk) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ReadChunk) GetBlob() *Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *ReadChunk) GetChunkIndex() uint32 {
+	if x != nil {
+		return x.ChunkIndex
+	}
+	return 0
+}
+
 var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\x8d\t\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xd3\t\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -4257,8 +4371,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fset_salt_key\x18\x1e \x01(\v2\x1b.pomona.state.v1.SetSaltKeyH\x00R\n" +
 	"setSaltKey\x12J\n" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
-	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptionsB\v\n" +
-	"\toperation\"\xb4\b\n" +
+	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
+	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
+	"\toperation\"\xf1\b\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -4276,8 +4391,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x12list_audit_records\x18\v \x01(\v2\".pomona.v1.ListAuditRecordsRequestH\x00R\x10listAuditRecords\x12L\n" +
 	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecord\x12T\n" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x12f\n" +
-	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecordsB\v\n" +
-	"\toperation\"\xc9\b\n" +
+	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecords\x12;\n" +
+	"\n" +
+	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunkB\v\n" +
+	"\toperation\"\x86\n" +
+	"\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -4301,7 +4419,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\x12K\n" +
 	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x124\n" +
 	"\x05grant\x18( \x01(\v2\x1e.pomona.state.v1.SequenceGrantR\x05grant\x12,\n" +
-	"\x12opened_as_presumed\x18) \x01(\bR\x10openedAsPresumed\"\x81\x01\n" +
+	"\x12opened_as_presumed\x18) \x01(\bR\x10openedAsPresumed\x12/\n" +
+	"\aweights\x18< \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12>\n" +
+	"\x0foptimizer_state\x18= \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerState\x124\n" +
+	"\n" +
+	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12\x14\n" +
+	"\x05chunk\x18? \x01(\fR\x05chunk\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -4581,7 +4704,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\x122\n" +
 	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
 	"\tend_actor\x18\x05 \x01(\tR\bendActor\x12'\n" +
-	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs*q\n" +
+	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs\"W\n" +
+	"\tReadChunk\x12)\n" +
+	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
+	"\vchunk_index\x18\x02 \x01(\rR\n" +
+	"chunkIndex*q\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLD_STATE_UNDECIDED\x10\x01\x12\x16\n" +
@@ -4601,7 +4728,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -4653,36 +4780,37 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*ModelRecord)(nil),                  // 47: pomona.state.v1.ModelRecord
 	(*SaltRecord)(nil),                   // 48: pomona.state.v1.SaltRecord
 	(*TransactionAccessRecord)(nil),      // 49: pomona.state.v1.TransactionAccessRecord
-	(*v1.GetStudyRequest)(nil),           // 50: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 51: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 52: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 53: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 54: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 55: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 56: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 57: pomona.state.v1.ListAccessRecords
-	(*v1.Error)(nil),                     // 58: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 59: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 60: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 61: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 62: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 63: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 64: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 65: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 66: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 67: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 68: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 69: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 70: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 71: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 72: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 73: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 74: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 75: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 76: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 77: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 78: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 79: pomona.v1.ModelVersion
+	(*ReadChunk)(nil),                    // 50: pomona.state.v1.ReadChunk
+	(*v1.GetStudyRequest)(nil),           // 51: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 52: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 53: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 54: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 55: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 56: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 57: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 58: pomona.state.v1.ListAccessRecords
+	(*v1.Error)(nil),                     // 59: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 60: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 61: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 62: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 63: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 64: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 65: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 66: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 67: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 68: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 69: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 70: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 71: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 72: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 73: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 74: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 75: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 76: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 77: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 78: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 79: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 80: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	7,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -4702,99 +4830,105 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	37,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
 	11,  // 15: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
 	15,  // 16: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
-	4,   // 17: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	32,  // 18: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	34,  // 19: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	50,  // 20: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	51,  // 21: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	52,  // 22: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	53,  // 23: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	54,  // 24: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	36,  // 25: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	39,  // 26: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	55,  // 27: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	56,  // 28: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	57,  // 29: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	38,  // 30: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	58,  // 31: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	59,  // 32: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	5,   // 33: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	60,  // 34: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	61,  // 35: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	33,  // 36: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	35,  // 37: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	62,  // 38: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	63,  // 39: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	64,  // 40: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	65,  // 41: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	40,  // 42: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	66,  // 43: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	67,  // 44: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	12,  // 45: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	68,  // 46: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	69,  // 47: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	6,   // 48: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	6,   // 49: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	8,   // 50: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	69,  // 51: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	13,  // 52: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	14,  // 53: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 54: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	69,  // 55: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	14,  // 56: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 57: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	4,   // 58: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	6,   // 59: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	14,  // 60: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	4,   // 61: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 62: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	20,  // 63: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	6,   // 64: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	14,  // 65: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	70,  // 66: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,   // 67: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,   // 68: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	21,  // 69: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,   // 70: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 71: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,   // 72: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	24,  // 73: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	26,  // 74: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	71,  // 75: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	72,  // 76: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	68,  // 77: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 78: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	68,  // 79: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 80: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,   // 81: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	73,  // 82: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	74,  // 83: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	75,  // 84: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 85: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	24,  // 86: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	76,  // 87: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	77,  // 88: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	55,  // 89: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	24,  // 90: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	48,  // 91: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	59,  // 92: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,   // 93: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	78,  // 94: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,   // 95: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	30,  // 96: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	72,  // 97: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	20,  // 98: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	47,  // 99: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,   // 100: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	75,  // 101: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	79,  // 102: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,   // 103: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,   // 104: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	9,   // 17: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	4,   // 18: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	32,  // 19: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	34,  // 20: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	51,  // 21: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	52,  // 22: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	53,  // 23: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	54,  // 24: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	55,  // 25: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	36,  // 26: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	39,  // 27: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	56,  // 28: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	57,  // 29: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	58,  // 30: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	38,  // 31: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	50,  // 32: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	59,  // 33: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	60,  // 34: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	5,   // 35: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	61,  // 36: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	62,  // 37: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	33,  // 38: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	35,  // 39: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	63,  // 40: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	64,  // 41: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	65,  // 42: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	66,  // 43: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	40,  // 44: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	67,  // 45: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	68,  // 46: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	12,  // 47: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	8,   // 48: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	8,   // 49: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	8,   // 50: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	69,  // 51: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	70,  // 52: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	6,   // 53: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	6,   // 54: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	8,   // 55: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	70,  // 56: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	13,  // 57: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	14,  // 58: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 59: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	70,  // 60: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	14,  // 61: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 62: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	4,   // 63: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	6,   // 64: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	14,  // 65: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	4,   // 66: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 67: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	20,  // 68: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	6,   // 69: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	14,  // 70: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	71,  // 71: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	8,   // 72: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	8,   // 73: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	21,  // 74: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	8,   // 75: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 76: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	4,   // 77: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	24,  // 78: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	26,  // 79: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	72,  // 80: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	73,  // 81: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	69,  // 82: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 83: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	69,  // 84: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 85: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,   // 86: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	74,  // 87: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	75,  // 88: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	76,  // 89: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 90: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	24,  // 91: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	77,  // 92: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	78,  // 93: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	56,  // 94: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	24,  // 95: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	48,  // 96: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	60,  // 97: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,   // 98: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	79,  // 99: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,   // 100: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	30,  // 101: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	73,  // 102: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	20,  // 103: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	47,  // 104: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,   // 105: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	76,  // 106: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	80,  // 107: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,   // 108: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,   // 109: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 110: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -4837,6 +4971,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_GetReleaseRecord)(nil),
 		(*DecisionQuery_ListAccessRecords)(nil),
 		(*DecisionQuery_ListUnrestrictedRecords)(nil),
+		(*DecisionQuery_ReadChunk)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[3].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),
@@ -4849,7 +4984,7 @@ func file_pomona_state_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,6 +130,27 @@ func (group *Group) readBlob(blob *statev1.Blob) []byte {
 	return value
 }
 
+// readSmallBlob returns the value of a blob of at most one chunk, and otherwise blob itself.
+func (group *Group) readSmallBlob(blob *statev1.Blob) (value []byte, unread *statev1.Blob) {
+	if countChunks(blob) > 1 {
+		return nil, blob
+	}
+	return group.readBlob(blob), nil
+}
+
+func (group *Group) readChunk(query *statev1.ReadChunk) *statev1.DecisionResult {
+	if query.ChunkIndex >= countChunks(query.Blob) {
+		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range",
+			query.ChunkIndex, query.Blob.GetSizeBytes())
+	}
+	chunk, found := group.store.Get(makeChunkKey(query.Blob, query.ChunkIndex))
+	if !found {
+		// The caller's retry learns why.
+		return reject(apierror.Unavailable, "blob %#x was deleted while it was being read", query.Blob.Id)
+	}
+	return &statev1.DecisionResult{Chunk: chunk}
+}
+
 func (group *Group) expireStagedBlobs() {
 	for _, staged := range group.stagedBlobs.Select(func(staged *statev1.StagedBlobRecord) bool { return staged.DeadlineMs <= group.nowMs }) {
 		group.stagedBlobs.Delete(staged.Blob.Id)

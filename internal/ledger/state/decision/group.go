@@ -73,8 +73,14 @@ type Group struct {
 // Apply executes a marshalled DecisionCommand and returns a marshalled DecisionResult.
 func (group *Group) Apply(encodedCommand []byte) []byte {
 	var command statev1.DecisionCommand
-	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
+	chunks, encodedOperation, err := splitAttachedChunks(encodedCommand)
+	if err != nil || protocodec.Unmarshal(encodedOperation, &command, isStorable) != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
+	}
+	for _, chunk := range chunks {
+		if result := group.stageChunk(chunk); result.Error != nil {
+			return protocodec.MustMarshal(result)
+		}
 	}
 	return protocodec.MustMarshal(group.execute(&command))
 }
@@ -170,6 +176,8 @@ func (group *Group) answer(query *statev1.DecisionQuery) *statev1.DecisionResult
 		return group.listAttempts(operation.ListAttempts)
 	case *statev1.DecisionQuery_GetModel:
 		return group.getModel(operation.GetModel)
+	case *statev1.DecisionQuery_ReadChunk:
+		return group.readChunk(operation.ReadChunk)
 	case *statev1.DecisionQuery_ListModels:
 		return group.listModels(operation.ListModels)
 	case *statev1.DecisionQuery_GetCommittedRound:

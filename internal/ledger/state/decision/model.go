@@ -80,19 +80,20 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 		return rejection
 	}
 	response := &pomonav1.GetModelResponse{Model: model.Metadata}
+	result := &statev1.DecisionResult{Model: response}
 	if query.IncludeOptimizerState {
 		if model != getLatestModel(study) {
 			return reject(apierror.Stale, "version %d of study %q is not the latest, so its optimizer state is deleted", model.Metadata.Version, query.Study)
 		}
-		response.OptimizerState = group.readBlob(study.OptimizerState)
+		response.OptimizerState, result.OptimizerState = group.readSmallBlob(study.OptimizerState)
 	}
 	if !query.MetadataOnly {
-		response.Weights = group.readBlob(model.Weights)
+		response.Weights, result.Weights = group.readSmallBlob(model.Weights)
 	}
 	if query.IncludeSurvivors && !isEmptyBlob(model.Survivors) {
 		response.Survivors = strings.Split(strings.ToValidUTF8(string(group.readBlob(model.Survivors)), ""), "\n")
 	}
-	return &statev1.DecisionResult{Model: response}
+	return result
 }
 
 func (group *Group) listModels(query *pomonav1.ListModelsRequest) *statev1.DecisionResult {

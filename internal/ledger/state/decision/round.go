@@ -44,15 +44,16 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 		return reject(apierror.Stale, "round %d of study %q is not between its commit and its release", query.Request.GetRound(), study.Definition.Name)
 	}
 	sealedSum := &pomonav1.SealedSum{UnmaskingRecord: group.readBlob(round.UnmaskingRecord)}
+	var unreadSum *statev1.Blob
 	if query.Trustee == "" {
-		sealedSum.MaskedSum = group.readBlob(round.MaskedSum)
+		sealedSum.MaskedSum, unreadSum = group.readSmallBlob(round.MaskedSum)
 	}
 	for _, staged := range round.Packages {
 		if query.Trustee == "" || query.Trustee == staged.Trustee {
 			sealedSum.Packages = append(sealedSum.Packages, &pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)})
 		}
 	}
-	return &statev1.DecisionResult{CommittedRound: &pomonav1.GetCommittedRoundResponse{
+	return &statev1.DecisionResult{MaskedSum: unreadSum, CommittedRound: &pomonav1.GetCommittedRoundResponse{
 		Attempt: getLatestAttemptID(study), Certificate: round.Certificate, SealedSum: sealedSum,
 	}}
 }

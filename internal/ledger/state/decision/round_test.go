@@ -239,7 +239,12 @@ func TestBlobNeedsEveryChunkAndExpiresUnlessClaimed(t *testing.T) {
 	group.stage("unclaimed")
 	group.mustApply(commands[1].GetStageChunk())
 	group.mustApply(&statev1.AdvanceClock{NowMs: stagingTimeoutMs})
-	if weights := group.query(&pomonav1.GetModelRequest{Study: testStudy}).Model.Weights; !slices.Equal(weights, value) || group.countStoredChunks() != 3 {
+	var weights []byte
+	named := group.query(&pomonav1.GetModelRequest{Study: testStudy}).Weights
+	for chunkIndex := range countChunks(named) {
+		weights = append(weights, group.query(&statev1.ReadChunk{Blob: named, ChunkIndex: chunkIndex}).Chunk...)
+	}
+	if !slices.Equal(weights, value) || group.countStoredChunks() != 3 {
 		t.Errorf("read %d of %d bytes with %d chunks stored, expected the whole value in 3", len(weights), len(value), group.countStoredChunks())
 	}
 }

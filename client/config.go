@@ -64,6 +64,9 @@ type Config struct {
 	LedgerAddresses []string
 	// Proxy is an HTTP proxy for every connection. If it is nil, HTTPS_PROXY applies.
 	Proxy *url.URL
+	// ReceiptDirectory is where a Ledger keeps its receipts of withdrawals and prior spend, which a restore of the
+	// ledger replays. The default is pomona/receipts/DEPLOYMENT_ID in [os.UserConfigDir].
+	ReceiptDirectory string
 
 	// The remaining fields are optional and, except for Logger, apply only to an Agent.
 
@@ -102,6 +105,8 @@ func LoadConfig(path string) (Config, error) {
 		LedgerAddresses: loaded.LedgerAddresses,
 		Proxy:           loaded.ProxyURL,
 		RelayAddresses:  loaded.RelayAddresses,
+
+		ReceiptDirectory: loaded.GetReceiptDirectory(),
 	}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // AccessLedger is the part of the LedgerService client that [FetchAccessLog] calls.
@@ -75,4 +76,19 @@ func (reader *accessReader) fetchRecords(ctx context.Context, ledger AccessLedge
 		reader.records, reader.cursor, reader.isLastPage = page.Records, page.NextCursor, len(page.NextCursor) == 0
 	}
 	return nil
+}
+
+// AccessLine is one line of an exported access log.
+type AccessLine struct {
+	Time           string          `json:"time"`
+	Kind           string          `json:"kind"`
+	Actor          string          `json:"actor"`
+	PatientIndexes []patient.Index `json:"patient_indexes"`
+	// Hospital is set for an enrollment, and the fields after it for a direct transaction.
+	Hospital                string          `json:"hospital,omitempty"`
+	Key                     string          `json:"key,omitempty"`
+	State                   string          `json:"state,omitempty"`
+	UnchargedPatientIndexes []patient.Index `json:"uncharged_patient_indexes,omitempty"`
+	EndActor                string          `json:"end_actor,omitempty"`
+	EndTime                 string          `json:"end_time,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -25,6 +26,8 @@ type Summary struct {
 	ReleasedModelCount      uint64 `json:"released_model_count"`
 	// RestrictedCount counts the records that only auditors read. The other counts omit them.
 	RestrictedCount uint64 `json:"restricted_count"`
+	// RestoreCount counts the restores from a backup. Each may have lost the records of the time before it.
+	RestoreCount uint64 `json:"restore_count,omitempty"`
 }
 
 // Verifier checks a log line by line, in memory proportional to its studies.
@@ -126,7 +129,16 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 	followsRestricted := attempt != nil && latest == nil && verifier.heads[len(verifier.heads)-1].RestrictedCount > 0
 	switch state := outcome.GetState(); state {
 	case pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED:
-		return nil
+		if restorerecord.IsMarker(outcome) && len(verifier.heads) == 1 {
+			verifier.summary.RestoreCount++
+		}
+		if !restorerecord.IsRoundSkip(outcome) {
+			return nil
+		}
+		if latestRound := latest.GetAttempt().GetRound(); attempt.Round <= latestRound || isReleasePending {
+			return fmt.Errorf("study %q skips to round %d after round %d in state %v",
+				attempt.Study, attempt.Round, latestRound, latest.GetState())
+		}
 	case pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED:
 		if attempt == nil {
 			verifier.summary.ChargedTransactionCount++

@@ -117,6 +117,9 @@ func (app *application) printAuditSummary(conclusion string, summary audit.Summa
 	return app.printResult(summary, func(writer io.Writer) {
 		fmt.Fprintf(writer, "%s\nRecords:\t%d\nCharged rounds:\t%d\nReleased models:\t%d\nCharged transactions:\t%d\n",
 			conclusion, summary.RecordCount, summary.ChargedRoundCount, summary.ReleasedModelCount, summary.ChargedTransactionCount)
+		if summary.RestoreCount > 0 {
+			fmt.Fprintf(writer, "Restores:\t%d, each of which may have lost the records before it\n", summary.RestoreCount)
+		}
 		if summary.RestrictedCount > 0 {
 			fmt.Fprintf(writer, "Not verified:\t%d earlier records, which only auditors read\n", summary.RestrictedCount)
 		}

@@ -19,20 +19,6 @@ import (
 // accessTimeLayout is RFC 3339 with milliseconds, at a fixed width.
 const accessTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
-type accessResult struct {
-	Time           string          `json:"time"`
-	Kind           string          `json:"kind"`
-	Actor          string          `json:"actor"`
-	PatientIndexes []patient.Index `json:"patient_indexes"`
-	// Hospital is set for an enrollment, and the fields after it for a direct transaction.
-	Hospital                string          `json:"hospital,omitempty"`
-	Key                     string          `json:"key,omitempty"`
-	State                   string          `json:"state,omitempty"`
-	UnchargedPatientIndexes []patient.Index `json:"uncharged_patient_indexes,omitempty"`
-	EndActor                string          `json:"end_actor,omitempty"`
-	EndTime                 string          `json:"end_time,omitempty"`
-}
-
 func (app *application) newAuditAccessCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "access [TOKEN]",
@@ -52,14 +38,14 @@ its patients by index. Only an auditor may run this command.`,
 			}
 			writer := bufio.NewWriter(app.stdout)
 			err = audit.FetchAccessLog(ctx, session, token, func(record *pomonav1.AccessRecord) error {
-				result, err := newAccessResult(record)
+				result, err := newAccessLine(record)
 				if err != nil {
 					return err
 				}
 				if app.isJSON {
 					return json.NewEncoder(writer).Encode(result)
 				}
-				_, err = fmt.Fprintln(writer, result.formatLine())
+				_, err = fmt.Fprintln(writer, formatAccessLine(result))
 				return err
 			})
 			return cmp.Or(err, writer.Flush())
@@ -67,14 +53,14 @@ its patients by index. Only an auditor may run this command.`,
 	}
 }
 
-func newAccessResult(record *pomonav1.AccessRecord) (accessResult, error) {
+func newAccessLine(record *pomonav1.AccessRecord) (audit.AccessLine, error) {
 	patients, patientsError := patient.DecodeSet(record.GetPatientSet())
 	uncharged, unchargedError := patient.DecodeSet(record.GetUnchargedPatientSet())
 	if err := cmp.Or(patientsError, unchargedError); err != nil {
-		return accessResult{}, fmt.Errorf("decode the patients of an access record: %w", err)
+		return audit.AccessLine{}, fmt.Errorf("decode the patients of an access record: %w", err)
 	}
 	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(accessTimeLayout) }
-	result := accessResult{
+	result := audit.AccessLine{
 		Time:                    formatTime(record.GetTimeUnixMs()),
 		Kind:                    health.FormatEnum(record.GetKind(), "ACCESS_KIND_"),
 		Actor:                   record.GetActor(),
@@ -91,7 +77,7 @@ func newAccessResult(record *pomonav1.AccessRecord) (accessResult, error) {
 	return result, nil
 }
 
-func (result accessResult) formatLine() string {
+func formatAccessLine(result audit.AccessLine) string {
 	// A transaction that was opened before the access log existed has only an EndActor.
 	actor, patientCount := cmp.Or(result.Actor, "unknown"), formatCount(len(result.PatientIndexes), "patient")
 	line := fmt.Sprintf("%s  %-18s  %s  %s", result.Time, result.Kind, actor, patientCount)

@@ -38,6 +38,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
+	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
@@ -77,6 +78,15 @@ func Init(configuration *config.Config) error {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
 	}
+	if restoreID := configuration.Ledger.RestoreID; restoreID != "" {
+		return fmt.Errorf("ledger.restore_id is %q, so the cluster is not new: run 'pomona restore apply'", restoreID)
+	}
+	return ImportReplicas(configuration, nil)
+}
+
+// ImportReplicas is like [Init], but each replica starts with the key space that importGroup, if it is not nil, passes
+// to writePairs. configuration must be that of a ledger node.
+func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) error {
 	nodeID := configuration.Ledger.NodeID
 	if node, _ := configuration.Ledger.FindNode(nodeID); node.IsStandby {
 		return fmt.Errorf("node %d is a standby in ledger.nodes, which needs no init: start it with 'pomona ledger run', and then run 'pomona node add'", nodeID)
@@ -91,7 +101,8 @@ func Init(configuration *config.Config) error {
 			votersByGroup[group.GroupId] = group.Voters
 		}
 	}
-	if err := replication.Init(getStorageConfig(configuration), votersByGroup); err != nil {
+	importState := importGroup.bindGroups(votersByGroup)
+	if err := replication.Import(getStorageConfig(configuration), votersByGroup, importState); err != nil {
 		return err
 	}
 	if err := pinLayout(configuration); err != nil {
@@ -146,6 +157,7 @@ func runNode(
 		Dialer:     dialer,
 		NodeID:     configuration.Ledger.NodeID,
 		Layout:     getLayout(configuration.Ledger),
+		RestoreID:  configuration.Ledger.RestoreID,
 		Placements: placements,
 		Callers:    callers,
 		Admission:  controller,
@@ -161,15 +173,18 @@ func runNode(
 	mux.Handle(service.NewHandler(
 		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests}, transport.NewHandlerOptions())
-	mux.Handle(router.PeerPathPrefix+peerPath, http.StripPrefix(router.PeerPathPrefix, peerHandler))
+	peerPrefix := router.GetPeerPathPrefix(configuration.Ledger.RestoreID)
+	mux.Handle(peerPrefix+peerPath, http.StripPrefix(peerPrefix, peerHandler))
+	mux.Handle(peerPrefix+keyspaceexport.Path, keyspaceexport.Handler{Host: host, Logger: logger})
 	mux.Handle(replication.PeerPath, host)
 	permissions := service.GetPermissions()
 	// A node of version 1 calls peerPath, where callers refuses it with both versions.
-	for _, path := range []string{router.PeerPathPrefix + peerPath, peerPath, replication.PeerPath} {
+	for _, path := range []string{peerPrefix + peerPath, peerPrefix + keyspaceexport.Path, peerPath, replication.PeerPath} {
 		permissions[path] = []identity.Role{identity.RoleLedger}
 	}
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
 		Identity: configuration.Identity, Handler: callers.WrapHandler(mux), Permissions: permissions, Logger: logger,
+		Refusals: &controller.Log,
 	})
 	if err != nil {
 		return err
@@ -211,9 +226,14 @@ type peerService struct {
 }
 
 func getStorageConfig(configuration *config.Config) replication.StorageConfig {
+	// A restored cluster accepts neither the disks nor the Raft connections of the cluster that it replaces.
+	deploymentID := configuration.Identity.GetManifest().DeploymentID.String()
+	if restoreID := configuration.Ledger.RestoreID; restoreID != "" {
+		deploymentID += "+restore_id=" + restoreID
+	}
 	return replication.StorageConfig{
 		DataDirectory: configuration.Server.DataDirectory,
-		DeploymentID:  configuration.Identity.GetManifest().DeploymentID.String(),
+		DeploymentID:  deploymentID,
 		NodeID:        configuration.Ledger.NodeID,
 	}
 }

@@ -125,6 +125,12 @@ func (directory *directory) close() error {
 // Init creates this node's replicas of new groups, atomically, while no host
 // has the directory open. Every voter must be given the same voters.
 func Init(config StorageConfig, votersByGroup map[uint32][]uint64) error {
+	return Import(config, votersByGroup, nil)
+}
+
+// Import is like [Init], but the groups start with the key spaces that importState, if it is not nil, supplies. Every
+// voter must be given the same pairs.
+func Import(config StorageConfig, votersByGroup map[uint32][]uint64, importState ImportFunc) error {
 	for groupID, voters := range votersByGroup {
 		if err := checkNodeIDs("voters", voters); err != nil {
 			return fmt.Errorf("group %d: %w", groupID, err)
@@ -138,7 +144,14 @@ func Init(config StorageConfig, votersByGroup map[uint32][]uint64) error {
 		return err
 	}
 	var initErr error
-	if err := directory.runUntilFailure(func() { initErr = directory.engine.InitGroups(votersByGroup) }); err != nil {
+	if err := directory.runUntilFailure(func() {
+		initErr = directory.engine.ImportGroups(votersByGroup, func() error {
+			if importState == nil {
+				return nil
+			}
+			return importState(directory.writePairs)
+		})
+	}); err != nil {
 		return err
 	}
 	return errors.Join(initErr, directory.close())

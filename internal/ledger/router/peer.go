@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -26,11 +27,15 @@ type Peer struct {
 	layout     sharding.Layout
 }
 
+// GetPeerPathPrefix returns the prefix of the paths that ledger nodes serve to each other. It contains restoreID, so
+// that a restored cluster exchanges no call, policy or placement with a surviving node of the cluster that it replaces.
+func GetPeerPathPrefix(restoreID string) string { return path.Join(PeerPathPrefix, restoreID) }
+
 // NewPeer returns a peer with a connection of its own, which the caller must
 // close. node need not be in the placement.
 func (router *Router) NewPeer(node *pomonav1.LedgerNode) *Peer {
 	httpClient := router.options.Dialer.NewControlClient(transport.ExpectLedgerNode(node.Id))
-	baseURL := transport.FormatURL(node.Address) + PeerPathPrefix
+	baseURL := transport.FormatURL(node.Address) + GetPeerPathPrefix(router.options.RestoreID)
 	return &Peer{
 		PeerServiceClient: peerv1connect.NewPeerServiceClient(httpClient, baseURL, transport.NewClientOptions()),
 		NodeID:            node.Id,

@@ -44,6 +44,8 @@ type Options struct {
 	Callers    *callerversion.Gate
 	Admission  *admission.Controller
 	Logger     *slog.Logger
+	// RestoreID is empty unless the cluster was restored from a backup.
+	RestoreID string
 }
 
 // Router is safe for concurrent use. Its errors are API errors, and include a

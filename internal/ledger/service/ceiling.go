@@ -5,8 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -88,13 +86,6 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 		}
 	}
 	return nil
-}
-
-// omitCeiling returns the immutable part of policy, which is what a shard stores.
-func omitCeiling(policy *pomonav1.Policy) *pomonav1.Policy {
-	policy = proto.CloneOf(policy)
-	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare, policy.UpdateCount = 0, 0, 0
-	return policy
 }
 
 // restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's, if it has one.

@@ -68,7 +68,7 @@ func (service *Service) EnrollPatients(ctx context.Context, request *pomonav1.En
 	if err != nil {
 		return nil, err
 	}
-	policy = omitCeiling(policy)
+	policy = budget.OmitCeiling(policy)
 	for position, units := range request.PriorSpendUnits {
 		if units > policy.CapacityUnits {
 			return nil, apierror.New(apierror.InvalidArgument, "prior_spend_units[%d] is %d, expected at most capacity_units %d of policy %q", position, units, policy.CapacityUnits, policy.Name)

@@ -31,6 +31,8 @@ type File struct {
 	// MetricsAddress is the ip:port on which a server or an agent serves metrics and health, in
 	// plain HTTP. Empty serves none.
 	MetricsAddress string `toml:"metrics_address,omitempty"`
+	// ReceiptDirectory is optional; use Config.GetReceiptDirectory.
+	ReceiptDirectory string `toml:"receipt_directory,omitempty"`
 
 	// Server is present for a ledger node, an aggregator, a trustee and a relay. Each of the other
 	// tables is present exactly for the role of the same name.
@@ -89,6 +91,11 @@ type Config struct {
 // NewDialer returns the dialer for all of this principal's outbound connections.
 func (config *Config) NewDialer() *transport.Dialer {
 	return transport.NewDialer(config.Identity, config.ProxyURL)
+}
+
+// GetReceiptDirectory returns where the caller keeps its receipts of withdrawals and prior spend.
+func (config *Config) GetReceiptDirectory() string {
+	return config.resolvePath(cmp.Or(config.ReceiptDirectory, "receipts"))
 }
 
 // CheckRole returns an error unless the configuration's certificate has the expected role. After it

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
 // Limits of a deployment. A patient index has 8 bits for the shard.
@@ -26,6 +28,8 @@ type Ledger struct {
 	Nodes []LedgerNode `toml:"nodes"`
 	// Placement is optional; use GetInitialPlacement.
 	Placement *Placement `toml:"placement,omitempty"`
+	// RestoreID names the restore that created the cluster, if any. Only nodes with the same value communicate.
+	RestoreID string `toml:"restore_id,omitempty"`
 }
 
 // LedgerNode is one ledger node as its peers see it.
@@ -124,6 +128,11 @@ func (ledger *Ledger) placeGroup(replicaCounts, leaderCounts map[uint64]int) []u
 
 // Validate checks the counts, the nodes and the placement.
 func (ledger *Ledger) Validate() error {
+	if ledger.RestoreID != "" {
+		if err := identity.ValidateName("ledger.restore_id", ledger.RestoreID); err != nil {
+			return err
+		}
+	}
 	for index, node := range ledger.Nodes {
 		if err := node.Validate(fmt.Sprintf("ledger.nodes[%d]", index)); err != nil {
 			return err

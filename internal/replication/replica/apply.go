@@ -23,6 +23,8 @@ type applier struct {
 	applied wire.Position
 	// captured has the states that QueueHash has not finished, oldest first.
 	captured []*capturedState
+	// exports is the set of open *Export values. mutex does not guard it.
+	exports sync.Map
 	// isTorn stays set if a storage failure interrupts a change.
 	isTorn bool
 }
@@ -73,6 +75,7 @@ func (applier *applier) closeStore() {
 
 func (applier *applier) close() {
 	applier.releaseCaptured(len(applier.captured))
+	applier.closeExports()
 	applier.closeStore()
 }
 

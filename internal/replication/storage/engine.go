@@ -80,6 +80,12 @@ func (engine *Engine) GetValueBytes() int64 { return engine.values.GetUsedBytes(
 
 // InitGroups atomically creates groups whose logs start at index 1 and term 1.
 func (engine *Engine) InitGroups(votersByGroup map[uint32][]uint64) error {
+	return engine.ImportGroups(votersByGroup, func() error { return nil })
+}
+
+// ImportGroups is like [Engine.InitGroups], but first calls writeState, which durably writes the groups' key spaces
+// in generation 0. After an error or a crash no group exists, and the next call deletes what writeState wrote.
+func (engine *Engine) ImportGroups(votersByGroup map[uint32][]uint64, writeState func() error) error {
 	var batch Batch
 	for groupID, voters := range votersByGroup {
 		if Group(groupID).ReadCheckpoint(engine.disk).Position.Index != 0 {
@@ -94,6 +100,9 @@ func (engine *Engine) InitGroups(votersByGroup map[uint32][]uint64) error {
 		if votersByGroup[groupID] != nil {
 			engine.DeleteGroup(Group(groupID))
 		}
+	}
+	if err := writeState(); err != nil {
+		return err
 	}
 	engine.disk.Write(batch, true)
 	return nil

@@ -40,6 +40,7 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 	if command.MergesPriorSpend && hasPriorSpend {
 		declarer = modifyHospital(shard.declarers, command.Hospital)
 	}
+	gapUnits, isRestored := shard.computeGapUnits(policy)
 	for position, digest := range digests {
 		var priorSpendUnits uint64
 		if hasPriorSpend {
@@ -53,6 +54,9 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
 			shard.dirtyPages[slot/pageSlotCount] = true
 			response.EnrolledCount++
+			if isRestored {
+				shard.coverNewPatient(slot, digest, gapUnits)
+			}
 		}
 		isConflict := shard.policyIDs[slot] != uint8(policy.Id)
 		if !command.MergesPriorSpend {
@@ -82,6 +86,13 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
 	shard.recordAccess(command.Caller, access, response.PatientIndexes...)
 	return &statev1.ShardResult{Enrollment: response}
+}
+
+// OmitCeiling returns the immutable part of policy, which is what a shard stores.
+func OmitCeiling(policy *pomonav1.Policy) *pomonav1.Policy {
+	policy = proto.CloneOf(policy)
+	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare, policy.UpdateCount = 0, 0, 0
+	return policy
 }
 
 // modifyHospital returns the row of a hospital, which it creates if necessary, and marks it for the next flush.

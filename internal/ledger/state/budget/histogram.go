@@ -53,8 +53,8 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 		}
 	}
 	if query.Study == "" {
-		for slot, units := range shard.remainingUnits {
-			tallies[shard.policyIDs[slot]].addPatient(units)
+		for slot := range shard.iteratePatientSlots {
+			tallies[shard.policyIDs[slot]].addPatient(shard.remainingUnits[slot])
 		}
 		for iterator := shard.withdrawn.Iterator(); iterator.HasNext(); {
 			slot := patient.GetSlot(iterator.Next())

@@ -11,7 +11,7 @@ import (
 )
 
 func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
-	shard := &Shard{
+	shard := &Shard{store: statestore.MemoryStore{},
 		remainingUnits: []uint64{0, 9, 10, 989, 990, 1000, 0, accounting.MaxCapacityUnits, 5, 500},
 		policyIDs:      []uint8{0, 0, 0, 0, 0, 0, 2, 2, 0, 0},
 		withdrawn:      patient.NewSet(8, 9),
@@ -65,7 +65,7 @@ func TestHistogramOfStudyCountsItsLatestCohort(t *testing.T) {
 
 func BenchmarkHistogramOfMillionPatients(b *testing.B) {
 	const patientCount = 1_000_000
-	shard := &Shard{remainingUnits: make([]uint64, patientCount), policyIDs: make([]uint8, patientCount)}
+	shard := &Shard{store: statestore.MemoryStore{}, remainingUnits: make([]uint64, patientCount), policyIDs: make([]uint8, patientCount)}
 	shard.withdrawn = patient.NewSet()
 	shard.policies[0] = &pomonav1.Policy{CapacityUnits: 5 * accounting.UnitsPerRDP}
 	for slot := range shard.remainingUnits {

@@ -139,7 +139,7 @@ func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
 		return shard.listAccessRecords(operation.ListAccessRecords)
 	case *statev1.ShardQuery_GetStatistics:
 		return &statev1.ShardResult{Statistics: &statev1.ShardStatistics{
-			PatientCount: uint64(len(shard.remainingUnits)),
+			PatientCount: shard.CountPatients(),
 			HoldCount:    uint64(shard.holds.Len()),
 		}}
 	default:

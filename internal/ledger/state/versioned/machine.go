@@ -45,18 +45,24 @@ type Machine struct {
 // machine applies. stop receives an [ErrUnsupported], and must not return.
 func Open(store statestore.Store, open statestore.OpenFunc, command proto.Message, stop func(error)) (*Machine, error) {
 	machine := &Machine{store: store, command: command, schema: GetSchema(command), stop: stop}
-	machine.version = clusterversion.First
-	if encoded, found := store.Get([]byte(versionKey)); found {
-		if len(encoded) != 4 {
-			return nil, fmt.Errorf("version record has %d bytes, expected 4", len(encoded))
-		}
-		machine.version = binary.BigEndian.Uint32(encoded)
-	}
-	err := checkSupported(machine.version)
-	if err == nil {
+	var err error
+	if machine.version, err = ReadVersion(store); err == nil {
 		machine.StateMachine, err = open(store)
 	}
 	return machine, err
+}
+
+// ReadVersion returns the version of a key space, and [ErrUnsupported] if it is above this binary's.
+func ReadVersion(reader statestore.Reader) (uint32, error) {
+	encoded, found := reader.Get([]byte(versionKey))
+	if !found {
+		return clusterversion.First, nil
+	}
+	if len(encoded) != 4 {
+		return 0, fmt.Errorf("version record has %d bytes, expected 4", len(encoded))
+	}
+	version := binary.BigEndian.Uint32(encoded)
+	return version, checkSupported(version)
 }
 
 func checkSupported(version uint32) error {

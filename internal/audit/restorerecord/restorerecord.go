@@ -1,0 +1,35 @@
+// Package restorerecord defines the audit records that only a restore appends.
+package restorerecord
+
+import pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+
+// These reasons identify the records, and so are a durable format.
+const (
+	MarkerReason    = "the ledger was restored from a backup"
+	roundSkipReason = "a restore charged and skipped the rounds up to this one, which the lost ledger may have run"
+)
+
+const stateAborted = pomonav1.OutcomeState_OUTCOME_STATE_ABORTED
+
+// NewMarker returns the outcome that ends a restore's changes to a group's audit log.
+func NewMarker(restoreID string) *pomonav1.Outcome {
+	return &pomonav1.Outcome{State: stateAborted, Reason: MarkerReason, Detail: restoreID}
+}
+
+// IsMarker reports whether outcome is from [NewMarker].
+func IsMarker(outcome *pomonav1.Outcome) bool {
+	return outcome.GetSubject() == nil && outcome.GetReason() == MarkerReason
+}
+
+// NewRoundSkip returns the outcome by which a restore skips a study's rounds up to lastRound, at this total cost.
+func NewRoundSkip(study string, lastRound uint64, costUnits []uint64) *pomonav1.Outcome {
+	return &pomonav1.Outcome{
+		Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: study, Round: lastRound}},
+		State:   stateAborted, Reason: roundSkipReason, CostUnits: costUnits,
+	}
+}
+
+// IsRoundSkip reports whether outcome is from [NewRoundSkip]. Every other attempt has a number from 1.
+func IsRoundSkip(outcome *pomonav1.Outcome) bool {
+	return outcome.GetAttempt() != nil && outcome.GetAttempt().Attempt == 0 && outcome.Reason == roundSkipReason
+}

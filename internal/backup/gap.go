@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+)
+
+// clockMargin covers the time from reading an audit log's head to signing it, which a node limits to 25 s, and the
+// differences between clocks.
+const clockMargin = time.Minute
+
+// WorstCase is the operator's statement about the time after the newest record, which nothing else can bound.
+type WorstCase struct {
+	// LossTime is a time after which the lost ledger committed nothing.
+	LossTime time.Time
+	// AllowanceShare bounds what direct transactions, and studies that the backup lacks, charged to any one patient.
+	AllowanceShare float64
+	// NewPatientCount bounds the patients who were new to the ledger.
+	NewPatientCount uint32
+	// RoundCount, if set, bounds the rounds of each study that has no period.
+	RoundCount *uint64
+}
+
+func (worstCase WorstCase) checkBounds(backupTime time.Time) error {
+	if share := worstCase.AllowanceShare; !(share >= 0 && share <= 1) {
+		return fmt.Errorf("--unrecorded-share is %v, expected 0 to 1", share)
+	}
+	if worstCase.LossTime.Before(backupTime) {
+		return worstCase.newEarlyLossError(backupTime)
+	}
+	return nil
+}
+
+func (worstCase WorstCase) newEarlyLossError(runningTime time.Time) error {
+	return fmt.Errorf("--lost-at is %s, but the ledger was running at %s",
+		worstCase.LossTime.UTC().Format(time.RFC3339Nano), runningTime.UTC().Format(time.RFC3339Nano))
+}
+
+func (worstCase WorstCase) getShareBillionths() uint64 {
+	return uint64(math.Ceil(worstCase.AllowanceShare * accounting.ShareDenominator))
+}
+
+// boundSlotCount returns how many of the new patients one shard may have. Digests are uniform, so by Bernstein's
+// inequality the true count is higher with probability below exp(-50).
+func (worstCase WorstCase) boundSlotCount(shardCount uint32) int {
+	meanCount := float64(worstCase.NewPatientCount) / float64(shardCount)
+	return min(int(worstCase.NewPatientCount), int(meanCount+10*math.Sqrt(meanCount))+35)
+}
+
+// boundRoundCount returns how many rounds of a study can have been charged after recordedTime.
+func (worstCase WorstCase) boundRoundCount(spec *studyspec.Spec, currentRound uint64, recordedTime time.Time) uint64 {
+	remainingCount := spec.GetRoundCount() + 1 - currentRound
+	if period := spec.GetPeriod().AsDuration(); period > 0 {
+		// A period has at most one charged round. The interval has a partial period at each end, and one attempt of an
+		// earlier period may have been undecided at its start.
+		return min(remainingCount, uint64(worstCase.LossTime.Add(clockMargin).Sub(recordedTime)/period)+3)
+	}
+	return min(remainingCount, *cmp.Or(worstCase.RoundCount, &remainingCount))
+}
+
+// gapCharges accumulates an upper bound of what the gap charged. Every list is by policy ID, except unitsByOrder. The
+// decision groups add to it concurrently, under mutex. The shards read it after all of those have finished.
+type gapCharges struct {
+	policies []*pomonav1.Policy
+
+	mutex sync.Mutex
+	// recordedUnits is the sum of the recorded commits whose patients are unknown, and unitsByPatient of the others.
+	recordedUnits  []uint64
+	unitsByPatient map[patient.Index][]uint64
+	// skippedUnits is the cost of the skipped rounds, and unitsByOrder is that cost under any other policy.
+	skippedUnits, unitsByOrder []uint64
+	counts                     GapCounts
+}
+
+// GapCounts counts what a restore has charged.
+type GapCounts struct {
+	RecordedRoundCount uint64 `json:"recorded_round_count"`
+	SkippedRoundCount  uint64 `json:"skipped_round_count"`
+	// An attributed direct transaction is charged to its own patients, and any other to all patients.
+	AttributedTransactionCount   uint64 `json:"attributed_transaction_count"`
+	UnattributedTransactionCount uint64 `json:"unattributed_transaction_count"`
+}
+
+// addCommit adds a recorded commit. charged is nil if its patients are unknown.
+func (charges *gapCharges) addCommit(outcome *pomonav1.Outcome, charged *patient.Set) {
+	charges.mutex.Lock()
+	defer charges.mutex.Unlock()
+	switch {
+	case charged != nil:
+		charges.counts.AttributedTransactionCount++
+		for _, index := range charged.ToArray() {
+			charges.unitsByPatient[index] = accounting.AddUnitLists(charges.unitsByPatient[index], outcome.CostUnits)
+		}
+		return
+	case outcome.GetAttempt() != nil:
+		charges.counts.RecordedRoundCount++
+	default:
+		charges.counts.UnattributedTransactionCount++
+	}
+	charges.recordedUnits = accounting.AddUnitLists(charges.recordedUnits, outcome.CostUnits)
+}
+
+// addSkippedRounds adds roundCount rounds at the reserved cost, and returns their total.
+func (charges *gapCharges) addSkippedRounds(
+	spec *studyspec.Spec, spentUnits []uint64, roundCount uint64,
+) ([]uint64, error) {
+	unitsByOrder := make([]uint64, accounting.MaxOrder+1)
+	for order := accounting.MinOrder; order <= accounting.MaxOrder; order++ {
+		roundUnits, err := accounting.ComputeCostUnits(spec.GetNoiseMultiplier(), cmp.Or(spec.GetSamplingRate(), 1), order)
+		if err != nil {
+			return nil, err
+		}
+		unitsByOrder[order] = accounting.MultiplyUnits(roundUnits, roundCount)
+	}
+	costUnits := make([]uint64, len(charges.policies))
+	spentUnits = accounting.AddUnitLists(spentUnits, costUnits)
+	for id, policy := range charges.policies {
+		costUnits[id] = unitsByOrder[policy.Order]
+		// The policy's ceiling may have been raised in the gap, but the study's own share is immutable.
+		if share := spec.GetMaxAllowanceShare(); share > 0 && share < 1 {
+			limitUnits := accounting.ComputeShareUnits(policy.CapacityUnits, share)
+			costUnits[id] = min(costUnits[id], limitUnits-min(limitUnits, spentUnits[id]))
+		}
+	}
+	charges.mutex.Lock()
+	defer charges.mutex.Unlock()
+	charges.counts.SkippedRoundCount += roundCount
+	charges.skippedUnits = accounting.AddUnitLists(charges.skippedUnits, costUnits)
+	charges.unitsByOrder = accounting.AddUnitLists(charges.unitsByOrder, unitsByOrder)
+	return costUnits, nil
+}
+
+// sumCommonUnits returns what every patient is charged, for the backup's policies.
+func (charges *gapCharges) sumCommonUnits(shareBillionths uint64) []uint64 {
+	units := make([]uint64, len(charges.policies))
+	for id, policy := range charges.policies {
+		units[id] = accounting.ScaleUnits(policy.CapacityUnits, shareBillionths)
+	}
+	units = accounting.AddUnitLists(accounting.AddUnitLists(units, charges.skippedUnits), charges.recordedUnits)
+	return units[:len(charges.policies)]
+}
+
+// buildRecord returns the charge of later enrollments on a shard whose backup has slotCount slots. Such a patient may
+// have had any later index, and so bears the highest attributed charge among those.
+func (charges *gapCharges) buildRecord(shard uint32, slotCount int, shareBillionths uint64) *statev1.GapRecord {
+	highestUnits := make([]uint64, len(charges.policies))
+	for index, unitsByPolicy := range charges.unitsByPatient {
+		if patient.GetShard(index) == shard && int(patient.GetSlot(index)) >= slotCount {
+			highestUnits = append(highestUnits, make([]uint64, max(0, len(unitsByPolicy)-len(highestUnits)))...)
+			for id, units := range unitsByPolicy {
+				highestUnits[id] = max(highestUnits[id], units)
+			}
+		}
+	}
+	// A record does not name the policies that the backup lacks, so each of those bears the highest cost of any.
+	recordedUnits := slices.Max(accounting.AddUnitLists(highestUnits, charges.recordedUnits))
+	recordedByOrder := slices.Repeat([]uint64{recordedUnits}, accounting.MaxOrder+1)
+	commonUnits := charges.sumCommonUnits(shareBillionths)
+	return &statev1.GapRecord{
+		UnitsByPolicy:   accounting.AddUnitLists(commonUnits, highestUnits[:len(commonUnits)]),
+		UnitsByOrder:    accounting.AddUnitLists(recordedByOrder, charges.unitsByOrder),
+		ShareBillionths: shareBillionths,
+	}
+}

@@ -1,0 +1,89 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+type bucketStore struct {
+	client         *minio.Client
+	bucket, prefix string
+}
+
+// openBucket has no default endpoint or source of credentials, so it contacts only the server that the operator names.
+func openBucket(bucketAndPrefix string) (Store, error) {
+	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"} {
+		if os.Getenv(name) == "" {
+			return nil, fmt.Errorf("environment variable %s is not set, and an s3:// location requires it", name)
+		}
+	}
+	endpoint, err := url.Parse(os.Getenv("AWS_ENDPOINT_URL"))
+	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("environment variable AWS_ENDPOINT_URL is malformed, expected https://HOST[:PORT]")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+	})
+	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
+	return bucketStore{client, bucket, prefix}, err
+}
+
+func (store bucketStore) PutObject(ctx context.Context, name string, data []byte) error {
+	key, options := path.Join(store.prefix, name), minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
+	_, err := store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	return store.wrapError("write", name, err)
+}
+
+func (store bucketStore) GetObject(ctx context.Context, name string) ([]byte, error) {
+	object, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, store.wrapError("read", name, err)
+	}
+	defer object.Close()
+	data, err := io.ReadAll(io.LimitReader(object, MaxObjectBytes+1))
+	if len(data) > MaxObjectBytes {
+		err = fmt.Errorf("size exceeds the limit of %d bytes", MaxObjectBytes)
+	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return data, store.wrapError("read", name, err)
+}
+
+func (store bucketStore) ListObjects(ctx context.Context, collection string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: path.Join(store.prefix, collection) + "/", Recursive: true}
+	for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
+		if object.Err != nil {
+			return nil, store.wrapError("list", collection, object.Err)
+		}
+		if name := strings.TrimPrefix(object.Key, options.Prefix); name != "" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	// The iterator ends without an error when ctx does.
+	return names, ctx.Err()
+}
+
+func (store bucketStore) DeleteObject(ctx context.Context, name string) error {
+	err := store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
+	return store.wrapError("delete", name, err)
+}
+
+func (store bucketStore) wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s s3://%s: %w", operation, path.Join(store.bucket, store.prefix, name), err)
+}

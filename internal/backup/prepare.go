@@ -1,0 +1,301 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+)
+
+// probeTimeout bounds the wait for a node of the lost ledger.
+const probeTimeout = 3 * time.Second
+
+// Report describes a prepared restore.
+type Report struct {
+	RestoreID    string `json:"restore_id"`
+	BackupID     string `json:"backup_id"`
+	PatientCount uint64 `json:"patient_count"`
+	// ChargedHoldCount counts the backup's holds, on each shard.
+	ChargedHoldCount int `json:"charged_hold_count"`
+	// ReplayedWithdrawalCount counts the receipts and tokens whose withdrawal the backup lacks.
+	ReplayedWithdrawalCount int `json:"replayed_withdrawal_count"`
+	GapCounts
+	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
+	ChargedShares map[string]float64 `json:"charged_shares"`
+}
+
+// preparation is the state of [Prepare]. Its steps run in order, each concurrently for the groups of one kind. A step
+// reads what earlier ones have set, and writes only its own group's element, charges, and report under reportMutex.
+type preparation struct {
+	backup    snapshot
+	worstCase WorstCase
+	writer    *repository.Writer
+	// caller is the actor of the replayed withdrawals in the access log.
+	caller  *statev1.Caller
+	access  accessLog
+	charges gapCharges
+
+	tailsByGroup        [][]auditTail
+	withdrawalsByShard  map[uint32][]patient.Digest
+	declarationsByShard map[uint32][]budget.Declaration
+
+	reportMutex sync.Mutex
+	report      Report
+}
+
+// Prepare covers the gap of a backup, and adds the result to the repository as a prepared restore. It changes no
+// backup, so it may be repeated with better evidence. configuration may be of any role.
+func Prepare(
+	ctx context.Context, source repository.Repository, index *statev1.BackupIndex, configuration *config.Config,
+	evidence Evidence, worstCase WorstCase,
+) (*Report, error) {
+	manifest, now := configuration.Identity.GetManifest(), time.Now()
+	err := cmp.Or(checkDeployment(index, manifest), worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
+	if err != nil {
+		return nil, err
+	}
+	prepared := &statev1.BackupIndex{
+		Id: repository.NewID(now), SourceId: index.Id, DeploymentId: index.DeploymentId, StartTimeUnixMs: now.UnixMilli(),
+		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount,
+	}
+	state := &preparation{
+		backup: snapshot{source, index}, worstCase: worstCase, writer: source.NewWriter(prepared, index),
+		caller:  &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
+		charges: gapCharges{unitsByPatient: map[patient.Index][]uint64{}},
+		report:  Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
+	}
+	for _, runStep := range []func() error{
+		func() error { return state.prepareCatalog(ctx, configuration.NewDialer()) },
+		func() error { return state.loadPatientRecords(evidence, manifest) },
+		func() error { return state.loadAuditLogs(ctx, evidence.AuditLogPaths, manifest) },
+		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
+		func() error { return state.backup.visitGroups(ctx, kindShard, state.prepareShard) },
+	} {
+		if err := runStep(); err != nil {
+			return nil, err
+		}
+	}
+	for id, units := range state.charges.sumCommonUnits(worstCase.getShareBillionths()) {
+		policy := state.charges.policies[id]
+		state.report.ChargedShares[policy.Name] = min(1, float64(units)/float64(policy.CapacityUnits))
+	}
+	state.report.GapCounts = state.charges.counts
+	_, err = state.writer.Commit(ctx)
+	return &state.report, err
+}
+
+func (state *preparation) prepareCatalog(ctx context.Context, dialer *transport.Dialer) error {
+	prepare := func(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+		opened, err := catalog.Open(space)
+		if err != nil {
+			return err
+		}
+		policies, lostNodes := opened.PrepareRestore()
+		if len(policies) == 0 {
+			return fmt.Errorf("backup %s has no policy, and so no patient or study to restore", state.backup.index.Id)
+		}
+		state.charges.policies = policies
+		if err := checkNodesStopped(ctx, dialer, lostNodes); err != nil {
+			return err
+		}
+		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+	}
+	return state.backup.visitGroups(ctx, kindCatalog, prepare)
+}
+
+// checkNodesStopped refuses to copy a ledger that still runs, which would give each patient two allowances.
+func checkNodesStopped(ctx context.Context, dialer *transport.Dialer, nodes []*pomonav1.LedgerNode) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes errgroup.Group
+	for _, node := range nodes {
+		if node.State == placement.Removed {
+			continue
+		}
+		probes.Go(func() error {
+			if connection, err := dialer.DialTLS(ctx, node.Address, transport.ExpectLedgerNode(node.Id)); err == nil {
+				_ = connection.Close()
+				return fmt.Errorf("ledger node %d is running at %s: stop every node before a restore", node.Id, node.Address)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
+}
+
+func (state *preparation) loadPatientRecords(evidence Evidence, manifest *identity.Manifest) error {
+	receipts, err := evidence.readReceipts(manifest)
+	if err != nil {
+		return err
+	}
+	state.withdrawalsByShard, state.declarationsByShard = map[uint32][]patient.Digest{}, map[uint32][]budget.Declaration{}
+	for _, digest := range evidence.WithdrawnDigests {
+		state.addReceipt(receipt.Receipt{IsWithdrawal: true, Digests: digest[:]})
+	}
+	for _, acknowledged := range receipts {
+		state.addReceipt(acknowledged)
+	}
+	state.access, err = readAccessLogs(evidence.AccessLogPaths)
+	return err
+}
+
+func (state *preparation) addReceipt(acknowledged receipt.Receipt) {
+	var order uint32
+	for _, policy := range state.charges.policies {
+		if policy.Name == acknowledged.Policy {
+			order = policy.Order
+		}
+	}
+	for position := range acknowledged.GetPatientCount() {
+		digest := acknowledged.GetDigest(position)
+		shard := digest.GetShard(int(state.backup.index.ShardCount))
+		if acknowledged.IsWithdrawal {
+			state.withdrawalsByShard[shard] = append(state.withdrawalsByShard[shard], digest)
+			continue
+		}
+		state.declarationsByShard[shard] = append(state.declarationsByShard[shard], budget.Declaration{
+			Digest: digest, Hospital: acknowledged.Hospital, Units: acknowledged.PriorSpendUnits[position], Order: order,
+		})
+	}
+}
+
+func (state *preparation) loadAuditLogs(ctx context.Context, paths []string, manifest *identity.Manifest) error {
+	recordCounts := make([]uint64, state.backup.index.DecisionGroupCount)
+	countRecords := func(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+		group, err := decision.Open(id.GetIndex(), space)
+		if err == nil {
+			recordCounts[id.GetIndex()] = group.GetHistoryLength()
+		}
+		return err
+	}
+	if err := state.backup.visitGroups(ctx, kindDecision, countRecords); err != nil {
+		return err
+	}
+	state.tailsByGroup = make([][]auditTail, len(recordCounts))
+	for _, path := range paths {
+		tails, err := readAuditTails(path, manifest, recordCounts)
+		if err != nil {
+			return err
+		}
+		for group, tail := range tails {
+			state.tailsByGroup[group] = append(state.tailsByGroup[group], tail)
+		}
+	}
+	return nil
+}
+
+func (state *preparation) prepareDecisionGroup(
+	ctx context.Context, id sharding.GroupID, space *repository.KeySpace,
+) error {
+	group, err := decision.Open(id.GetIndex(), space)
+	if err != nil {
+		return err
+	}
+	restorer, recordedUnixMs := decision.NewRestorer(group), state.backup.index.StartTimeUnixMs
+	for _, tail := range state.tailsByGroup[id.GetIndex()] {
+		if err := state.appendTail(restorer, tail); err != nil {
+			return fmt.Errorf("%s: %w", tail.path, err)
+		}
+		recordedUnixMs = max(recordedUnixMs, tail.head.Attestation.TimeUnixMs)
+	}
+	recordedTime := time.UnixMilli(recordedUnixMs)
+	if state.worstCase.LossTime.Before(recordedTime) {
+		return state.worstCase.newEarlyLossError(recordedTime)
+	}
+	saltKey := make([]byte, decision.SaltKeySize)
+	rand.Read(saltKey)
+	err = restorer.Finish(state.report.RestoreID, saltKey, func(study *pomonav1.Study) (uint64, []uint64, error) {
+		spec, err := studyspec.Parse(study.Spec)
+		if err != nil {
+			return 0, nil, err
+		}
+		roundCount := state.worstCase.boundRoundCount(spec, study.CurrentRound, recordedTime)
+		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount)
+		return roundCount, costUnits, err
+	})
+	if err != nil {
+		return err
+	}
+	group.Flush()
+	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+}
+
+func (state *preparation) appendTail(restorer *decision.Restorer, tail auditTail) error {
+	for _, record := range tail.records {
+		isNew, err := restorer.AppendRecord(record)
+		if err != nil {
+			return err
+		}
+		if outcome := record.Outcome; isNew && outcome.State == pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
+			state.charges.addCommit(outcome, state.access.findChargedPatients(outcome))
+		}
+	}
+	return restorer.CheckHead(tail.head)
+}
+
+func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+	number := id.GetIndex()
+	shard, err := budget.Open(number, space)
+	if err != nil {
+		return err
+	}
+	holdCount, err := shard.ChargeHolds()
+	if err != nil {
+		return err
+	}
+	withdrawalCount := 0
+	for _, digest := range state.withdrawalsByShard[number] {
+		if shard.ReplayWithdrawal(digest, state.caller) {
+			withdrawalCount++
+		}
+	}
+	shard.ReplayDeclarations(state.declarationsByShard[number])
+	shareBillionths := state.worstCase.getShareBillionths()
+	if err := shard.CoverGap(budget.Gap{
+		FirstPolicy:         state.charges.policies[0],
+		UnitsByPolicy:       state.charges.sumCommonUnits(shareBillionths),
+		UnitsByPatient:      state.charges.unitsByPatient,
+		Withdrawn:           state.access.withdrawn,
+		Record:              state.charges.buildRecord(number, shard.CountSlots(), shareBillionths),
+		RecordedSlotCount:   countRecordedSlots(state.access.enrolled, number),
+		UnrecordedSlotCount: state.worstCase.boundSlotCount(state.backup.index.ShardCount),
+	}); err != nil {
+		return err
+	}
+	shard.Flush()
+	state.reportMutex.Lock()
+	state.report.PatientCount += shard.CountPatients()
+	state.report.ChargedHoldCount += holdCount
+	state.report.ReplayedWithdrawalCount += withdrawalCount
+	state.reportMutex.Unlock()
+	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+}
+
+// countRecordedSlots returns one more than the shard's highest slot in enrolled, or zero if it has none.
+func countRecordedSlots(enrolled *patient.Set, shard uint32) int {
+	rank := enrolled.Rank(patient.MakeIndex(shard, patient.MaxSlotCount-1))
+	highest, err := enrolled.Select(uint32(rank - 1))
+	if err != nil || patient.GetShard(highest) != shard {
+		return 0
+	}
+	return int(patient.GetSlot(highest)) + 1
+}

@@ -1,0 +1,83 @@
+package repository
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
+)
+
+// Key encrypts and authenticates a repository. It is safe for concurrent use.
+//
+// An object is an age file that contains one Zstandard frame. age does not authenticate the sender, so the reader also
+// checks an HMAC of each object's content, under a key that is derived from the age identity.
+type Key struct {
+	identity  *age.HybridIdentity
+	recipient age.Recipient
+	digestKey []byte
+	encoder   *zstd.Encoder
+	decoder   *zstd.Decoder
+}
+
+// GenerateKey returns the content of a new key file, which is an age identity file.
+func GenerateKey() ([]byte, error) {
+	identity, err := age.GenerateHybridIdentity()
+	if err != nil {
+		return nil, err
+	}
+	return []byte(identity.String() + "\n"), nil
+}
+
+// ParseKey parses a result of [GenerateKey].
+func ParseKey(file []byte) (*Key, error) {
+	identity, err := age.ParseHybridIdentity(string(bytes.TrimSpace(file)))
+	if err != nil {
+		// The library's error can quote part of the secret.
+		return nil, errors.New("not a backup key, expected a file that 'pomona backup keygen' wrote")
+	}
+	digestKey, digestErr := hkdf.Key(sha256.New, []byte(identity.String()), nil, "pomona backup digest", sha256.Size)
+	encoder, encoderErr := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	decoder, decoderErr := zstd.NewReader(nil,
+		zstd.WithDecoderMaxMemory(objectstore.MaxObjectBytes), zstd.WithDecoderConcurrency(0))
+	key := &Key{identity, identity.Recipient(), digestKey, encoder, decoder}
+	return key, errors.Join(digestErr, encoderErr, decoderErr)
+}
+
+// computeDigest covers collection, so that a chunk is never accepted as an index.
+func (key *Key) computeDigest(collection string, content []byte) []byte {
+	digest := hmac.New(sha256.New, key.digestKey)
+	digest.Write([]byte(collection + "/"))
+	digest.Write(content)
+	return digest.Sum(nil)
+}
+
+func (key *Key) encryptObject(content []byte) ([]byte, error) {
+	var object bytes.Buffer
+	writer, err := age.Encrypt(&object, key.recipient)
+	if err != nil {
+		return nil, err
+	}
+	_, err = writer.Write(key.encoder.EncodeAll(content, nil))
+	err = errors.Join(err, writer.Close())
+	return object.Bytes(), err
+}
+
+func (key *Key) decryptObject(object []byte) ([]byte, error) {
+	reader, err := age.Decrypt(bytes.NewReader(object), key.identity)
+	if err != nil {
+		return nil, fmt.Errorf("its header is damaged, or it was encrypted with another key: %w", err)
+	}
+	compressed, err := io.ReadAll(reader)
+	if err != nil {
+		return nil, err
+	}
+	return key.decoder.DecodeAll(compressed, nil)
+}

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
+)
+
+// Short names of the kinds of group.
+const (
+	kindCatalog  = pomonav1.GroupKind_GROUP_KIND_CATALOG
+	kindShard    = pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD
+	kindDecision = pomonav1.GroupKind_GROUP_KIND_DECISION
+)
+
+// snapshot is one backup or prepared restore in its repository.
+type snapshot struct {
+	source repository.Repository
+	index  *statev1.BackupIndex
+}
+
+type visitGroupFunc func(context.Context, sharding.GroupID, *repository.KeySpace) error
+
+// visitGroups calls visit concurrently for each group of one kind. It refuses a group of a later release.
+func (snapshot snapshot) visitGroups(ctx context.Context, kind pomonav1.GroupKind, visit visitGroupFunc) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(runtime.GOMAXPROCS(0))
+	for _, group := range snapshot.index.Groups {
+		id := sharding.GroupID(group.GroupId)
+		if id.GetKind() != kind {
+			continue
+		}
+		visits.Go(func() (err error) {
+			readErr := storage.CatchFailure(func() {
+				space := snapshot.source.OpenKeySpace(ctx, group)
+				if _, err = versioned.ReadVersion(space); err == nil {
+					err = visit(ctx, id, space)
+				}
+			})
+			if err := cmp.Or(readErr, err); err != nil {
+				return fmt.Errorf("%s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return visits.Wait()
+}
+
+func (snapshot snapshot) openAllGroups(ctx context.Context) (uint64, error) {
+	var patientCount atomic.Uint64
+	for kind, open := range map[pomonav1.GroupKind]visitGroupFunc{
+		kindCatalog: func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
+			_, err := catalog.Open(space)
+			return err
+		},
+		kindDecision: func(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+			_, err := decision.Open(id.GetIndex(), space)
+			return err
+		},
+		kindShard: func(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+			shard, err := budget.Open(id.GetIndex(), space)
+			if err == nil {
+				patientCount.Add(shard.CountPatients())
+			}
+			return err
+		},
+	} {
+		if err := snapshot.visitGroups(ctx, kind, open); err != nil {
+			return 0, err
+		}
+	}
+	return patientCount.Load(), nil
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"log/slog"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/replication"
+)
+
+// This file has what package backup needs of a node's data directory.
+
+// ImportGroupFunc passes a group's initial key space to writePairs. It is called concurrently for several groups.
+type ImportGroupFunc func(id sharding.GroupID, writePairs func([]replication.Pair) error) error
+
+// bindGroups returns nil if importGroup is nil.
+func (importGroup ImportGroupFunc) bindGroups(votersByGroup map[uint32][]uint64) replication.ImportFunc {
+	if importGroup == nil {
+		return nil
+	}
+	return func(writePairs func(uint32, []replication.Pair) error) error {
+		var imports errgroup.Group
+		imports.SetLimit(runtime.GOMAXPROCS(0))
+		for id := range votersByGroup {
+			imports.Go(func() error {
+				return importGroup(sharding.GroupID(id), func(pairs []replication.Pair) error { return writePairs(id, pairs) })
+			})
+		}
+		return imports.Wait()
+	}
+}
+
+// ListKnownNodes returns the nodes that are not removed, from the placement that the configured node has cached, or
+// from its configuration if it has cached none. The node may be running.
+func ListKnownNodes(configuration *config.Config) (nodes []*pomonav1.LedgerNode) {
+	placements := openPlacementCache(configuration, slog.Default())
+	for _, listed := range placements.GetPlacement().Nodes {
+		if node, found := placements.FindNode(listed.Id); found && node.State != placement.Removed {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,232 @@
+package budget
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// The exported methods of this file turn a backup of a shard into the first state of a restored one. They run offline,
+// before any replica exists, and are not commands. The gap is the time from the backup to the loss of the ledger.
+//
+//	"#gaps"            GapHistoryRecord
+//	"#lost" digest:16  LostPatientRecord
+const (
+	gapHistoryKey     = "#gaps"
+	lostPatientPrefix = "#lost"
+)
+
+// Gap bounds what the lost ledger did to one shard after its backup.
+type Gap struct {
+	// FirstPolicy has ID 0. It is the nominal policy of retired slots.
+	FirstPolicy *pomonav1.Policy
+	// UnitsByPolicy is charged to every patient of the backup, and UnitsByPatient, by policy ID, in addition.
+	UnitsByPolicy  []uint64
+	UnitsByPatient map[patient.Index][]uint64
+	// Withdrawn may have indexes that the shard lacks, as may UnitsByPatient.
+	Withdrawn *patient.Set
+	// Record applies to later enrollments. Its retired slots are not set.
+	Record *statev1.GapRecord
+	// The lost ledger assigned at most UnrecordedSlotCount slots after the backup's and the first RecordedSlotCount.
+	RecordedSlotCount, UnrecordedSlotCount int
+}
+
+// ChargeHolds charges every hold in full, and forgets the position in each decision group's queue. A shard and a
+// decision group are captured at different instants, so neither a hold's outcome nor the queue can be relied on.
+func (shard *Shard) ChargeHolds() (holdCount int, err error) {
+	holds := shard.holds.SelectAll()
+	for _, held := range holds {
+		id := held.record.Id
+		result := shard.settle(&statev1.Settle{
+			DecisionGroup: id.GetDecisionGroup(), FirstPosition: shard.getCursor(id.GetDecisionGroup()).position,
+			Decisions: []*statev1.ShardDecision{{Sequence: id.GetSequence(), CostUnits: held.record.CostUnits}},
+		})
+		if result.Error != nil {
+			return 0, apierror.FromDetail(result.Error)
+		}
+	}
+	for _, cursor := range shard.cursors.SelectAll() {
+		shard.cursors.Delete(uint64(cursor.decisionGroup))
+	}
+	return len(holds), nil
+}
+
+// ReplayWithdrawal withdraws a patient, at once or when the patient is enrolled. isNew is false if it had no effect.
+func (shard *Shard) ReplayWithdrawal(digest patient.Digest, caller *statev1.Caller) (isNew bool) {
+	index, found := shard.findPatient(digest, "")
+	if !found {
+		record := shard.readLostPatient(digest)
+		isNew, record.Withdrawn = !record.Withdrawn, true
+		shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
+	} else if isNew = !shard.withdrawn.Contains(index); isNew {
+		shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: caller})
+	}
+	return isNew
+}
+
+// Declaration is one hospital's acknowledged statement of one patient's prior spend.
+type Declaration struct {
+	Digest   patient.Digest
+	Hospital string
+	Units    uint64
+	// Order is the Rényi order of Units. It is zero if the backup lacks the policy, and the spend is then unbounded.
+	Order uint32
+}
+
+// ReplayDeclarations applies declarations, oldest first. Those that the backup includes have no effect.
+func (shard *Shard) ReplayDeclarations(declarations []Declaration) {
+	lostRecords := map[patient.Digest]*statev1.PriorSpendRecord{}
+	for _, declared := range declarations {
+		if slot, found := shard.directory.findSlot(declared.Digest); found {
+			isUnbounded := declared.Order < shard.policies[shard.policyIDs[slot]].Order
+			shard.declarePriorSpend(modifyHospital(shard.declarers, declared.Hospital), slot, declared.Units, isUnbounded)
+			continue
+		}
+		if lostRecords[declared.Digest] == nil {
+			lostRecords[declared.Digest] = new(statev1.PriorSpendRecord)
+		}
+		mergeDeclaration(lostRecords[declared.Digest],
+			&statev1.PriorSpendDeclaration{Hospital: declared.Hospital, Units: declared.Units})
+	}
+	for digest, priorSpend := range lostRecords {
+		totalUnits, _ := sumPriorSpend(priorSpend)
+		record := shard.readLostPatient(digest)
+		record.PriorSpendUnits = max(record.PriorSpendUnits, totalUnits)
+		shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
+	}
+}
+
+// CoverGap charges gap to the backup's patients, and stores what applies to later ones. It must be the last change.
+func (shard *Shard) CoverGap(gap Gap) error {
+	slotCount := len(shard.remainingUnits)
+	endSlot := max(slotCount, gap.RecordedSlotCount) + gap.UnrecordedSlotCount
+	if endSlot > patient.MaxSlotCount {
+		return fmt.Errorf("the lost ledger may have used %d slots, and the limit is %d", endSlot, patient.MaxSlotCount)
+	}
+	for slot, policyID := range shard.policyIDs {
+		index, units := patient.MakeIndex(shard.id, uint32(slot)), gap.UnitsByPolicy[policyID]
+		if ownUnits := gap.UnitsByPatient[index]; int(policyID) < len(ownUnits) {
+			units = accounting.AddUnits(units, ownUnits[policyID])
+		}
+		shard.chargeGap(uint32(slot), units)
+		if gap.Withdrawn.Contains(index) {
+			shard.withdrawn.Add(index)
+		}
+	}
+	shard.policies[0] = OmitCeiling(gap.FirstPolicy)
+	for range endSlot - slotCount {
+		shard.retireNextSlot()
+	}
+	record := proto.CloneOf(gap.Record)
+	record.FirstRetiredSlot, record.RetiredSlotCount = uint32(slotCount), uint32(endSlot-slotCount)
+	history := &statev1.GapHistoryRecord{Gaps: append(shard.readGaps(), record)}
+	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(history))
+	return nil
+}
+
+// retireNextSlot adds a slot that has no allowance, hospital or token. Hospitals cache indexes, so if it were assigned
+// again, one patient's records could be charged to another.
+func (shard *Shard) retireNextSlot() {
+	// No token is known to have such a digest.
+	var digest patient.Digest
+	binary.BigEndian.PutUint32(digest[:], uint32(len(shard.remainingUnits)))
+	slot := shard.directory.add(digest)
+	shard.policyIDs = append(shard.policyIDs, 0)
+	shard.priorSpendUnits = append(shard.priorSpendUnits, 0)
+	shard.remainingUnits = append(shard.remainingUnits, 0)
+	shard.dirtyPages[slot/pageSlotCount] = true
+}
+
+// chargeGap charges as much of units as the patient's allowance covers.
+func (shard *Shard) chargeGap(slot uint32, units uint64) {
+	chargedUnits := min(units, shard.remainingUnits[slot])
+	shard.remainingUnits[slot] -= chargedUnits
+	shard.dirtyPages[slot/pageSlotCount] = true
+	if units > chargedUnits && shard.withExcess.Contains(patient.MakeIndex(shard.id, slot)) {
+		// An unbounded prior spend is returned when it is restated, so the charge must displace it.
+		shard.priorSpendUnits[slot] -= min(units-chargedUnits, shard.priorSpendUnits[slot])
+		shard.dirtyPatientPages[slot/pageSlotCount] = true
+	}
+}
+
+// computeGapUnits returns what all restores charge to a new patient of policy.
+func (shard *Shard) computeGapUnits(policy *pomonav1.Policy) (units uint64, isRestored bool) {
+	gaps := shard.readGaps()
+	for _, gap := range gaps {
+		if int(policy.Id) < len(gap.UnitsByPolicy) {
+			units = accounting.AddUnits(units, gap.UnitsByPolicy[policy.Id])
+		} else if int(policy.Order) < len(gap.UnitsByOrder) {
+			units = accounting.AddUnits(units, gap.UnitsByOrder[policy.Order])
+			units = accounting.AddUnits(units, accounting.ScaleUnits(policy.CapacityUnits, gap.ShareBillionths))
+		} else {
+			units = math.MaxUint64
+		}
+	}
+	return units, len(gaps) > 0
+}
+
+// coverNewPatient applies the gaps to a patient who has just been given a slot.
+func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits uint64) {
+	lost := shard.readLostPatient(digest)
+	if lost.Withdrawn {
+		shard.withdrawn.Add(patient.MakeIndex(shard.id, slot))
+	}
+	undeclaredUnits := lost.PriorSpendUnits - min(lost.PriorSpendUnits, shard.priorSpendUnits[slot])
+	shard.chargeGap(slot, accounting.AddUnits(gapUnits, undeclaredUnits))
+}
+
+// CountPatients returns the number of slots that are not retired.
+func (shard *Shard) CountPatients() uint64 {
+	patientCount := uint64(len(shard.remainingUnits))
+	for _, gap := range shard.readGaps() {
+		patientCount -= uint64(gap.RetiredSlotCount)
+	}
+	return patientCount
+}
+
+// CountSlots returns the number of slots, retired ones included.
+func (shard *Shard) CountSlots() int { return len(shard.remainingUnits) }
+
+// iteratePatientSlots yields the slots that are not retired, in ascending order.
+func (shard *Shard) iteratePatientSlots(yield func(slot uint32) bool) {
+	var slot uint32
+	end := &statev1.GapRecord{FirstRetiredSlot: uint32(shard.CountSlots())}
+	for _, gap := range append(shard.readGaps(), end) {
+		for ; slot < gap.FirstRetiredSlot; slot++ {
+			if !yield(slot) {
+				return
+			}
+		}
+		slot += gap.RetiredSlotCount
+	}
+}
+
+func (shard *Shard) readGaps() []*statev1.GapRecord {
+	var history statev1.GapHistoryRecord
+	if encoded, _ := shard.store.Get([]byte(gapHistoryKey)); proto.Unmarshal(encoded, &history) != nil {
+		panic(fmt.Sprintf("budget shard %d: the record at key %q is corrupt", shard.id, gapHistoryKey))
+	}
+	return history.Gaps
+}
+
+// readLostPatient returns an empty record if there is none.
+func (shard *Shard) readLostPatient(digest patient.Digest) *statev1.LostPatientRecord {
+	record := new(statev1.LostPatientRecord)
+	if encoded, _ := shard.store.Get(makeLostPatientKey(digest)); proto.Unmarshal(encoded, record) != nil {
+		panic(fmt.Sprintf("budget shard %d: a lost patient's record is corrupt", shard.id))
+	}
+	return record
+}
+
+func makeLostPatientKey(digest patient.Digest) []byte {
+	return append([]byte(lostPatientPrefix), digest[:]...)
+}

@@ -1,0 +1,200 @@
+package decision
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+const (
+	unknownOutcomeReason = "a restore lost its outcome, and charged the worst case"
+	lostSumReason        = "a restore lost the sum of the charged round"
+)
+
+// GetHistoryLength returns the number of records in the group's audit log.
+func (group *Group) GetHistoryLength() uint64 { return group.historyLength }
+
+// Restorer turns a backup of a decision group into the first state of a restored one. It runs offline, before any
+// replica exists. The caller must:
+//
+//  1. call [Restorer.AppendRecord] with each record of any verified copies of the group's audit log;
+//  2. call [Restorer.Finish];
+//  3. flush the group.
+type Restorer struct {
+	group *Group
+	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
+	unreleasedByStudy map[string]*pomonav1.AuditRecord
+}
+
+// NewRestorer returns a restorer that modifies group.
+func NewRestorer(group *Group) *Restorer {
+	return &Restorer{group: group, unreleasedByStudy: map[string]*pomonav1.AuditRecord{}}
+}
+
+// AppendRecord continues the audit log with a record of the lost ledger, so that the log still extends every copy and
+// the record's subject keeps its outcome. isNew is false if the log already has it.
+func (restorer *Restorer) AppendRecord(record *pomonav1.AuditRecord) (isNew bool, err error) {
+	group, outcome := restorer.group, record.Outcome
+	switch {
+	case record.Position < group.historyLength:
+		return false, nil
+	case record.Position > group.historyLength:
+		return false, fmt.Errorf("the copy lacks records %d to %d of decision group %d: use an auditor's copy",
+			group.historyLength, record.Position-1, group.id)
+	case !bytes.Equal(record.PreviousSha256, group.historyHeadSHA256):
+		return false, group.newDivergenceError(record.Position - 1)
+	case restorerecord.IsMarker(outcome):
+		// The log does not have what that restore charged.
+		return false, fmt.Errorf("the ledger was restored after the backup: start from backup %s or a later one",
+			outcome.Detail)
+	}
+	group.appendHistory(record)
+	if undecided := group.transactions.Get(makeSubjectKey(outcome)); undecided != nil {
+		group.recordAccess(undecided, nil, nil)
+		group.transactions.Delete(makeSubjectKey(outcome))
+		group.markDecided(undecided.Reservation.Sequence)
+	}
+	if outcome.GetAttempt() != nil {
+		restorer.replayAttempt(record)
+	}
+	return true, nil
+}
+
+// CheckHead returns an error unless the group's log starts with the log that head describes.
+func (restorer *Restorer) CheckHead(head *pomonav1.AuditHead) error {
+	group, count := restorer.group, head.RecordCount
+	if count > group.historyLength || count > 0 && !bytes.Equal(group.hashRecord(count-1), head.LastSha256) {
+		return group.newDivergenceError(count - 1)
+	}
+	return nil
+}
+
+func (group *Group) newDivergenceError(position uint64) error {
+	return fmt.Errorf("record %d of decision group %d differs from that of the backup or another copy", position, group.id)
+}
+
+// replayAttempt advances a study as the lost ledger did, except that it gains no model.
+func (restorer *Restorer) replayAttempt(record *pomonav1.AuditRecord) {
+	group, attempt, state := restorer.group, record.Outcome.GetAttempt(), record.Outcome.State
+	if state == stateCommitted {
+		restorer.unreleasedByStudy[attempt.Study] = record
+	} else if IsCharged(state) {
+		delete(restorer.unreleasedByStudy, attempt.Study)
+	}
+	study := group.studies.Get(attempt.Study)
+	switch {
+	case study == nil:
+		return
+	case state == stateCommitted:
+		study.SpentUnits = accounting.AddUnitLists(study.SpentUnits, record.Outcome.CostUnits)
+	case IsCharged(state):
+		group.advanceToRound(study, attempt.Round+1)
+	default:
+		study.LatestAttempt = attempt.Attempt
+	}
+	group.saveStudy(study)
+}
+
+func (group *Group) advanceToRound(study *statev1.StudyRecord, round uint64) {
+	if committed := study.CommittedRound; committed != nil {
+		group.deleteBlobs(append(getSealedSumBlobs(committed), committed.Survivors)...)
+	}
+	study.CurrentRound, study.CommittedRound, study.LatestAttempt = round, nil, 0
+	if round > study.Definition.RoundCount && study.State != studyStopped {
+		study.State, study.StateReason = studyComplete, "a restore lost its last rounds"
+	}
+	group.saveStudy(study)
+}
+
+// failRound ends a round whose commit has this audit record.
+func (restorer *Restorer) failRound(commit *pomonav1.AuditRecord) {
+	failure := proto.CloneOf(commit)
+	failure.Outcome.State, failure.Outcome.Reason = stateFailed, lostSumReason
+	restorer.group.appendHistory(failure)
+	if commit.Position < restorer.group.salt.GetUnsaltedCount() {
+		restorer.group.restrictHistory()
+	}
+	restorer.replayAttempt(failure)
+}
+
+// BoundRoundsFunc returns the most rounds of study, from its current one, that the lost ledger can have charged without
+// a record, and their total cost by policy ID.
+type BoundRoundsFunc func(study *pomonav1.Study) (roundCount uint64, costUnits []uint64, err error)
+
+// Finish ends all that was in progress, skips the round numbers that may have been used, pauses the studies, and
+// empties the queues of decisions, for which the shards charge their holds. saltKey has [SaltKeySize] random bytes.
+func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds BoundRoundsFunc) error {
+	group := restorer.group
+	group.setSaltKey(&statev1.SetSaltKey{Key: saltKey})
+	for _, transaction := range group.transactions.SelectAll() {
+		group.endWithoutCharge(transaction, stateExpired, unknownOutcomeReason)
+		group.recordAccess(transaction, nil, nil)
+	}
+	for _, grant := range group.grants.SelectAll() {
+		group.grants.Delete(grant.FirstSequence)
+	}
+	for _, lease := range group.leases.SelectAll() {
+		group.endLease(lease.Incarnation, stateExpired, unknownOutcomeReason)
+	}
+	for _, name := range slices.Sorted(maps.Keys(restorer.unreleasedByStudy)) {
+		restorer.failRound(restorer.unreleasedByStudy[name])
+	}
+	for _, study := range group.studies.SelectAll() {
+		if err := restorer.skipRounds(study, boundRounds); err != nil {
+			return fmt.Errorf("study %q: %w", study.Definition.Name, err)
+		}
+		// No record shows whether the study was paused or stopped after the backup.
+		if study.State == studyRunning {
+			group.changeStudyState(study, studyPaused, restorerecord.MarkerReason)
+		}
+	}
+	for shard := range group.queues {
+		queue := &group.queues[shard]
+		queue.advanceCursor(queue.getEnd())
+		group.flushQueue(uint32(shard))
+		*queue = shardQueue{}
+	}
+	group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewMarker(restoreID)})
+	return nil
+}
+
+// skipRounds keeps a version number from naming two models, and the study within the approved number of rounds.
+func (restorer *Restorer) skipRounds(study *statev1.StudyRecord, boundRounds BoundRoundsFunc) error {
+	group := restorer.group
+	if study.CommittedRound != nil {
+		restorer.failRound(group.findHistory(MakeAttemptSubject(getLatestAttemptID(study))))
+	}
+	// A paused study may have been resumed.
+	if study.State == studyStopped || study.State == studyComplete {
+		return nil
+	}
+	roundCount, costUnits, err := boundRounds(group.describeStudies(study).Studies[0])
+	if err != nil || roundCount == 0 {
+		return err
+	}
+	lastRound := study.CurrentRound + roundCount - 1
+	skip := restorerecord.NewRoundSkip(study.Definition.Name, lastRound, costUnits)
+	group.appendHistory(&pomonav1.AuditRecord{Outcome: skip})
+	study.SpentUnits = accounting.AddUnitLists(study.SpentUnits, costUnits)
+	group.advanceToRound(study, lastRound+1)
+	return nil
+}
+
+// hasAttemptHistory is true of a study that does not exist only if it was created after a restored backup.
+func (group *Group) hasAttemptHistory(study string) (found bool) {
+	prefix := appendAttemptPrefix([]byte{subjectIndexPrefix}, study)
+	group.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -65,5 +66,47 @@ func TestRejectedRoundReturnsToVersionPastRetention(t *testing.T) {
 	models := requireValue(cluster.admin.ListModels(t.Context(), &pomonav1.ListModelsRequest{Study: "empty"}))(t)
 	if len(models.GetModels()) != 1 {
 		t.Errorf("models are %v, expected only the latest", models)
+	}
+}
+
+// lateAllowanceLedger is an evidenceLedger whose study allows noisy rounds again from the commit of round 3.
+type lateAllowanceLedger struct {
+	evidenceLedger
+
+	isAllowed atomic.Bool
+}
+
+func (ledger *lateAllowanceLedger) GetStudy(
+	ctx context.Context, request *pomonav1.GetStudyRequest,
+) (*pomonav1.GetStudyResponse, error) {
+	response, err := ledger.evidenceLedger.GetStudy(ctx, request)
+	if err == nil && ledger.isAllowed.Load() {
+		response.Study.AllowNoisyRounds = true
+	}
+	return response, err
+}
+
+func (ledger *lateAllowanceLedger) CommitAttempt(
+	ctx context.Context, request *pomonav1.CommitAttemptRequest,
+) (*pomonav1.CommitAttemptResponse, error) {
+	ledger.isAllowed.Store(request.GetAttempt().GetRound() == 3)
+	return ledger.LedgerServiceClient.CommitAttempt(ctx, request)
+}
+
+func TestAllowingNoisyRoundsAppliesToTheRoundInProgress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startAggregator(t, "first", func(started *aggregator) {
+		started.ledger = &lateAllowanceLedger{evidenceLedger: evidenceLedger{started.ledger}}
+	})
+	study := cluster.createStudy(t, "empty", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
+		spec.RoundCount = 4
+	})
+	first, _ := study.runAttempt(nil)
+	second, _ := study.runAttempt(first.GetAttempt())
+	third, _ := study.runAttempt(second.GetAttempt())
+	outcome := study.waitForOutcome(third.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED)
+	if outcome.GetReason() != "" {
+		t.Errorf("reason is %q, expected an applied round", outcome.GetReason())
 	}
 }

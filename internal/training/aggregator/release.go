@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
@@ -83,7 +85,18 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err != nil {
 		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
+	// The study's allow_noisy_rounds may have changed since the attempt opened.
+	var refresh errgroup.Group
+	var study *pomonav1.Study
+	refresh.Go(func() (err error) {
+		study, err = runner.readStudy(ctx)
+		return err
+	})
 	sum, err := trustees.unmaskSum(ctx, committed, record, maskedSum)
+	if err := refresh.Wait(); err != nil {
+		return err
+	}
+	runner.record = study
 	if errors.Is(err, secagg.ErrCheckFailed) {
 		attemptCounter.WithLabelValues(resultUnmaskFailed).Inc()
 		log.logger.Error("round is charged and cannot be unmasked, so the study pauses", "error", err)

@@ -118,7 +118,7 @@ func (transport controlTransport) CloseIdleConnections() {
 // one is sent again if the network has dropped its idle connection. The client has finished with a request's
 // body by the time it returns. Call CloseIdleConnections when done.
 func (dialer *Dialer) NewVectorClient(expected Peer) *http.Client {
-	return newHTTPClient(&vectorTransport{dialer: dialer, expected: expected})
+	return newHTTPClient(&vectorTransport{dialer: dialer, expected: expected, surplusIdleTimeout: surplusIdleTimeout})
 }
 
 // pooledTransport is an http.RoundTripper that keeps connections open.

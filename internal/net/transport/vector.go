@@ -20,6 +20,9 @@ import (
 
 const (
 	maxIdleVectorConnections = 256
+	// surplusIdleTimeout applies to an idle connection once a later one to its address is idle too, so that a server
+	// does not keep a burst's connections for clientIdleTimeout. It exceeds the usual period of 30 s.
+	surplusIdleTimeout = 40 * time.Second
 	// maxDialCount bounds the handshakes in progress with one address. A handshake costs more than most
 	// requests, so in a burst the others take the first connection that becomes idle.
 	maxDialCount = 1
@@ -32,10 +35,11 @@ const (
 // moves the body to another CPU's cache. Here an idle connection has no goroutine and no buffer. Only
 // a request that is slow to send gets a second goroutine, from its watchdog.
 type vectorTransport struct {
-	dialer   *Dialer
-	expected Peer
+	dialer             *Dialer
+	expected           Peer
+	surplusIdleTimeout time.Duration
 
-	mutex sync.Mutex // guards idleConns and each one's idleTimer
+	mutex sync.Mutex // guards idleConns and each one's idleTimer and isSurplus
 	// idleConns is in order of last use.
 	idleConns []*vectorConn
 
@@ -72,6 +76,7 @@ type vectorConn struct {
 	generation uint64
 	// idleTimer is nil until the connection has been idle.
 	idleTimer *time.Timer
+	isSurplus bool
 }
 
 // closeSocket never blocks, unlike tls.Conn.Close, whose alert can wait behind an unsent body.
@@ -185,6 +190,13 @@ func (transport *vectorTransport) addIdleConn(conn *vectorConn) {
 		return
 	}
 	conn.generation = conn.queue.generation.Load()
+	for _, idle := range transport.idleConns {
+		if idle.queue == conn.queue && !idle.isSurplus {
+			idle.isSurplus = true
+			idle.idleTimer.Reset(transport.surplusIdleTimeout)
+		}
+	}
+	conn.isSurplus = false
 	transport.idleConns = append(transport.idleConns, conn)
 	select {
 	case conn.queue.connsReleased <- struct{}{}:

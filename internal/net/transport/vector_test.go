@@ -153,3 +153,35 @@ func TestDialQueueServesEveryRequestDespiteCancellations(t *testing.T) {
 	}
 	senders.Wait()
 }
+
+func TestSurplusConnectionsCloseAfterABurst(t *testing.T) {
+	const burstLength = 4
+	server := startTestServer(t)
+	var arrivals, requests sync.WaitGroup
+	arrivals.Add(burstLength)
+	server.mux.HandleFunc("/public/burst", func(http.ResponseWriter, *http.Request) {
+		arrivals.Done()
+		arrivals.Wait()
+	})
+	client := server.newDialer(t, "operator/admin", nil).NewVectorClient(ledgerPeer)
+	defer client.CloseIdleConnections()
+	pool := client.Transport.(roundTripper).pooledTransport.(*vectorTransport)
+	pool.surplusIdleTimeout = time.Millisecond
+	for range burstLength {
+		requests.Go(func() {
+			_, err := server.postBody(client, "/public/burst", nil)
+			checkError(t, err, "")
+		})
+	}
+	requests.Wait()
+	idleCount := burstLength
+	for deadline := time.Now().Add(time.Minute); idleCount > 1 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+		pool.mutex.Lock()
+		idleCount = len(pool.idleConns)
+		pool.mutex.Unlock()
+	}
+	if idleCount != 1 {
+		t.Errorf("%d connections are idle, expected 1", idleCount)
+	}
+}

@@ -45,8 +45,14 @@ type Cache struct {
 	// isShardDown has one element for each shard.
 	isShardDown   []atomic.Bool
 	isPrefetching atomic.Bool
-	// entriesByHospital maps a hospital's name to a []entry, indexed by shard.
+	// entriesByHospital maps a hospital's name to its *hospitalEntries.
 	entriesByHospital sync.Map
+}
+
+type hospitalEntries struct {
+	byShard []entry
+	// isUsed is set by each use, and cleared by EvictUnused.
+	isUsed atomic.Bool
 }
 
 // entry holds one hospital's patients on one shard.
@@ -80,6 +86,34 @@ func (cache *Cache) Prefetch(hospitals []string) {
 		return
 	}
 	defer cache.isPrefetching.Store(false)
+	cache.fetchMissing(hospitals)
+}
+
+// RetainHospital counts as a use of hospital's sets. If they are not cached, it fetches them in the background.
+func (cache *Cache) RetainHospital(hospital string) {
+	if _, wasCached := cache.useEntries(hospital); !wasCached {
+		go cache.fetchMissing([]string{hospital})
+	}
+}
+
+// EvictUnused removes the sets of each hospital that has had no use since the previous call.
+func (cache *Cache) EvictUnused() {
+	for hospital, entries := range cache.entriesByHospital.Range {
+		if !entries.(*hospitalEntries).isUsed.Swap(false) {
+			cache.entriesByHospital.Delete(hospital)
+		}
+	}
+}
+
+// IsEmpty reports whether no hospital is cached.
+func (cache *Cache) IsEmpty() bool {
+	for range cache.entriesByHospital.Range {
+		return false
+	}
+	return true
+}
+
+func (cache *Cache) fetchMissing(hospitals []string) {
 	var shards errgroup.Group
 	shards.SetLimit(parallelPrefetchCount)
 	for shard := range uint32(len(cache.isShardDown)) {
@@ -153,11 +187,21 @@ func (cache *Cache) VerifySet(ctx context.Context, hospital string, set *patient
 }
 
 func (cache *Cache) getEntries(hospital string) []entry {
-	entries, found := cache.entriesByHospital.Load(hospital)
-	if !found {
-		entries, _ = cache.entriesByHospital.LoadOrStore(hospital, make([]entry, len(cache.isShardDown)))
+	entries, _ := cache.useEntries(hospital)
+	return entries
+}
+
+func (cache *Cache) useEntries(hospital string) (byShard []entry, wasCached bool) {
+	stored, wasCached := cache.entriesByHospital.Load(hospital)
+	if !wasCached {
+		added := &hospitalEntries{byShard: make([]entry, len(cache.isShardDown))}
+		stored, wasCached = cache.entriesByHospital.LoadOrStore(hospital, added)
 	}
-	return entries.([]entry)
+	entries := stored.(*hospitalEntries)
+	if !entries.isUsed.Load() {
+		entries.isUsed.Store(true)
+	}
+	return entries.byShard, wasCached
 }
 
 // findMisses returns the members of indexes that are not cached.

@@ -169,3 +169,27 @@ func TestPrefetchSparesLaterFetches(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyUnusedHospitalsAreEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := &fakeLedger{enrolled: patient.NewSet(0)}
+		cache := NewCache(t.Context(), shardCount, ledger.fetchEnrollment)
+		cache.Prefetch([]string{"north", "south"})
+		for range 2 {
+			cache.RetainHospital("north")
+			cache.EvictUnused()
+		}
+		for hospital, expectedCount := range map[string]int{"north": 0, "south": shardCount} {
+			ledger.fetchCount = 0
+			cache.RetainHospital(hospital)
+			if synctest.Wait(); ledger.fetchCount != expectedCount {
+				t.Errorf("fetchCount of %s is %d, expected %d", hospital, ledger.fetchCount, expectedCount)
+			}
+		}
+		for _, isEmptyExpected := range []bool{false, true} {
+			if cache.EvictUnused(); cache.IsEmpty() != isEmptyExpected {
+				t.Errorf("IsEmpty is %t, expected %t", cache.IsEmpty(), isEmptyExpected)
+			}
+		}
+	})
+}

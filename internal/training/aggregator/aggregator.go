@@ -130,14 +130,6 @@ func (aggregator *aggregator) runAggregator(ctx context.Context) error {
 	return aggregator.serveStudies(ctx, layout)
 }
 
-func (aggregator *aggregator) prefetchEnrollment() {
-	var names []string
-	for _, hospital := range aggregator.identity.GetManifest().Hospitals {
-		names = append(names, hospital.Name)
-	}
-	aggregator.enrollment.Prefetch(names)
-}
-
 // serveStudies runs the server and the leases. The server outlives the leases, because an attempt
 // that is draining still receives uploads.
 func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1.GetLayoutResponse) error {
@@ -155,6 +147,8 @@ func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1
 	var leases sync.WaitGroup
 	set := newLeaseSet()
 	leases.Go(func() { set.runTurns(drainCtx) })
+	leases.Go(func() { aggregator.trackHeadroom(drainCtx, set) })
+	leases.Go(func() { aggregator.evictEnrollment(drainCtx) })
 	for decisionGroup := range layout.GetDecisionGroupCount() {
 		leases.Go(func() { newLease(aggregator, set, decisionGroup).holdLease(workCtx, drainCtx) })
 	}

@@ -18,6 +18,8 @@ type leaseSet struct {
 	// loadsByGroup has an entry for each lease that is held.
 	loadsByGroup map[uint32]uint64
 	totalLoad    uint64
+	// loadPenalty is reported as load that no study causes. See headroom.go.
+	loadPenalty float64
 	// movingGroup is the one group that may move running studies here. If all could at once, each
 	// would fill the same gap.
 	movingGroup uint32
@@ -61,7 +63,13 @@ func (set *leaseSet) grantOfferTurn() {
 func (set *leaseSet) describeOthers(group uint32) (otherLoad uint64, defersMoves bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	return set.totalLoad - set.loadsByGroup[group], set.movingGroup != group
+	return set.totalLoad - set.loadsByGroup[group] + uint64(set.loadPenalty), set.movingGroup != group
+}
+
+func (set *leaseSet) recordUtilization(utilization float64) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.loadPenalty = computeLoadPenalty(set.loadPenalty, float64(set.totalLoad), utilization)
 }
 
 func (set *leaseSet) recordRenewal(group uint32, load uint64, isDeclined bool) {

@@ -58,6 +58,7 @@ func (aggregator *aggregator) AwaitAttempt(ctx context.Context, request *pomonav
 	if err != nil {
 		return nil, err
 	}
+	aggregator.enrollment.RetainHospital(transport.GetPrincipal(ctx).Hospital)
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()
 	for {

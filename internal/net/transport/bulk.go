@@ -28,3 +28,13 @@ func (conn bulkConn) Write(data []byte) (byteCount int, err error) {
 	})
 	return byteCount, err
 }
+
+// WriteWithoutWaiting is Write, but keeps what the socket does not accept at once, and reports whether
+// that is nothing. The next Write sends it first. The caller bounds the length of data.
+func (conn bulkConn) WriteWithoutWaiting(data []byte) (isSent bool, err error) {
+	pending := &conn.NetConn().(*peerConn).pending
+	pending.setWaiting(false)
+	defer pending.setWaiting(true)
+	_, err = conn.Conn.Write(data)
+	return !pending.hasUnsent(), err
+}

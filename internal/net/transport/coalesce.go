@@ -20,9 +20,24 @@ const maxRecordBytes = 16 << 10
 
 // recordBuffer collects the writes of crypto/tls to a peerConn.
 type recordBuffer struct {
-	mutex sync.Mutex // guards records, and orders all writes to the socket
+	mutex sync.Mutex // guards the fields below, and orders all writes to the socket
 	// records is nil unless writes are being collected.
 	records *bufio.Writer
+	// While isNonBlocking is set, what the socket does not accept at once is added to unsent.
+	isNonBlocking bool
+	unsent        []byte
+}
+
+func (buffer *recordBuffer) setWaiting(isWaiting bool) {
+	buffer.mutex.Lock()
+	defer buffer.mutex.Unlock()
+	buffer.isNonBlocking = !isWaiting
+}
+
+func (buffer *recordBuffer) hasUnsent() bool {
+	buffer.mutex.Lock()
+	defer buffer.mutex.Unlock()
+	return len(buffer.unsent) > 0
 }
 
 var recordWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescedBytes) }}
@@ -30,6 +45,19 @@ var recordWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(ni
 func (conn *peerConn) Write(record []byte) (int, error) {
 	conn.pending.mutex.Lock()
 	defer conn.pending.mutex.Unlock()
+	if pending := &conn.pending; pending.isNonBlocking {
+		sentCount := 0
+		if len(pending.unsent) == 0 {
+			sentCount = writeAvailable(conn.Conn, record)
+		}
+		pending.unsent = append(pending.unsent, record[sentCount:]...)
+		return len(record), nil
+	} else if unsent := pending.unsent; len(unsent) > 0 {
+		pending.unsent = nil
+		if _, err := conn.Conn.Write(unsent); err != nil {
+			return 0, err
+		}
+	}
 	if conn.pending.records == nil {
 		return conn.Conn.Write(record)
 	}

@@ -11,3 +11,5 @@ func isSocketIdle(net.Conn) bool { return true }
 
 // getDescriptorLimit returns a nominal value, because there is no such limit here.
 func getDescriptorLimit() int { return 1 << 16 }
+
+func writeAvailable(net.Conn, []byte) int { return 0 }

@@ -127,3 +127,11 @@ func getDescriptorLimit() int {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return int(min(limit.Cur, 1<<30))
 }
+
+// writeAvailable writes as much of source as conn accepts without blocking. A later Write reports any error.
+func writeAvailable(conn net.Conn, source []byte) (byteCount int) {
+	if socket, isRaw := conn.(*rawSocket); isRaw {
+		_ = socket.raw.Control(func(descriptor uintptr) { byteCount, _ = writeSocket(int(descriptor), source) })
+	}
+	return max(0, byteCount)
+}

@@ -124,7 +124,7 @@ func (network *Network) Send(message *wire.Message) {
 // Flush starts to write the queued messages.
 func (network *Network) Flush() {
 	for _, sender := range network.unflushed {
-		sender.wake()
+		sender.flush()
 	}
 	network.unflushed = network.unflushed[:0]
 }
@@ -158,7 +158,7 @@ func (network *Network) runPings() {
 				delete(network.peers, nodeID)
 			} else {
 				peer.control.enqueue(frame{kind: framePing, timestamp: time.Since(network.startTime)})
-				peer.control.wake()
+				peer.control.flush()
 			}
 		}
 		network.mutex.Unlock()
@@ -176,7 +176,7 @@ func (network *Network) handlePing(from uint64, received frame) {
 	}
 	if received.kind == framePing {
 		peer.control.enqueue(frame{kind: framePong, timestamp: received.timestamp})
-		peer.control.wake()
+		peer.control.flush()
 	} else if roundTrip := time.Since(network.startTime) - received.timestamp; roundTrip >= 0 {
 		peer.roundTrip.AddSample(time.Now(), roundTrip)
 	}

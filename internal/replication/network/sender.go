@@ -17,7 +17,15 @@ const (
 	maxRedialInterval = 400 * time.Millisecond
 	// writeBytes is the size at which encoded frames are written out.
 	writeBytes = 256 << 10
+	// maxDirectBytes bounds what flush writes on its caller's goroutine.
+	maxDirectBytes = 32 << 10
 )
+
+// nonBlockingConnection is a connection that spares the sender's goroutine a wake-up for each small write.
+type nonBlockingConnection interface {
+	// WriteWithoutWaiting reports whether it has sent all of data. If not, the next Write sends the rest first.
+	WriteWithoutWaiting(data []byte) (isSent bool, err error)
+}
 
 // sender owns one outbound connection.
 type sender struct {
@@ -30,6 +38,9 @@ type sender struct {
 	mutex       sync.Mutex
 	queue       []frame
 	queuedBytes int
+	// idleConnection is set while the sender's goroutine waits, with nothing left to write.
+	idleConnection nonBlockingConnection
+	directBuffer   []byte
 }
 
 func newSender(config *Config, nodeID uint64, maxQueuedBytes int) *sender {
@@ -44,6 +55,36 @@ func (sender *sender) enqueue(frame frame) {
 		sender.queue = append(sender.queue, frame)
 		sender.queuedBytes += size
 	}
+}
+
+// flush starts to write the queued frames. It does not block.
+func (sender *sender) flush() {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	if sender.idleConnection == nil || sender.queuedBytes > maxDirectBytes {
+		sender.wake()
+		return
+	}
+	sender.directBuffer = sender.directBuffer[:0]
+	for _, frame := range sender.queue {
+		sender.directBuffer = appendFrame(sender.directBuffer, frame)
+	}
+	clear(sender.queue)
+	sender.queue, sender.queuedBytes = sender.queue[:0], 0
+	if isSent, err := sender.idleConnection.WriteWithoutWaiting(sender.directBuffer); !isSent || err != nil {
+		// Writing a keepalive sends the rest, or repeats the error.
+		sender.idleConnection, sender.queue = nil, append(sender.queue, frame{kind: frameKeepalive})
+		sender.wake()
+	}
+}
+
+// setIdleConnection reports whether flush has written to the previous one.
+func (sender *sender) setIdleConnection(connection net.Conn) (wasUsed bool) {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.idleConnection, _ = connection.(nonBlockingConnection)
+	wasUsed, sender.directBuffer = len(sender.directBuffer) > 0, sender.directBuffer[:0]
+	return wasUsed
 }
 
 func (sender *sender) wake() {
@@ -112,6 +153,7 @@ func (sender *sender) serveConnection(ctx context.Context, connection net.Conn) 
 	}()
 	keepalive := time.NewTicker(keepaliveInterval)
 	defer keepalive.Stop()
+	defer sender.setIdleConnection(nil)
 	var buffer []byte
 	for frames, lastUseTime := sender.takeQueue(), time.Now(); time.Since(lastUseTime) < idleTimeout; {
 		for index, frame := range frames {
@@ -122,12 +164,17 @@ func (sender *sender) serveConnection(ctx context.Context, connection net.Conn) 
 				buffer = buffer[:0]
 			}
 		}
+		sender.setIdleConnection(connection)
 		select {
 		case <-ctx.Done():
 			return
 		case <-sender.wakeup:
-			frames, lastUseTime = sender.takeQueue(), time.Now()
 		case <-keepalive.C:
+		}
+		wasUsed := sender.setIdleConnection(nil)
+		if frames = sender.takeQueue(); wasUsed || len(frames) > 0 {
+			lastUseTime = time.Now()
+		} else {
 			frames = []frame{{kind: frameKeepalive}}
 		}
 	}

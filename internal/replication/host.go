@@ -73,26 +73,36 @@ func Open(config Config) (*Host, error) {
 		Logger:           config.Logger,
 	})
 	host.loop = newLoop(host)
-	for _, run := range []func(){host.loop.run, host.loop.writeLog, host.probeDisk} {
-		host.goroutines.Go(func() { _ = directory.runCatchingFailure(run) })
-	}
+	host.startGoroutine(host.loop.run)
+	host.startGoroutine(host.loop.writeLog)
+	host.repeatUntilClosed(syncProbeInterval, host.probeDisk)
+	host.repeatUntilClosed(syncProbeInterval, directory.engine.PrepareSpare)
 	return host, nil
 }
 
-// probeDisk measures the log's latency until the host is closed.
-func (host *Host) probeDisk() {
-	ticker := time.NewTicker(syncProbeInterval)
-	defer ticker.Stop()
-	for {
-		startTime := time.Now()
-		host.directory.engine.WriteLog()
-		host.syncLatency.AddSample(time.Now(), time.Since(startTime))
-		select {
-		case <-ticker.C:
-		case <-host.loop.stopped:
-			return
+// startGoroutine runs function, and makes a storage failure in it fatal.
+func (host *Host) startGoroutine(function func()) {
+	host.goroutines.Go(func() { _ = host.directory.runCatchingFailure(function) })
+}
+
+func (host *Host) repeatUntilClosed(interval time.Duration, function func()) {
+	host.startGoroutine(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for function(); ; function() {
+			select {
+			case <-ticker.C:
+			case <-host.loop.stopped:
+				return
+			}
 		}
-	}
+	})
+}
+
+func (host *Host) probeDisk() {
+	startTime := time.Now()
+	host.directory.engine.WriteLog()
+	host.syncLatency.AddSample(time.Now(), time.Since(startTime))
 }
 
 func (host *Host) deliverMessage(message *wire.Message) {

@@ -169,7 +169,8 @@ func (log *Log) writePending() error {
 	log.mutex.Unlock()
 
 	log.encoded = appendRecords(append(log.encoded[:0], make([]byte, frameHeaderBytes)...), records)
-	if log.active.length+int64(len(log.encoded)) > int64(log.options.SegmentBytes) {
+	if log.active.length+int64(len(log.encoded)) > int64(log.options.SegmentBytes) ||
+		log.active.isUnwritten && len(log.spareNumbers) > 0 {
 		if err := log.startSegment(); err != nil {
 			return err
 		}

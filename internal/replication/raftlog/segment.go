@@ -11,6 +11,8 @@ import (
 type segment struct {
 	frameTag
 	file blockfile.File
+	// isUnwritten is true if the file was not a spare. The log leaves such a segment as soon as it has one.
+	isUnwritten bool
 	// length is the end of the last frame. It is guarded by the log's writeMutex.
 	length int64
 	// referenceCount counts the indexed entries, and those being read. It is guarded by the log's mutex.
@@ -53,11 +55,12 @@ func (log *Log) startSegment() error {
 
 	// A spare that a crash left without a header can have a higher number than the active segment.
 	number := slices.Max(append([]uint64{log.active.number}, log.spareNumbers...)) + 1
+	isUnwritten := len(log.spareNumbers) == 0
 	file, err := log.createFile(number)
 	if err != nil {
 		return err
 	}
-	started := &segment{frameTag: frameTag{number, log.options.DrawRandom()}, file: file}
+	started := &segment{frameTag: frameTag{number, log.options.DrawRandom()}, file: file, isUnwritten: isUnwritten}
 	if err := log.writeFrame(started, appendHeader(make([]byte, frameHeaderBytes), header)); err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -100,4 +103,33 @@ func (log *Log) createFile(number uint64) (blockfile.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// PrepareSpare fills a file with zeros for the next segment, unless a spare exists. In a file that
+// is only reserved, every sync also has to commit the file system's journal. Calls must not overlap.
+func (log *Log) PrepareSpare() error {
+	// No segment has this number.
+	const spareNumber = 0
+	log.writeMutex.Lock()
+	hasSpare := len(log.spareNumbers) > 0
+	log.writeMutex.Unlock()
+	if hasSpare {
+		return nil
+	}
+	file, err := log.directory.OpenFile(formatFileName(spareNumber))
+	if err != nil {
+		return err
+	}
+	zeros := blockfile.Allocate(min(log.options.SegmentBytes, 256<<10))
+	err = file.Reserve(int64(log.options.SegmentBytes))
+	for offset := 0; offset < log.options.SegmentBytes && err == nil; offset += len(zeros) {
+		_, err = file.WriteAt(zeros, int64(offset))
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	log.writeMutex.Lock()
+	defer log.writeMutex.Unlock()
+	log.spareNumbers = append(log.spareNumbers, spareNumber)
+	return nil
 }

@@ -131,6 +131,9 @@ func (engine *Engine) WriteLog(records ...raftlog.Record) {
 	requireSuccess(engine.Log.Write(records...))
 }
 
+// PrepareSpare is [raftlog.Log.PrepareSpare].
+func (engine *Engine) PrepareSpare() { requireSuccess(engine.Log.PrepareSpare()) }
+
 // ReadEntries is [raftlog.Log.ReadEntries].
 func (engine *Engine) ReadEntries(group Group, previousIndex, lastIndex, maxBytes uint64) []*raftpb.Entry {
 	entries, err := engine.Log.ReadEntries(uint32(group), previousIndex, lastIndex, maxBytes)

@@ -116,6 +116,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 func Run(ctx context.Context, configuration *config.Config) error {
 	defer runtime.KeepAlive(memory.TuneGarbageCollector(gcPercent, ballastBytes))
 	timeslice.RequestShortSlices()
+	timeslice.SlowMonitorThread()
 	return RunWithLogger(ctx, configuration, slog.Default())
 }
 

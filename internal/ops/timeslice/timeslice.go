@@ -9,3 +9,7 @@ package timeslice
 // RequestShortSlices applies to the current process, and to the threads and processes that it starts. It
 // does nothing on other systems, or under another scheduling policy than the default.
 func RequestShortSlices() { shortenThreadSlices() }
+
+// SlowMonitorThread reduces the polling of the Go runtime's monitor thread in a process that syncs
+// often. It does nothing on other systems, or in a program that uses cgo. See journal/node-loop.md.
+func SlowMonitorThread() { slowMonitorThread() }

@@ -3,3 +3,5 @@
 package timeslice
 
 func shortenThreadSlices() {}
+
+func slowMonitorThread() {}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
@@ -39,7 +38,7 @@ type logBatch struct {
 // in progress, the flush is left to a later pass. So what arrives during one sync is
 // the next batch: an idle node answers at once, and a busy one batches by itself.
 //
-// Only the channels and requestCount are shared. Every other field belongs to the loop's goroutine.
+// Only the channels are shared. Every other field belongs to the loop's goroutine.
 type loop struct {
 	host    *Host
 	mailbox chan event
@@ -47,8 +46,6 @@ type loop struct {
 	logRequests, logResults chan logBatch
 	// stopped is closed when the goroutine has ended.
 	stopped chan struct{}
-	// requestCount counts the proposals and reads that the pacer has not been told of.
-	requestCount atomic.Int64
 
 	runners []*runner
 	// touched has the runners with an event since their last flush.
@@ -56,11 +53,6 @@ type loop struct {
 	nextBatch logBatch
 	// writeStartTime is zero unless a batch is being written.
 	writeStartTime time.Time
-	pacer          flushPacer
-	flushTimer     *time.Timer
-	isTimerSet     bool
-	// hasOutput is set by each message and log record.
-	hasOutput bool
 }
 
 func newLoop(host *Host) *loop {
@@ -69,7 +61,6 @@ func newLoop(host *Host) *loop {
 		mailbox:     make(chan event, mailboxCapacity),
 		logRequests: make(chan logBatch, 1),
 		logResults:  make(chan logBatch, 1),
-		flushTimer:  time.NewTimer(0),
 		stopped:     make(chan struct{}),
 	}
 }
@@ -93,8 +84,6 @@ func (loop *loop) run() {
 			for _, runner := range loop.runners {
 				loop.handleEvent(event{runner: runner, call: runner.core.Tick})
 			}
-		case <-loop.flushTimer.C:
-			loop.isTimerSet = false
 		case written := <-loop.logResults:
 			loop.writeStartTime = time.Time{}
 			for _, event := range written.events {
@@ -128,34 +117,16 @@ func (loop *loop) handleEvent(event event) {
 	}
 }
 
-// flushRunners flushes the touched runners, unless a log write or the pacer makes them wait.
-func (loop *loop) flushRunners() {
-	now := time.Now()
-	if len(loop.touched) == 0 || !loop.writeStartTime.IsZero() && now.Sub(loop.writeStartTime) < maxBatchingDelay {
-		return
-	}
-	loop.pacer.addRequests(int(loop.requestCount.Swap(0)))
-	if delay := loop.pacer.getDelay(now); delay > 0 {
-		if !loop.isTimerSet {
-			loop.isTimerSet = true
-			loop.flushTimer.Reset(delay)
-		}
-		return
-	}
-	loop.hasOutput = false
-	for _, runner := range loop.touched {
-		if runner.isTouched = false; !runner.isRemoved {
-			runner.flush()
-		}
-	}
-	clear(loop.touched)
-	if loop.touched = loop.touched[:0]; loop.hasOutput {
-		loop.pacer.chargeFlush()
-	}
-}
-
 func (loop *loop) finishPass() {
-	loop.flushRunners()
+	if loop.writeStartTime.IsZero() || time.Since(loop.writeStartTime) > maxBatchingDelay {
+		for _, runner := range loop.touched {
+			if runner.isTouched = false; !runner.isRemoved {
+				runner.flush()
+			}
+		}
+		clear(loop.touched)
+		loop.touched = loop.touched[:0]
+	}
 	loop.host.network.Flush()
 	loop.host.applyWorkers.wakeIfQueued()
 	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {

@@ -72,7 +72,6 @@ func (host *Host) ProposeBatch(ctx context.Context, groupID uint32, commands [][
 			return nil, fmt.Errorf("command for group %d has %d bytes, expected at most %d", groupID, len(command), MaxCommandBytes)
 		}
 	}
-	host.loop.requestCount.Add(int64(len(commands)))
 	return changeCore(ctx, host, groupID, func(core *replica.Replica, done func([]Outcome)) {
 		outcomes, pendingCount := make([]Outcome, len(commands)), len(commands)
 		for index, command := range commands {
@@ -101,7 +100,6 @@ func (host *Host) Read(ctx context.Context, groupID uint32, read func(machine st
 	if err != nil {
 		return err
 	}
-	host.loop.requestCount.Add(1)
 	// If the replica is restarted meanwhile, runner has stopped and refuses.
 	readErr, _, err := callCore(ctx, host, groupID, (*replica.Replica).RequestRead)
 	if err := cmp.Or(err, readErr); err != nil {

@@ -157,10 +157,7 @@ func (runner *runner) watchView(channel *chan struct{}) (runnerView, <-chan stru
 	return runner.view, *channel, nil
 }
 
-func (runner *runner) Send(message *wire.Message) {
-	runner.host.loop.hasOutput = true
-	runner.host.network.Send(message)
-}
+func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(message) }
 
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
 	switch queue := &runner.queues[queueID]; {
@@ -173,7 +170,6 @@ func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
 }
 
 func (runner *runner) WriteLog(record raftlog.Record, done func()) {
-	runner.host.loop.hasOutput = true
 	batch := &runner.host.loop.nextBatch
 	batch.records, batch.events = append(batch.records, record), append(batch.events, event{runner: runner, call: done})
 }

@@ -74,6 +74,7 @@ func (loop *loop) run() {
 		}
 		close(loop.stopped)
 		close(loop.logRequests)
+		loop.host.applyWorkers.close()
 	}()
 	for {
 		select {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 )
@@ -40,7 +41,11 @@ func TestBytesThatTheSocketRefusedPrecedeTheNextWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	body := make([]byte, 16<<20)
+	socket := conn.(bulkConn).NetConn().(*peerConn).Conn.(*rawSocket).Conn.(*net.TCPConn)
+	if err := socket.SetWriteBuffer(16 << 10); err != nil {
+		t.Fatal(err)
+	}
+	body := make([]byte, 2*coalescedBytes)
 	rand.Read(body)
 	_, err = fmt.Fprintf(conn, "POST /public/hash HTTP/1.1\r\nHost: ledger\r\nContent-Length: %d\r\n\r\n", len(body))
 	const writeBytes = 2*maxRecordBytes + 1

@@ -1,4 +1,4 @@
-# build, demo and test need only Go and make. lint needs golangci-lint, model-check needs Spin, and generate needs buf.
+# build, install, demo and test need only Go and make. lint needs golangci-lint, model-check needs Spin, and generate needs buf.
 # test-python and lint-python need the packages that python-environment installs.
 GO ?= go
 PYTHON ?= $(firstword $(wildcard .venv/bin/python) python3)
@@ -10,12 +10,16 @@ export GOEXPERIMENT ?= simd
 # Property tests use this seed; RAPID_SEED=0 draws a new one.
 export RAPID_SEED ?= 1
 
-.PHONY: build demo test test-go test-python python-environment lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
+.PHONY: build install demo test test-go test-python python-environment lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
+
+# Installs pomona in Go's bin directory. A plain go install would omit the vector kernels.
+install:
+	CGO_ENABLED=0 $(GO) install -trimpath ./cmd/pomona
 
 demo: build
 	bin/pomona demo

@@ -61,7 +61,8 @@ def environment(tmp_path: Path) -> dict[str, str]:
     venv.create(root, symlinks=True)
     packages = Path(sysconfig.get_path("purelib", "venv", {"base": root}))
     (packages / "outer.pth").write_text("\n".join(site.getsitepackages()))
-    inherited = {name: value for name, value in os.environ.items() if not name.startswith(("PYTHON", "POMONA"))}
+    excluded = ("PYTHON", "POMONA", "GOEXPERIMENT")
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith(excluded)}
     # pip reads this variable as the value of build isolation, so 0 turns it off.
     offline = {"PIP_NO_INDEX": "1", "PIP_NO_BUILD_ISOLATION": "0"}
     return {**inherited, **offline, "PATH": f"{root}/bin:{os.environ['PATH']}", "GOBIN": f"{root}/bin"}
@@ -76,6 +77,7 @@ def work_directory(environment: dict[str, str]) -> Iterator[Path]:
 
 def test_tutorials(environment: dict[str, str], work_directory: Path) -> None:
     run_script(build_script(read_page("tutorial.md", "Start a consortium")[0]), REPOSITORY, environment)
+    assert "GOEXPERIMENT=simd" in run_script('go version -m "$GOBIN/pomona"', REPOSITORY, environment)
     output = run_script(build_tutorial_script(), work_directory, environment)
     assert "end_reason='study_ended'" in output
     assert re.search(r"\ndiagnosis +false +12/12 ", output), output

@@ -315,3 +315,19 @@ func BenchmarkCeilingRound(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkEncodeCold encodes 1M parameters in buffers that together exceed the L3 cache.
+func BenchmarkEncodeCold(b *testing.B) {
+	settings := ceilingSettings
+	settings.ParameterCount = 1_000_000
+	codec := NewCodec(requireParameters(b, settings, 2000, 100), [SeedSize]byte{})
+	var accumulators [8]*Accumulator
+	var vectors [len(accumulators)][]uint32
+	for index := range accumulators {
+		accumulators[index] = accumulateGradients(b, settings)
+		vectors[index] = requireVector(b, codec, accumulators[index], 1500)
+	}
+	for index := 0; b.Loop(); index = (index + 1) % len(accumulators) {
+		testutil.RequireNoError(b, codec.Encode(vectors[index], accumulators[index], 1500))
+	}
+}

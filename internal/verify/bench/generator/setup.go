@@ -1,7 +1,6 @@
 package generator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +35,7 @@ const (
 	// are created. These leave time to create them and to connect the clients.
 	baseStartDelay, startDelayPerStudy, connectCPUTimePerClient = 3 * time.Second, 50 * time.Millisecond, 50 * time.Millisecond
 	connectTimeout                                              = time.Minute
+	openCPUTimePerStudy                                         = 2 * time.Millisecond
 )
 
 func formatPolicyName(class int) string { return fmt.Sprintf("class-%d", class) }
@@ -79,7 +79,11 @@ func (generator *Generator) SetUp(ctx context.Context) (err error) {
 
 // EstimateConnectTime returns how long ConnectClients may take.
 func (generator *Generator) EstimateConnectTime() time.Duration {
-	return connectCPUTimePerClient * time.Duration(len(generator.agents)) / time.Duration(runtime.GOMAXPROCS(0))
+	cpuTime := connectCPUTimePerClient * time.Duration(len(generator.agents))
+	if generator.HasSeparateAgents {
+		cpuTime += openCPUTimePerStudy * time.Duration(len(generator.agents)*len(generator.studies))
+	}
+	return cpuTime / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // PrepareCohorts takes every patient's ledger index, by patient index.
@@ -269,28 +273,41 @@ func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedul
 		aggregator string
 	}
 	isConnected := map[route]bool{}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelRequestCount * runtime.GOMAXPROCS(0))
+	type opening struct {
+		approval    client.Approval
+		mustConnect bool
+	}
+	openingsByClient := map[population.ClientID][]opening{}
 	for _, study := range generator.studies {
 		study.approval = schedule.Approvals[study.Index]
-		aggregator, err := callWithRetry(groupCtx, generator.findAggregator, study.name)
+		aggregator, err := callWithRetry(ctx, generator.findAggregator, study.name)
 		if err != nil {
-			return cmp.Or(group.Wait(), err)
+			return err
 		}
 		for _, id := range study.Clients {
-			isShared := id.Index > 0 && !generator.HasSeparateAgents
-			if !generator.Share.hasHospital(id.Hospital) || isConnected[route{id, aggregator}] && isShared {
-				continue
+			mustConnect := id.Index == 0 || !isConnected[route{id, aggregator}]
+			if generator.Share.hasHospital(id.Hospital) && (mustConnect || generator.HasSeparateAgents) {
+				isConnected[route{id, aggregator}] = true
+				openingsByClient[id] = append(openingsByClient[id], opening{study.approval, mustConnect})
 			}
-			isConnected[route{id, aggregator}] = true
-			group.Go(func() error {
-				handle, err := generator.agents[id].OpenStudy(groupCtx, study.approval)
+		}
+	}
+	// One client opens its studies consecutively, so few separate agents have connections to the ledger at once.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRequestCount * runtime.GOMAXPROCS(0))
+	for id, openings := range openingsByClient {
+		group.Go(func() error {
+			for _, opening := range openings {
+				handle, err := generator.agents[id].OpenStudy(ctx, opening.approval)
+				if err == nil && opening.mustConnect {
+					err = transport.Retry(ctx, transport.RetryPolicy{}, handle.Connect)
+				}
 				if err != nil {
 					return err
 				}
-				return transport.Retry(groupCtx, transport.RetryPolicy{}, handle.Connect)
-			})
-		}
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

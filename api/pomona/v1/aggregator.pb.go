@@ -268,8 +268,11 @@ type AttemptAnnouncement struct {
 	Model          *ModelVersion        `protobuf:"bytes,4,opt,name=model,proto3" json:"model,omitempty"`
 	JoinTimeLeft   *durationpb.Duration `protobuf:"bytes,5,opt,name=join_time_left,json=joinTimeLeft,proto3" json:"join_time_left,omitempty"`
 	UploadTimeLeft *durationpb.Duration `protobuf:"bytes,6,opt,name=upload_time_left,json=uploadTimeLeft,proto3" json:"upload_time_left,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The model's safetensors file, if it has at most 16 KiB. The caller must
+	// verify its hash.
+	ModelFile     []byte `protobuf:"bytes,7,opt,name=model_file,json=modelFile,proto3" json:"model_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptAnnouncement) Reset() {
@@ -340,6 +343,13 @@ func (x *AttemptAnnouncement) GetJoinTimeLeft() *durationpb.Duration {
 func (x *AttemptAnnouncement) GetUploadTimeLeft() *durationpb.Duration {
 	if x != nil {
 		return x.UploadTimeLeft
+	}
+	return nil
+}
+
+func (x *AttemptAnnouncement) GetModelFile() []byte {
+	if x != nil {
+		return x.ModelFile
 	}
 	return nil
 }
@@ -854,14 +864,16 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x12AwaitModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x126\n" +
 	"\vstudy_state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\n" +
-	"studyState\"\xd5\x02\n" +
+	"studyState\"\xf4\x02\n" +
 	"\x13AttemptAnnouncement\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12C\n" +
 	"\x0fscheduled_start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0escheduledStart\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05model\x18\x04 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x12?\n" +
 	"\x0ejoin_time_left\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fjoinTimeLeft\x12C\n" +
-	"\x10upload_time_left\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0euploadTimeLeft\"\xb5\x01\n" +
+	"\x10upload_time_left\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0euploadTimeLeft\x12\x1d\n" +
+	"\n" +
+	"model_file\x18\a \x01(\fR\tmodelFile\"\xb5\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +

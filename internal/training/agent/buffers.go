@@ -18,9 +18,6 @@ type bufferShape struct {
 	clipNorm       float64
 }
 
-// modelFilePool holds the *[]byte in which a downloaded model waits to be decoded.
-var modelFilePool = sync.Pool{New: func() any { return new([]byte) }}
-
 // bufferPools maps a bufferShape to its *bufferPool.
 var bufferPools sync.Map
 

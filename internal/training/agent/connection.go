@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -32,6 +33,8 @@ type server struct {
 type connection struct {
 	*http.Client
 	closeIdle func()
+	// smallUploadSlots maps an address to a channel of capacity 1, which is full during a small upload.
+	smallUploadSlots sync.Map
 }
 
 func newConnection(client *http.Client, options Options) *connection {
@@ -40,6 +43,29 @@ func newConnection(client *http.Client, options Options) *connection {
 		wrapped.Transport = options.WrapTransport(client.Transport)
 	}
 	return &connection{Client: &wrapped, closeIdle: client.CloseIdleConnections}
+}
+
+const (
+	// An upload of up to maxSmallUploadBytes costs less than the handshake of another connection.
+	maxSmallUploadBytes = 64 << 10
+	uploadSlotTimeout   = 500 * time.Millisecond
+)
+
+// acquireSmallUploadSlot serializes the small uploads to address, so that overlapping studies share one
+// connection. So that a stalled upload costs no other study its round, the wait ends after uploadSlotTimeout,
+// or after a tenth of the time until uploadDeadline.
+func (connection *connection) acquireSmallUploadSlot(
+	ctx context.Context, address string, uploadDeadline time.Time,
+) (releaseSlot func()) {
+	stored, _ := connection.smallUploadSlots.LoadOrStore(address, make(chan struct{}, 1))
+	slot, timeout := stored.(chan struct{}), min(uploadSlotTimeout, time.Until(uploadDeadline)/10)
+	select {
+	case slot <- struct{}{}:
+		return func() { <-slot }
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return func() {}
 }
 
 // services maps an address to a pomonav1connect.AggregatorServiceClient that sends each call on the

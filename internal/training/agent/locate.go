@@ -41,5 +41,6 @@ func (site *site) fetchLocations(ctx context.Context, names []string) ([]*pomona
 			return response.GetLocations(), err
 		}
 	}
+	defer site.ledgerIdleTimer.Reset(ledgerIdleTimeout)
 	return locator.FetchFromLedger(ctx, site.ledger, names)
 }

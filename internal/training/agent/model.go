@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
 
@@ -46,6 +47,11 @@ func (attempt *Attempt) fetchAnnouncedModel(ctx context.Context) (*model.Model, 
 		return nil, fmt.Errorf("version 0 has SHA-256 %x, expected the approved %x",
 			version.GetSha256(), spec.GetInitialWeightsSha256())
 	}
+	// The next announcement includes its model too, so nothing is prefetched.
+	file, hash := attempt.announcement.GetModelFile(), attempt.announcement.modelHash
+	if len(file) > 0 && sha256.Sum256(file) == hash {
+		return attempt.agent.shared.decodeModel(spec, hash, file)
+	}
 	download := attempt.feed.getDownload(version)
 	for {
 		// The failure of a call that a prefetch or an earlier attempt started is not final for this attempt.
@@ -68,17 +74,16 @@ func (attempt *Attempt) downloadModel(
 	ctx context.Context, version *pomonav1.ModelVersion,
 	callServer func(context.Context, func(context.Context, server) error) error,
 ) (*model.Model, error) {
-	spec, file := attempt.feed.spec, modelFilePool.Get().(*[]byte)
-	defer modelFilePool.Put(file)
-	*file = (*file)[:0]
+	spec := attempt.feed.spec
+	var file []byte
 	err := callServer(ctx, func(ctx context.Context, server server) (err error) {
-		*file, err = roundwire.ResumeModel(ctx, *file, server.vectors.Client, server.address, spec.GetName(), version)
+		file, err = roundwire.ResumeModel(ctx, file, server.vectors.Client, server.address, spec.GetName(), version)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return attempt.agent.shared.decodeModel(spec, secagg.Hash(version.GetSha256()), *file)
+	return attempt.agent.shared.decodeModel(spec, secagg.Hash(version.GetSha256()), file)
 }
 
 // startPrefetch downloads the version that the attempt's round releases, in the background. It replaces the

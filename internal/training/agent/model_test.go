@@ -55,3 +55,22 @@ func TestPrefetchedModelIsUsedOnlyWithTheAnnouncedHash(t *testing.T) {
 		})
 	}
 }
+
+func TestAnnouncedModelFileIsUsedOnlyIfItsHashMatches(t *testing.T) {
+	t.Parallel()
+	for expectedDownloadCount := range int32(2) {
+		fixture := newFixture(t, 1)
+		file := append([]byte{}, fixture.weights...)
+		file[len(file)-1] ^= byte(expectedDownloadCount)
+		fixture.announcement.ModelFile = file
+		attempt, err := fixture.awaitAttempt(fixture.newAgent("agent"))
+		mustSucceed(t, err)
+		fetched, err := attempt.FetchModel(t.Context())
+		mustSucceed(t, err)
+		downloadCount, lastWeight := fixture.downloadCount.Load(), fetched.GetWeights()[testParameterCount-1]
+		if downloadCount != expectedDownloadCount || lastWeight != 0 {
+			t.Errorf("downloadCount is %d and lastWeight %v, expected %d and 0",
+				downloadCount, lastWeight, expectedDownloadCount)
+		}
+	}
+}

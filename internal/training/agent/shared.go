@@ -21,6 +21,9 @@ const (
 	// watchFailureTimeout is how long an aggregator may be silent before the ledger is asked for
 	// the lease holder. It is below the 5 s lease, so the successor is found as soon as it exists.
 	watchFailureTimeout = 3 * time.Second
+	// ledgerIdleTimeout is short because a round needs no ledger, whose every node would otherwise keep a
+	// connection of every agent.
+	ledgerIdleTimeout = 4 * locateInterval
 )
 
 // Shared is the state that all agents of one deployment in a process can share. It holds no secret,
@@ -47,12 +50,13 @@ func NewShared(manifests *identity.ManifestStore) (*Shared, error) {
 	return &Shared{clientKeys: identity.NewClientKeyCache(manifests, clientKeyCapacity), sites: map[string]*site{}}, nil
 }
 
-// decodeModel decodes a file whose hash is verified, unless another hospital already has.
+// decodeModel decodes a file whose hash is verified, unless another hospital already has. The model may
+// alias file.
 func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file []byte) (*model.Model, error) {
 	if cached, found := shared.models.Load(spec.Hash); found && cached.(*hashedModel).hash == hash {
 		return cached.(*hashedModel).model, nil
 	}
-	decoded, err := spec.DecodeWeights(file)
+	decoded, err := spec.ViewWeights(file)
 	if err == nil {
 		shared.models.Store(spec.Hash, &hashedModel{hash, decoded})
 	}
@@ -75,6 +79,8 @@ type site struct {
 	// lifetime is canceled by stopFollowing, when the last agent closes.
 	lifetime      context.Context
 	stopFollowing context.CancelFunc
+	// ledgerIdleTimer closes the connections to the ledger, ledgerIdleTimeout after the latest call.
+	ledgerIdleTimer *time.Timer
 	// watch carries the feeds' long polls. One connection for the whole site can afford frequent pings.
 	watch  *connection
 	relays *relaySet
@@ -93,6 +99,7 @@ func (shared *Shared) acquireSite(options Options) *site {
 			hospital: hospital, ledger: options.Ledger, lifetime: ctx, stopFollowing: stopFollowing,
 			watch: newConnection(watchClient, options), relays: newRelaySet(options),
 		}
+		added.ledgerIdleTimer = time.AfterFunc(ledgerIdleTimeout, added.ledger.Close)
 		added.locator = &locator.Locator{Fetch: added.fetchLocations, MinInterval: locateInterval, Timeout: lookupTimeout}
 		if options.FollowIdentity != nil {
 			go options.FollowIdentity(ctx, added.relays.hasManifest)
@@ -118,6 +125,7 @@ func (shared *Shared) releaseSite(site *site) {
 		site.watch.closeIdle()
 		site.relays.stopProbes()
 		site.stopFollowing()
+		site.ledgerIdleTimer.Stop()
 		site.ledger.Close()
 	}
 }
@@ -135,6 +143,7 @@ func (site *site) openFeed(ctx context.Context, name string) (*feed, error) {
 }
 
 func (site *site) fetchStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
+	defer site.ledgerIdleTimer.Reset(ledgerIdleTimeout)
 	policy := transport.RetryPolicy{AttemptTimeout: lookupTimeout}
 	return transport.RetryValue(ctx, policy, func(ctx context.Context) (*pomonav1.Study, error) {
 		response, err := site.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})

@@ -80,6 +80,9 @@ func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt,
 	if err != nil {
 		return nil, err
 	}
+	if request.ContentLength <= maxSmallUploadBytes {
+		defer server.vectors.acquireSmallUploadSlot(ctx, server.address, upload.attempt.GetUploadDeadline())()
+	}
 	defer guardBody(request).revokeAccess()
 	response, err := roundwire.SendUpload(server.vectors.Client, request)
 	clientIndex := upload.header.GetContributors()[0].GetClientIndex()

@@ -100,6 +100,7 @@ func (attempt *attempt) announceAttempt() *pomonav1.AttemptAnnouncement {
 		ScheduledStart: timestamppb.New(attempt.plan.scheduledStart),
 		Epoch:          uint64(attempt.epoch),
 		Model:          attempt.model.metadata,
+		ModelFile:      attempt.model.getInlineFile(),
 		JoinTimeLeft:   roundwire.ComputeTimeLeft(attempt.plan.joinDeadline),
 		UploadTimeLeft: roundwire.ComputeTimeLeft(attempt.plan.uploadDeadline),
 	}

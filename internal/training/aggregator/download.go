@@ -11,6 +11,17 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
+// maxInlineModelBytes is one TLS record, which costs less than the two requests of a prefetch.
+const maxInlineModelBytes = 16 << 10
+
+// getInlineFile returns the file if it is small enough for an announcement, and otherwise nil.
+func (version *modelVersion) getInlineFile() []byte {
+	if len(version.file) > maxInlineModelBytes {
+		return nil
+	}
+	return version.file
+}
+
 // AwaitModel implements pomonav1connect.AggregatorServiceHandler.
 func (aggregator *aggregator) AwaitModel(
 	ctx context.Context, request *pomonav1.AwaitModelRequest,

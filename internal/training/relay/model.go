@@ -47,6 +47,9 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 
 // fetchModel uses at most half of the time left, so that the clients can still try the aggregator.
 func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
+	if file := attempt.announcement.GetModelFile(); len(file) > 0 {
+		return file, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(attempt.announcedUploadDeadline)/2, minDownloadTimeout))
 	defer cancel()
 	return attempt.model.fetchFile(ctx)

@@ -100,10 +100,12 @@ type transactionKey struct {
 type accessLog struct {
 	chargedByTransaction map[transactionKey]*patient.Set
 	withdrawn, enrolled  *patient.Set
+	// minOpenTime bounds the memory of chargedByTransaction. An omitted transaction is charged to every patient.
+	minOpenTime time.Time
 }
 
-func readAccessLogs(paths []string) (accessLog, error) {
-	log := accessLog{map[transactionKey]*patient.Set{}, patient.NewSet(), patient.NewSet()}
+func readAccessLogs(paths []string, backupTime time.Time) (accessLog, error) {
+	log := accessLog{map[transactionKey]*patient.Set{}, patient.NewSet(), patient.NewSet(), backupTime.Add(-time.Hour)}
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
@@ -142,7 +144,8 @@ func (log accessLog) addRecord(line audit.AccessLine) error {
 		log.enrolled.AddMany(line.PatientIndexes)
 	case line.Kind == "withdrawal":
 		log.withdrawn.AddMany(line.PatientIndexes)
-	case line.Kind == "direct_transaction" && line.State == "committed" && line.Actor != "":
+	case line.Kind == "direct_transaction" && line.State == "committed" && line.Actor != "" &&
+		openTime.After(log.minOpenTime):
 		actor, err := identity.ParsePrincipal(line.Actor)
 		if err != nil {
 			return err

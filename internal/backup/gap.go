@@ -10,6 +10,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -74,9 +75,9 @@ type gapCharges struct {
 	policies []*pomonav1.Policy
 
 	mutex sync.Mutex
-	// recordedUnits is the sum of the recorded commits whose patients are unknown, and unitsByPatient of the others.
-	recordedUnits  []uint64
-	unitsByPatient map[patient.Index][]uint64
+	// recordedUnits is the sum of the recorded commits whose patients are unknown. attributedByShard has the others.
+	recordedUnits     []uint64
+	attributedByShard [patient.MaxShardCount][]budget.AttributedCharge
 	// skippedUnits is the cost of the skipped rounds, and unitsByOrder is that cost under any other policy.
 	skippedUnits, unitsByOrder []uint64
 	counts                     GapCounts
@@ -98,8 +99,9 @@ func (charges *gapCharges) addCommit(outcome *pomonav1.Outcome, charged *patient
 	switch {
 	case charged != nil:
 		charges.counts.AttributedTransactionCount++
-		for _, index := range charged.ToArray() {
-			charges.unitsByPatient[index] = accounting.AddUnitLists(charges.unitsByPatient[index], outcome.CostUnits)
+		for shard, patients := range patient.PackSet(charged).SplitByShard() {
+			charge := budget.AttributedCharge{Patients: patients, CostUnits: outcome.CostUnits}
+			charges.attributedByShard[shard] = append(charges.attributedByShard[shard], charge)
 		}
 		return
 	case outcome.GetAttempt() != nil:
@@ -153,13 +155,21 @@ func (charges *gapCharges) sumCommonUnits(shareBillionths uint64) []uint64 {
 // buildRecord returns the charge of later enrollments on a shard whose backup has slotCount slots. Such a patient may
 // have had any later index, and so bears the highest attributed charge among those.
 func (charges *gapCharges) buildRecord(shard uint32, slotCount int, shareBillionths uint64) *statev1.GapRecord {
-	highestUnits := make([]uint64, len(charges.policies))
-	for index, unitsByPolicy := range charges.unitsByPatient {
-		if patient.GetShard(index) == shard && int(patient.GetSlot(index)) >= slotCount {
-			highestUnits = append(highestUnits, make([]uint64, max(0, len(unitsByPolicy)-len(highestUnits)))...)
-			for id, units := range unitsByPolicy {
-				highestUnits[id] = max(highestUnits[id], units)
+	unitsByLostIndex := map[patient.Index][]uint64{}
+	var buffer []patient.Index
+	for _, charge := range charges.attributedByShard[shard] {
+		for batch := range charge.Patients.IterateBatches(&buffer) {
+			for _, index := range batch {
+				if int(patient.GetSlot(index)) >= slotCount {
+					unitsByLostIndex[index] = accounting.AddUnitLists(unitsByLostIndex[index], charge.CostUnits)
+				}
 			}
+		}
+	}
+	highestUnits := make([]uint64, budget.MaxPolicyCount)
+	for _, unitsByPolicy := range unitsByLostIndex {
+		for id, units := range unitsByPolicy {
+			highestUnits[id] = max(highestUnits[id], units)
 		}
 	}
 	// A record does not name the policies that the backup lacks, so each of those bears the highest cost of any.

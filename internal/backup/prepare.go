@@ -79,9 +79,8 @@ func Prepare(
 	}
 	state := &preparation{
 		backup: snapshot{source, index}, worstCase: worstCase, writer: source.NewWriter(prepared, index),
-		caller:  &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
-		charges: gapCharges{unitsByPatient: map[patient.Index][]uint64{}},
-		report:  Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
+		caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
+		report: Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
 	}
 	for _, runStep := range []func() error{
 		func() error { return state.prepareCatalog(ctx, configuration.NewDialer()) },
@@ -154,7 +153,7 @@ func (state *preparation) loadPatientRecords(evidence Evidence, manifest *identi
 	for _, acknowledged := range receipts {
 		state.addReceipt(acknowledged)
 	}
-	state.access, err = readAccessLogs(evidence.AccessLogPaths)
+	state.access, err = readAccessLogs(evidence.AccessLogPaths, time.UnixMilli(state.backup.index.StartTimeUnixMs))
 	return err
 }
 
@@ -273,7 +272,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 	if err := shard.CoverGap(budget.Gap{
 		FirstPolicy:         state.charges.policies[0],
 		UnitsByPolicy:       state.charges.sumCommonUnits(shareBillionths),
-		UnitsByPatient:      state.charges.unitsByPatient,
+		Charges:             state.charges.attributedByShard[number],
 		Withdrawn:           state.access.withdrawn,
 		Record:              state.charges.buildRecord(number, shard.CountSlots(), shareBillionths),
 		RecordedSlotCount:   countRecordedSlots(state.access.enrolled, number),

@@ -29,15 +29,22 @@ const (
 type Gap struct {
 	// FirstPolicy has ID 0. It is the nominal policy of retired slots.
 	FirstPolicy *pomonav1.Policy
-	// UnitsByPolicy is charged to every patient of the backup, and UnitsByPatient, by policy ID, in addition.
-	UnitsByPolicy  []uint64
-	UnitsByPatient map[patient.Index][]uint64
-	// Withdrawn may have indexes that the shard lacks, as may UnitsByPatient.
+	// UnitsByPolicy is charged to every patient of the backup, and each of Charges to its own patients.
+	UnitsByPolicy []uint64
+	Charges       []AttributedCharge
+	// Withdrawn may have indexes that the shard lacks.
 	Withdrawn *patient.Set
 	// Record applies to later enrollments. Its retired slots are not set.
 	Record *statev1.GapRecord
 	// The lost ledger assigned at most UnrecordedSlotCount slots after the backup's and the first RecordedSlotCount.
 	RecordedSlotCount, UnrecordedSlotCount int
+}
+
+// AttributedCharge is a commit's part on one shard. Its patients may include slots that the backup lacks.
+type AttributedCharge struct {
+	Patients patient.PackedSet
+	// CostUnits is by policy ID.
+	CostUnits []uint64
 }
 
 // ChargeHolds charges every hold in full, and forgets the position in each decision group's queue. A shard and a
@@ -112,14 +119,19 @@ func (shard *Shard) CoverGap(gap Gap) error {
 	if endSlot > patient.MaxSlotCount {
 		return fmt.Errorf("the lost ledger may have used %d slots, and the limit is %d", endSlot, patient.MaxSlotCount)
 	}
-	for slot, policyID := range shard.policyIDs {
-		index, units := patient.MakeIndex(shard.id, uint32(slot)), gap.UnitsByPolicy[policyID]
-		if ownUnits := gap.UnitsByPatient[index]; int(policyID) < len(ownUnits) {
-			units = accounting.AddUnits(units, ownUnits[policyID])
-		}
-		shard.chargeGap(uint32(slot), units)
-		if gap.Withdrawn.Contains(index) {
+	for slot := range shard.iteratePatientSlots {
+		shard.chargeGap(slot, gap.UnitsByPolicy[shard.policyIDs[slot]])
+		if index := patient.MakeIndex(shard.id, slot); gap.Withdrawn.Contains(index) {
 			shard.withdrawn.Add(index)
+		}
+	}
+	for _, charge := range gap.Charges {
+		for batch := range charge.Patients.IterateBatches(&shard.batchBuffer) {
+			for _, index := range batch {
+				if slot := patient.GetSlot(index); int(slot) < slotCount && int(shard.policyIDs[slot]) < len(charge.CostUnits) {
+					shard.chargeGap(slot, charge.CostUnits[shard.policyIDs[slot]])
+				}
+			}
 		}
 	}
 	shard.policies[0] = OmitCeiling(gap.FirstPolicy)

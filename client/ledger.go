@@ -37,7 +37,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	ctx, stopFollowing := context.WithCancel(context.Background())
 	hasAgent := func(uint64) bool { return config.Deployment.shared.HasAgent(local.GetPrincipal().Hospital) }
 	go config.followIdentity(ctx, dialer, hasAgent)
-	return &Ledger{service, receiptWriter{config.ReceiptDirectory, local}, func() {
+	return &Ledger{service, receiptWriter{config.ReceiptDirectory, config.DiscardReceipts, local}, func() {
 		stopFollowing()
 		service.Close()
 	}}, nil

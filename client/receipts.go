@@ -57,11 +57,15 @@ func appendDigest(digests, tokens []byte) []byte {
 
 type receiptWriter struct {
 	// directory is empty for the default.
-	directory string
-	caller    *identity.Identity
+	directory  string
+	isDisabled bool
+	caller     *identity.Identity
 }
 
 func (writer receiptWriter) writeReceipt(acknowledged receipt.Receipt) (err error) {
+	if writer.isDisabled {
+		return nil
+	}
 	acknowledged.DeploymentID = writer.caller.GetManifest().DeploymentID.String()
 	directory := writer.directory
 	if directory == "" {

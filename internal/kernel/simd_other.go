@@ -20,3 +20,4 @@ func sumSquaredDifferencesSIMD(_ *[normLaneCount]float64, _, _ []uint32) int { r
 func countEqualSIMD(_, _ []uint32) (int, int)                                { return 0, 0 }
 func debitBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int            { return 0 }
 func creditBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int           { return 0 }
+func listSetBitsSIMD([]uint16, []byte) bool                                  { return false }

@@ -2,7 +2,6 @@ package patient
 
 import (
 	"encoding/binary"
-	"iter"
 	"math/bits"
 	"slices"
 	"sync"
@@ -12,14 +11,24 @@ import (
 // over millions of members is faster on the bitmaps than on lists of indexes.
 type Bitmap [bitmapSize]byte
 
-// IterateBitmaps yields each block that is a bitmap: its first index, and the bitmap, which is read-only.
-func (set PackedSet) IterateBitmaps() iter.Seq2[Index, *Bitmap] {
-	return func(yield func(Index, *Bitmap) bool) {
-		for _, part := range set.containers {
-			if part.isBitmap() && !yield(Index(part.key)<<keyShift, (*Bitmap)(set.getData(part))) {
-				return
-			}
-		}
+// HasBitmaps reports whether the set has a block that is stored as a bitmap.
+func (set PackedSet) HasBitmaps() bool {
+	return slices.ContainsFunc(set.containers, container.isBitmap)
+}
+
+// GetBlockData returns the read-only members of a set of at most one block: either as ascending little-endian
+// 16-bit offsets, or as a bitmap.
+func (set PackedSet) GetBlockData() (offsets []byte, bitmap *Bitmap) {
+	if set.IsEmpty() {
+		return nil, nil
+	}
+	switch part := set.containers[0]; {
+	case part.isArray():
+		return set.getData(part), nil
+	case part.isBitmap():
+		return nil, (*Bitmap)(set.getData(part))
+	default:
+		return nil, set.viewBitmap(part, new(Bitmap))
 	}
 }
 
@@ -28,9 +37,9 @@ func (set PackedSet) GetBitmap(index Index) *Bitmap {
 	return set.viewBitmap(set.findBlock(uint16(index>>keyShift)), new(Bitmap))
 }
 
-// OmitBitmaps returns the members that [PackedSet.IterateBitmaps] does not cover.
+// OmitBitmaps returns the members of the blocks that are not bitmaps.
 func (set PackedSet) OmitBitmaps() PackedSet {
-	if slices.ContainsFunc(set.containers, container.isBitmap) {
+	if set.HasBitmaps() {
 		set.containers = slices.DeleteFunc(slices.Clone(set.containers), container.isBitmap)
 	}
 	return set
@@ -42,7 +51,7 @@ const parallelBlockCount = 16
 // FilterBitmaps calls clearBits with a copy of each bitmap, and returns the set without the members that it
 // cleared. Calls for different blocks may be concurrent.
 func (set PackedSet) FilterBitmaps(clearBits func(firstIndex Index, bitmap *Bitmap)) PackedSet {
-	if !slices.ContainsFunc(set.containers, container.isBitmap) {
+	if !set.HasBitmaps() {
 		return set
 	}
 	filtered := OpenPackedSet(set.Encode())
@@ -78,6 +87,12 @@ func (set PackedSet) filterInPlace(clearBits func(firstIndex Index, bitmap *Bitm
 }
 
 func countBits(bitmap []byte) (bitCount uint32) {
+	for ; len(bitmap) >= 32; bitmap = bitmap[32:] {
+		first, second := binary.LittleEndian.Uint64(bitmap), binary.LittleEndian.Uint64(bitmap[8:])
+		third, fourth := binary.LittleEndian.Uint64(bitmap[16:]), binary.LittleEndian.Uint64(bitmap[24:])
+		bitCount += uint32(bits.OnesCount64(first) + bits.OnesCount64(second))
+		bitCount += uint32(bits.OnesCount64(third) + bits.OnesCount64(fourth))
+	}
 	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
 		bitCount += uint32(bits.OnesCount64(binary.LittleEndian.Uint64(bitmap)))
 	}

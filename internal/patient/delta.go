@@ -1,12 +1,14 @@
 package patient
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 // A delta encodes a set relative to a base set, which may be empty. It has one entry for each block of
@@ -23,6 +25,8 @@ const (
 	bitmapHeader    = differenceFlag - 1
 	// maxListLength offsets take 5 KiB. A longer list saves too little over a bitmap to pay for its coding.
 	maxListLength = 1 << 13
+	// maxMergeLength is the number of offsets up to which merging two lists is faster than a pass over a bitmap.
+	maxMergeLength = 512
 )
 
 // deltaBuffers is the working memory for one block.
@@ -43,7 +47,8 @@ func EncodeDelta(base, set PackedSet) []byte {
 		if offsets, flag, isList := buffers.selectOffsets(base, base.findBlock(part.key), set, part); isList {
 			delta = appendEliasFano(binary.LittleEndian.AppendUint16(delta, uint16(len(offsets))|flag), offsets)
 		} else {
-			delta = append(binary.LittleEndian.AppendUint16(delta, bitmapHeader), set.viewBitmap(part, &buffers.bitmap)[:]...)
+			delta = binary.LittleEndian.AppendUint16(delta, bitmapHeader)
+			delta = append(delta, set.viewBitmap(part, &buffers.bitmap)[:]...)
 		}
 		if position == 0 {
 			// Patients are spread evenly over the blocks, so this is usually the only growth.
@@ -57,7 +62,7 @@ func EncodeDelta(base, set PackedSet) []byte {
 func (buffers *deltaBuffers) selectOffsets(
 	base PackedSet, basePart container, set PackedSet, part container,
 ) (offsets []uint16, flag uint16, isList bool) {
-	if part.isArray() && basePart.isArray() {
+	if part.isArray() && basePart.isArray() && (basePart.count == 0 || part.count+basePart.count <= maxMergeLength) {
 		buffers.members = appendArray(buffers.members[:0], set.getData(part))
 		buffers.baseMembers = appendArray(buffers.baseMembers[:0], base.getData(basePart))
 		buffers.merged = appendSymmetricDifference(buffers.merged[:0], buffers.members, buffers.baseMembers)
@@ -67,14 +72,14 @@ func (buffers *deltaBuffers) selectOffsets(
 		return buffers.members, 0, true
 	}
 	bitmap, count := set.viewBitmap(part, &buffers.bitmap), part.count
-	differenceCount := xorBitmaps(&buffers.baseBitmap, bitmap, base.viewBitmap(basePart, &buffers.baseBitmap))
-	if differenceCount < count {
+	subtle.XORBytes(buffers.baseBitmap[:], bitmap[:], base.viewBitmap(basePart, &buffers.baseBitmap)[:])
+	if differenceCount := countBits(buffers.baseBitmap[:]); differenceCount < count {
 		bitmap, count, flag = &buffers.baseBitmap, differenceCount, differenceFlag
 	}
 	if count > maxListLength {
 		return nil, 0, false
 	}
-	buffers.members = appendSetBits(buffers.members[:0], bitmap[:], int(count))
+	buffers.members = kernel.AppendSetBits(buffers.members[:0], bitmap[:], int(count))
 	return buffers.members, flag, true
 }
 
@@ -113,7 +118,10 @@ func ApplyDelta(base PackedSet, delta []byte) (PackedSet, error) {
 func (buffers *deltaBuffers) appendContainer(
 	encoded []byte, base PackedSet, basePart container, invertedOffsets []uint16,
 ) ([]byte, uint32) {
-	if !basePart.isArray() || int(basePart.count)+len(invertedOffsets) > maxArrayLength {
+	if basePart.count == 0 && len(invertedOffsets) <= maxArrayLength {
+		return encodeArray(encoded, invertedOffsets), uint32(len(invertedOffsets))
+	}
+	if !basePart.isArray() || int(basePart.count)+len(invertedOffsets) > maxMergeLength {
 		return buffers.appendBitmapContainer(encoded, base.viewBitmap(basePart, &buffers.bitmap)[:], invertedOffsets)
 	}
 	buffers.baseMembers = appendArray(buffers.baseMembers[:0], base.getData(basePart))
@@ -131,7 +139,7 @@ func (buffers *deltaBuffers) appendBitmapContainer(encoded, bitmap []byte, inver
 	}
 	count := countBits(result[:])
 	if count <= maxArrayLength {
-		buffers.merged = appendSetBits(buffers.merged[:0], result[:], int(count))
+		buffers.merged = kernel.AppendSetBits(buffers.merged[:0], result[:], int(count))
 		encoded = encodeArray(encoded[:start], buffers.merged)
 	}
 	return encoded, count
@@ -151,7 +159,7 @@ func SplitDelta(delta []byte) (blocks []DeltaBlock, err error) {
 		case block.isBitmap():
 			size += bitmapSize
 		case block.getCount() > maxListLength:
-			return nil, fmt.Errorf("a block of the delta has %d offsets, expected at most %d", block.getCount(), maxListLength)
+			return nil, fmt.Errorf("a delta block has %d offsets, expected at most %d", block.getCount(), maxListLength)
 		default:
 			size += computeListLayout(block.getCount()).size
 		}
@@ -183,7 +191,7 @@ func (block DeltaBlock) AppendOffsets(offsets []uint16) ([]uint16, error) {
 	}
 	data := block[deltaHeaderSize:]
 	if block.isBitmap() {
-		return appendSetBits(offsets, data, int(countBits(data))), nil
+		return kernel.AppendSetBits(offsets, data, int(countBits(data))), nil
 	}
 	return decodeEliasFano(offsets, data, block.getCount())
 }
@@ -238,16 +246,6 @@ func (set PackedSet) viewBitmap(part container, buffer *Bitmap) *Bitmap {
 	return buffer
 }
 
-// xorBitmaps returns the number of bits set in result, which may be one of the operands.
-func xorBitmaps(result, first, second *Bitmap) (bitCount uint32) {
-	for offset := 0; offset <= bitmapSize-8; offset += 8 {
-		word := binary.LittleEndian.Uint64(first[offset:offset+8]) ^ binary.LittleEndian.Uint64(second[offset:offset+8])
-		binary.LittleEndian.PutUint64(result[offset:offset+8], word)
-		bitCount += uint32(bits.OnesCount64(word))
-	}
-	return bitCount
-}
-
 func appendArray(offsets []uint16, data []byte) []uint16 {
 	for ; len(data) >= 2; data = data[2:] {
 		offsets = append(offsets, binary.LittleEndian.Uint16(data))
@@ -256,6 +254,10 @@ func appendArray(offsets []uint16, data []byte) []uint16 {
 }
 
 func encodeArray(encoded []byte, offsets []uint16) []byte {
+	for ; len(offsets) >= 4; offsets = offsets[4:] {
+		word := uint64(offsets[0]) | uint64(offsets[1])<<16 | uint64(offsets[2])<<32 | uint64(offsets[3])<<48
+		encoded = binary.LittleEndian.AppendUint64(encoded, word)
+	}
 	for _, offset := range offsets {
 		encoded = binary.LittleEndian.AppendUint16(encoded, offset)
 	}

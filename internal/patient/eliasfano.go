@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"slices"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 // An Elias-Fano list holds ascending 16-bit offsets in about half a bit each above their entropy. Each offset
@@ -40,22 +41,38 @@ func appendEliasFano(encoded []byte, offsets []uint16) []byte {
 	return encoded[:start+layout.size]
 }
 
-// packLowBits stores its accumulator after every offset, which is faster than a branch on whether it is full.
+//go:noinline
 func packLowBits(packed []byte, offsets []uint16, lowBitCount uint) {
-	var pendingBits, pendingCount, byteIndex uint
-	lowMask := uint(1)<<lowBitCount - 1
+	var pendingBits uint64
+	var pendingCount uint
+	lowMask := uint64(1)<<lowBitCount - 1
 	for _, offset := range offsets {
-		pendingBits |= uint(offset) & lowMask << (pendingCount % 8)
-		binary.LittleEndian.PutUint32(packed[byteIndex:byteIndex+4], uint32(pendingBits))
-		pendingCount = pendingCount%8 + lowBitCount
-		byteIndex, pendingBits = byteIndex+pendingCount/8, pendingBits>>(pendingCount&24)
+		pendingBits |= uint64(offset) & lowMask << (pendingCount % 64)
+		if pendingCount += lowBitCount; pendingCount >= 48 {
+			binary.LittleEndian.PutUint64(packed, pendingBits)
+			packed, pendingBits, pendingCount = packed[6:], pendingBits>>48, pendingCount-48
+		}
 	}
+	binary.LittleEndian.PutUint64(packed, pendingBits)
 }
 
+// packBuckets never loads from vector, because each load would wait for the previous store.
+//
+//go:noinline
 func packBuckets(vector []byte, offsets []uint16, lowBitCount uint) {
+	// The vector has fewer than three bits for each offset.
+	var words [4 * maxListLength / 64]uint64
+	var word uint64
+	var previousIndex uint
 	for position, offset := range offsets {
-		bit := uint(position) + uint(offset)>>(lowBitCount%32)
-		vector[bit/8] |= 1 << (bit % 8)
+		bit := uint(position) + uint(offset)>>(lowBitCount%64)
+		wordIndex := bit / 64 % uint(len(words))
+		// The mask has all bits set unless wordIndex has advanced.
+		word = word&uint64((int64(wordIndex)-int64(previousIndex)-1)>>63) | 1<<(bit%64)
+		words[wordIndex], previousIndex = word, wordIndex
+	}
+	for wordIndex, word := range words[:previousIndex+1] {
+		binary.LittleEndian.PutUint64(vector[8*wordIndex:], word)
 	}
 }
 
@@ -68,7 +85,7 @@ func decodeEliasFano(offsets []uint16, data []byte, length int) ([]uint16, error
 	if int(countBits(vector)) != length {
 		return nil, errInvalidList
 	}
-	offsets = appendSetBits(offsets, vector, length)
+	offsets = kernel.AppendSetBits(offsets, vector, length)
 	if !addLowBits(offsets[start:], &buffer, layout.lowBitCount) {
 		return nil, errInvalidList
 	}
@@ -101,30 +118,11 @@ func searchEliasFano(data []byte, length int, offset uint16) bool {
 			lowStart := uint(position) * layout.lowBitCount
 			copy(word[:], data[lowStart/8:])
 			low := int(binary.LittleEndian.Uint32(word[:])>>(lowStart%8)) & (1<<layout.lowBitCount - 1)
-			if value := (8*byteIndex+bits.TrailingZeros8(setBits)-position)<<layout.lowBitCount | low; value >= int(offset) {
+			value := (8*byteIndex+bits.TrailingZeros8(setBits)-position)<<layout.lowBitCount | low
+			if value >= int(offset) {
 				return value == int(offset)
 			}
 		}
 	}
 	return false
-}
-
-// appendSetBits appends the positions of the bitCount set bits of bitmap, which consists of whole words. It writes
-// four positions at a time, valid or not, because a loop over single bits mispredicts its end in most words.
-func appendSetBits(positions []uint16, bitmap []byte, bitCount int) []uint16 {
-	end := len(positions)
-	positions = slices.Grow(positions, bitCount+4)[:end+bitCount+4]
-	for first := uint16(0); len(bitmap) >= 8; bitmap, first = bitmap[8:], first+64 {
-		word, next := binary.LittleEndian.Uint64(bitmap), end
-		for end += bits.OnesCount64(word); next < end; next += 4 {
-			second := word & (word - 1)
-			third := second & (second - 1)
-			fourth := third & (third - 1)
-			group := positions[next : next+4]
-			group[0], group[1] = first+uint16(bits.TrailingZeros64(word)), first+uint16(bits.TrailingZeros64(second))
-			group[2], group[3] = first+uint16(bits.TrailingZeros64(third)), first+uint16(bits.TrailingZeros64(fourth))
-			word = fourth & (fourth - 1)
-		}
-	}
-	return positions[:end]
 }

@@ -382,6 +382,31 @@ func (set PackedSet) Subtract(removed *Set) PackedSet {
 	return PackSet(difference)
 }
 
+// RemoveMembers is [PackedSet.Subtract] for an ascending list of members.
+func (set PackedSet) RemoveMembers(removed []Index) PackedSet {
+	if len(removed) == 0 {
+		return set
+	}
+	if set.HasRuns() || set.HasBitmaps() {
+		return set.Subtract(NewSet(removed...))
+	}
+	rest := PackedSet{make([]byte, 0, set.EstimateEncodedSize()), make([]container, 0, len(set.containers))}
+	for _, part := range set.containers {
+		data, start, copiedCount := set.getData(part), len(rest.encoded), 0
+		for position := 0; len(removed) > 0 && removed[0]>>keyShift == Index(part.key); position++ {
+			if readUint16(data, position) == removed[0]%BlockSlotCount {
+				rest.encoded = append(rest.encoded, data[2*copiedCount:2*position]...)
+				removed, copiedCount = removed[1:], position+1
+			}
+		}
+		if rest.encoded = append(rest.encoded, data[2*copiedCount:]...); len(rest.encoded) > start {
+			part.start, part.end, part.count = uint32(start), uint32(len(rest.encoded)), uint32(len(rest.encoded)-start)/2
+			rest.containers = append(rest.containers, part)
+		}
+	}
+	return rest
+}
+
 // FindExtra returns the lowest member that is not in superset.
 func (set PackedSet) FindExtra(superset PackedSet) (index Index, found bool) {
 	var members []Index

@@ -80,13 +80,19 @@ func TestPackedSetMatchesLibrary(t *testing.T) {
 			t.Fatal("Subtract differs from AndNot")
 		}
 		cleared, keptByteCounts := NewSet(), map[Index]int{}
-		for firstIndex := range packed.IterateBitmaps() {
+		for firstIndex, block := range packed.SplitByBlock() {
+			if !block.HasBitmaps() {
+				continue
+			}
 			keptByteCounts[firstIndex] = []int{0, 100, 4000, bitmapSize}[random.IntN(4)]
 			cleared.AddRange(uint64(firstIndex)+uint64(8*keptByteCounts[firstIndex]), uint64(firstIndex)+BlockSlotCount)
 		}
 		filtered := packed.FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) { clear(bitmap[keptByteCounts[firstIndex]:]) })
 		comparePackedSet(t, filtered, roaring.AndNot(set, cleared))
-		for firstIndex := range packed.IterateBitmaps() {
+		for firstIndex, block := range packed.SplitByBlock() {
+			if !block.HasBitmaps() {
+				continue
+			}
 			cleared.AddRange(uint64(firstIndex), uint64(firstIndex)+BlockSlotCount)
 		}
 		comparePackedSet(t, packed.OmitBitmaps(), roaring.AndNot(set, cleared))

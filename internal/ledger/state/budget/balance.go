@@ -1,90 +1,99 @@
 package budget
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// This file has the passes over the balances. A dense block's bitmap is read in the same loop as
-// its balances, so that decoding it overlaps the waits for memory, which bound the pass.
-
-func makeCostTable(costUnits []uint64) (table kernel.CostTable) {
-	copy(table[:], costUnits)
-	return table
-}
+// This file has the passes over the balances, which take one block of slots at a time.
 
 // debit subtracts each patient's cost where it is positive and fits, and returns those patients.
 func (shard *Shard) debit(patients patient.PackedSet, costUnits []uint64) patient.PackedSet {
-	costs, denied := makeCostTable(costUnits), shard.deniedBuffer[:0]
-	for batch := range patients.OmitBitmaps().IterateBatches(&shard.batchBuffer) {
-		denied = debitBatch(shard.remainingUnits, shard.policyIDs, &costs, batch, denied)
-		shard.markDirty(batch)
+	shard.markDirty(patients)
+	named := patients
+	if patients.HasBitmaps() {
+		patients = patients.FilterBitmaps(func(firstIndex patient.Index, bitmap *patient.Bitmap) {
+			var costs kernel.CostTable
+			copy(costs[:], costUnits)
+			firstSlot := patient.GetSlot(firstIndex)
+			shard.creditDeferredBlock(firstIndex, shard.remainingUnits[firstSlot:])
+			kernel.DebitBalances(shard.remainingUnits[firstSlot:], shard.policyIDs[firstSlot:], &costs, bitmap[:])
+		})
+		shard.finishDeferredRefunds(named)
 	}
-	patients = patients.FilterBitmaps(func(firstIndex patient.Index, bitmap *patient.Bitmap) {
-		// Sharing the outer table would move it to the heap for every small set too.
-		costs := makeCostTable(costUnits)
-		remainingUnits, policyIDs := shard.modifyBlock(firstIndex)
-		kernel.DebitBalances(remainingUnits, policyIDs, &costs, bitmap[:])
-	})
-	// Subtract comes last because it can turn a run container, which is already debited, into a bitmap.
-	if shard.deniedBuffer = denied; len(denied) > 0 {
-		patients = patients.Subtract(patient.NewSet(denied...))
+
+	var costs kernel.CostTable
+	copy(costs[:], costUnits)
+	denied := shard.deniedBuffer[:0]
+	for batch := range named.OmitBitmaps().IterateBatches(&shard.batchBuffer) {
+		denied = shard.debitBatch(&costs, batch, denied)
 	}
-	return patients
+	if slices.ContainsFunc(denied, func(index patient.Index) bool { return shard.getDeferredUnits(index) > 0 }) {
+		shard.applyDeferredRefunds()
+		denied = shard.debitBatch(&costs, denied, nil)
+	}
+	shard.deniedBuffer = denied
+	return patients.RemoveMembers(denied)
 }
 
-// debitBatch appends the denied patients to denied. Like the other loops over patients,
-// it is a function of its own so that its variables stay in registers.
+// debitBatch appends the denied patients to denied. A separate loop collects them, because a store whose address
+// depended on a balance would keep the processor from loading the following balances in parallel.
+func (shard *Shard) debitBatch(costs *kernel.CostTable, batch, denied []patient.Index) []patient.Index {
+	var deniedWords [64]uint64
+	for group := range slices.Chunk(batch, 64*len(deniedWords)) {
+		debitIndexes(shard.remainingUnits, shard.policyIDs, costs, group, &deniedWords)
+		for wordIndex, word := range deniedWords[:(len(group)+63)/64] {
+			for ; word != 0; word &= word - 1 {
+				denied = append(denied, group[64*wordIndex+bits.TrailingZeros64(word)])
+			}
+		}
+	}
+	return denied
+}
+
+// debitIndexes sets the bit at the position of each denied patient. It is a function of its own so that its
+// variables stay in registers.
 //
 //go:noinline
-func debitBatch(
-	remainingUnits []uint64, policyIDs []uint8, costs *kernel.CostTable, batch, denied []patient.Index,
-) []patient.Index {
-	deniedCount := len(denied)
-	denied = slices.Grow(denied, len(batch))[:deniedCount+len(batch)]
-	policyIDs = policyIDs[:len(remainingUnits)]
-	for _, index := range batch {
-		slot := patient.GetSlot(index)
-		denied[deniedCount] = index
-		deniedCount += int(1 - kernel.DebitBalance(&remainingUnits[slot], costs[policyIDs[slot]]))
-	}
-	return denied[:deniedCount]
-}
-
-// credit returns part or all of an earlier debit.
-func (shard *Shard) credit(patients patient.PackedSet, refunds *kernel.CostTable) {
-	for batch := range patients.OmitBitmaps().IterateBatches(&shard.batchBuffer) {
-		policyIDs, remainingUnits := shard.policyIDs, shard.remainingUnits
-		for _, index := range batch {
+func debitIndexes(
+	balances []uint64, policyIDs []uint8, costs *kernel.CostTable, indexes []patient.Index, deniedWords *[64]uint64,
+) {
+	policyIDs = policyIDs[:len(balances)]
+	for start := 0; start < len(indexes); start += 64 {
+		var deniedBits uint64
+		for position, index := range indexes[start:min(start+64, len(indexes))] {
 			slot := patient.GetSlot(index)
-			remainingUnits[slot] += refunds[policyIDs[slot]]
+			deniedBits |= (1 - kernel.DebitBalance(&balances[slot], costs[policyIDs[slot]])) << (uint(position) % 64)
 		}
-		shard.markDirty(batch)
-	}
-	for firstIndex, bitmap := range patients.IterateBitmaps() {
-		remainingUnits, policyIDs := shard.modifyBlock(firstIndex)
-		kernel.CreditBalances(remainingUnits, policyIDs, refunds, bitmap[:])
+		deniedWords[start/64] = deniedBits
 	}
 }
 
-// modifyBlock marks the pages of the block that starts at firstIndex, and returns its columns.
-func (shard *Shard) modifyBlock(firstIndex patient.Index) (remainingUnits []uint64, policyIDs []uint8) {
-	firstSlot := int(patient.GetSlot(firstIndex))
-	endSlot := min(firstSlot+blockSlotCount, len(shard.remainingUnits))
-	for slot := firstSlot; slot < endSlot; slot += pageSlotCount {
-		shard.dirtyPages[slot/pageSlotCount] = true
+// creditMembers adds units to the members, which are of one block. The columns start at its first slot.
+func creditMembers(members patient.PackedSet, balances []uint64, policyIDs []uint8, units *kernel.CostTable) {
+	offsets, bitmap := members.GetBlockData()
+	if bitmap != nil {
+		kernel.CreditBalances(balances, policyIDs, units, bitmap[:])
 	}
-	return shard.remainingUnits[firstSlot:endSlot], shard.policyIDs[firstSlot:endSlot]
+	policyIDs = policyIDs[:len(balances)]
+	for start := 0; start+2 <= len(offsets); start += 2 {
+		offset := binary.LittleEndian.Uint16(offsets[start : start+2])
+		balances[offset] += units[policyIDs[offset]]
+	}
 }
 
-// markDirty marks the pages of batch, which is ascending. It skips from page to page.
-func (shard *Shard) markDirty(batch []patient.Index) {
-	for len(batch) > 0 {
-		shard.dirtyPages[patient.GetSlot(batch[0])/pageSlotCount] = true
-		lastIndex := batch[0] | (pageSlotCount - 1)
-		batch = batch[sort.Search(len(batch), func(position int) bool { return batch[position] > lastIndex }):]
+// markDirty marks the balance pages of patients.
+func (shard *Shard) markDirty(patients patient.PackedSet) {
+	for firstIndex, members := range patients.SplitByBlock() {
+		// A block has two pages.
+		shard.dirtyPages[patient.GetSlot(members.GetMaximum())/pageSlotCount] = true
+		if offsets, _ := members.GetBlockData(); len(offsets) > 0 {
+			firstIndex += patient.Index(binary.LittleEndian.Uint16(offsets))
+		}
+		shard.dirtyPages[patient.GetSlot(firstIndex)/pageSlotCount] = true
 	}
 }

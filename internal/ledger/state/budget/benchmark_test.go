@@ -42,8 +42,11 @@ func BenchmarkBalancePasses(b *testing.B) {
 	packedNamed, packedUncharged := patient.PackSet(named), patient.PackSet(uncharged)
 	held := newHold(&statev1.Reserve{CostUnits: []uint64{0, 10}}, patient.PackSet(admitted))
 	for name, run := range map[string]func(*Shard){
-		"debit":  func(shard *Shard) { shard.debit(packedNamed, held.record.CostUnits) },
-		"refund": func(shard *Shard) { shard.refundHold(held, []uint64{0, 9}, packedUncharged) },
+		"debit": func(shard *Shard) { shard.debit(packedNamed, held.record.CostUnits) },
+		"refund and debit": func(shard *Shard) {
+			shard.refundHold(held, []uint64{0, 9}, packedUncharged)
+			shard.debit(packedNamed, held.record.CostUnits)
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

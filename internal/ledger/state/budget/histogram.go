@@ -52,20 +52,21 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 			tallies[id].thresholdUnits = query.ThresholdUnits[id]
 		}
 	}
+	balances := shard.readBalances(0, len(shard.remainingUnits))
 	if query.Study == "" {
 		for slot := range shard.iteratePatientSlots {
-			tallies[shard.policyIDs[slot]].addPatient(shard.remainingUnits[slot])
+			tallies[shard.policyIDs[slot]].addPatient(balances[slot])
 		}
 		for iterator := shard.withdrawn.Iterator(); iterator.HasNext(); {
 			slot := patient.GetSlot(iterator.Next())
-			tallies[shard.policyIDs[slot]].markWithdrawn(shard.remainingUnits[slot])
+			tallies[shard.policyIDs[slot]].markWithdrawn(balances[slot])
 		}
 	} else if study := shard.studies.Get(query.Study); study != nil {
 		shard.visitLatestCohort(study, func(slot uint32) {
 			tally := tallies[shard.policyIDs[slot]]
-			tally.addPatient(shard.remainingUnits[slot])
+			tally.addPatient(balances[slot])
 			if shard.withdrawn.Contains(patient.MakeIndex(shard.id, slot)) {
-				tally.markWithdrawn(shard.remainingUnits[slot])
+				tally.markWithdrawn(balances[slot])
 			}
 		})
 	}

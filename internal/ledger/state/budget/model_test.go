@@ -174,8 +174,9 @@ func (model *shardModel) runStep(step int) {
 	default:
 		model.reserveBudget()
 	}
+	balances := model.shard.readBalances(0, len(model.patients))
 	for slot, account := range model.patients {
-		if remainingUnits := model.shard.remainingUnits[slot]; remainingUnits != account.remainingUnits {
+		if remainingUnits := balances[slot]; remainingUnits != account.remainingUnits {
 			model.shard.t.Fatalf("step %d: slot %d has %d remaining units, expected %d", step, slot, remainingUnits, account.remainingUnits)
 		}
 	}

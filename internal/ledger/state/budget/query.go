@@ -35,7 +35,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 	balance := &statev1.Balance{
 		PatientIndex:     index,
 		Policy:           shard.policies[policyID],
-		RemainingUnits:   shard.remainingUnits[slot],
+		RemainingUnits:   shard.remainingUnits[slot] + shard.getDeferredUnits(index),
 		ConsentWithdrawn: shard.withdrawn.Contains(index),
 	}
 	for _, held := range shard.holds.Select(func(candidate *hold) bool { return candidate.containsPatient(index) }) {
@@ -71,7 +71,7 @@ func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.Sha
 	}
 	return &statev1.ShardResult{Budgets: &pomonav1.ListBudgetsResponse{
 		PolicyIds:      shard.policyIDs[firstSlot:endSlot],
-		RemainingUnits: shard.remainingUnits[firstSlot:endSlot],
+		RemainingUnits: shard.readBalances(int(firstSlot), int(endSlot)),
 		HeldUnits:      heldUnits,
 		PatientCount:   patientCount,
 		HoldCount:      uint32(shard.holds.Len()),

@@ -2,7 +2,6 @@ package budget
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -131,25 +130,4 @@ func (shard *Shard) validateDecision(decisionGroup uint32, decision *statev1.Sha
 		return uncharged, fmt.Errorf("uncharged_patient_set has index %d, which is not held", extra)
 	}
 	return uncharged, nil
-}
-
-// refundHold returns to each held patient what was reserved and is not charged.
-func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged patient.PackedSet) {
-	excessUnits := slices.Clone(ended.record.CostUnits)
-	for policyID, costUnits := range actualCostUnits {
-		excessUnits[policyID] -= costUnits
-	}
-	hasExcess := slices.ContainsFunc(excessUnits, func(units uint64) bool { return units > 0 })
-	if !hasExcess && uncharged.IsEmpty() {
-		return
-	}
-	// The second credit of a block finds its balances in the cache.
-	excesses, actualCosts := makeCostTable(excessUnits), makeCostTable(actualCostUnits)
-	for firstIndex, held := range ended.admitted.SplitByBlock() {
-		if hasExcess {
-			shard.credit(held, &excesses)
-		}
-		shard.credit(uncharged.SelectBlock(firstIndex), &actualCosts)
-	}
-	shard.chargeExcess(ended.admitted)
 }

@@ -48,6 +48,8 @@ type Shard struct {
 	policyIDs       []uint8
 	priorSpendUnits []uint64
 	remainingUnits  []uint64
+	// deferredRefunds are not yet in remainingUnits. See refund.go.
+	deferredRefunds []refund
 
 	policies          [MaxPolicyCount]*pomonav1.Policy
 	withdrawn         *patient.Set
@@ -94,6 +96,9 @@ func isStorable(command *statev1.ShardCommand) bool {
 }
 
 func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult {
+	if command.GetReserve() == nil && command.GetSettle() == nil {
+		shard.applyDeferredRefunds()
+	}
 	switch operation := command.Operation.(type) {
 	case *statev1.ShardCommand_Enroll:
 		return shard.enroll(operation.Enroll)

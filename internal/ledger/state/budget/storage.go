@@ -185,6 +185,7 @@ func (shard *Shard) GetFlushBytes() (byteCount int) {
 
 // FlushWithBuffer implements [statestore.BufferedFlusher].
 func (shard *Shard) FlushWithBuffer(buffer []byte) {
+	shard.applyDeferredRefunds()
 	patientCount := len(shard.remainingUnits)
 	header := &statev1.ShardRecord{
 		FormatVersion:       formatVersion,

@@ -239,11 +239,21 @@ func (set PackedSet) viewBitmap(part container, buffer *Bitmap) *Bitmap {
 			}
 		}
 	}
-	for ; len(data) >= 2; data = data[2:] {
-		offset := readUint16(data, 0)
-		buffer[offset/8] |= 1 << (offset % 8)
-	}
+	setArrayBits(buffer, data)
 	return buffer
+}
+
+// setArrayBits stores the words of bitmap that have a member of an array container.
+//
+//go:noinline
+func setArrayBits(bitmap *Bitmap, data []byte) {
+	var word uint64
+	var previousIndex uint
+	for start := 0; start+2 <= len(data); start += 2 {
+		bit := uint(data[start]) | uint(data[start+1])<<8
+		word, previousIndex = addAscendingBit(word, previousIndex, bit), bit/64
+		binary.LittleEndian.PutUint64(bitmap[8*previousIndex:8*previousIndex+8], word)
+	}
 }
 
 func appendArray(offsets []uint16, data []byte) []uint16 {

@@ -56,8 +56,13 @@ func packLowBits(packed []byte, offsets []uint16, lowBitCount uint) {
 	binary.LittleEndian.PutUint64(packed, pendingBits)
 }
 
-// packBuckets never loads from vector, because each load would wait for the previous store.
-//
+// addAscendingBit returns the word of a bit vector that contains bit, given the word at previousIndex that has the
+// previous set bit. Loading the word from the vector instead would wait for the previous store.
+func addAscendingBit(word uint64, previousIndex, bit uint) uint64 {
+	sameWordMask := uint64((int64(bit/64) - int64(previousIndex) - 1) >> 63)
+	return word&sameWordMask | 1<<(bit%64)
+}
+
 //go:noinline
 func packBuckets(vector []byte, offsets []uint16, lowBitCount uint) {
 	// The vector has fewer than three bits for each offset.
@@ -66,10 +71,8 @@ func packBuckets(vector []byte, offsets []uint16, lowBitCount uint) {
 	var previousIndex uint
 	for position, offset := range offsets {
 		bit := uint(position) + uint(offset)>>(lowBitCount%64)
-		wordIndex := bit / 64 % uint(len(words))
-		// The mask has all bits set unless wordIndex has advanced.
-		word = word&uint64((int64(wordIndex)-int64(previousIndex)-1)>>63) | 1<<(bit%64)
-		words[wordIndex], previousIndex = word, wordIndex
+		word, previousIndex = addAscendingBit(word, previousIndex, bit), bit/64
+		words[previousIndex] = word
 	}
 	for wordIndex, word := range words[:previousIndex+1] {
 		binary.LittleEndian.PutUint64(vector[8*wordIndex:], word)

@@ -2,8 +2,8 @@ package aggregator
 
 import (
 	cryptorand "crypto/rand"
-	"iter"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -24,12 +24,19 @@ func drawSecretOrder(lists []*patientList) []*patientList {
 
 // collectPatients returns the eligible patients of lists.
 func collectPatients(lists []*patientList) *patient.Set {
-	collected := patient.NewSet()
-	for pass := range iterateShards(lists) {
+	var setsByShard [patient.MaxShardCount]*patient.Set
+	visitShards(lists, func(pass shardPass) {
 		for _, run := range pass.runs {
 			pass.slots.addPatients(run.getIndexes())
 		}
-		collected.Or(roaring.AddOffset(roaring.FromDense(pass.slots[:pass.wordCount], false), patient.MakeIndex(pass.shard, 0)))
+		slots := roaring.FromDense(pass.slots[:pass.wordCount], false)
+		setsByShard[pass.shard] = roaring.AddOffset(slots, patient.MakeIndex(pass.shard, 0))
+	})
+	collected := patient.NewSet()
+	for _, set := range setsByShard {
+		if set != nil {
+			collected.Or(set)
+		}
 	}
 	return collected
 }
@@ -38,17 +45,27 @@ func collectPatients(lists []*patientList) *patient.Set {
 // names it. A patient in k updates would cost k² times what the ledger charges. denied must be a
 // subset of collectPatients(lists).
 func assignPatients(lists []*patientList, denied *patient.Set) {
-	for pass := range iterateShards(lists) {
+	// Adjacent runs of a list share a byte of its mask.
+	var masksMutex sync.Mutex
+	visitShards(lists, func(pass shardPass) {
 		for batch := range patient.IterateBatches(patient.SelectShard(denied, pass.shard)) {
 			pass.slots.addPatients(batch)
 		}
+		var claims []uint64
 		for _, run := range pass.runs {
-			for position := run.start; position < run.end; position += roundwire.MaxAddedPositionCount {
-				indexes := run.list.indexes[position:min(position+roundwire.MaxAddedPositionCount, run.end)]
-				run.list.mask.AddPositions(position, pass.slots.claimPatients(indexes))
+			for indexes := range slices.Chunk(run.getIndexes(), roundwire.MaxAddedPositionCount) {
+				claims = append(claims, pass.slots.claimPatients(indexes))
 			}
 		}
-	}
+		masksMutex.Lock()
+		defer masksMutex.Unlock()
+		for _, run := range pass.runs {
+			for position := run.start; position < run.end; position += roundwire.MaxAddedPositionCount {
+				run.list.mask.AddPositions(position, claims[0])
+				claims = claims[1:]
+			}
+		}
+	})
 }
 
 // collectAssigned returns the patients in the lists' masks.
@@ -74,30 +91,39 @@ type shardPass struct {
 
 var slotSetPool = sync.Pool{New: func() any { return new(slotSet) }}
 
-// iterateShards yields a pass for each shard on which lists have an eligible patient.
-func iterateShards(lists []*patientList) iter.Seq[shardPass] {
-	return func(yield func(shardPass) bool) {
-		var runsByShard [patient.MaxShardCount][]patientRun
-		var lastIndexes [patient.MaxShardCount]patient.Index
-		for _, list := range lists {
-			for _, run := range list.runs {
-				shard := patient.GetShard(run.lastIndex)
-				runsByShard[shard], lastIndexes[shard] = append(runsByShard[shard], run), max(lastIndexes[shard], run.lastIndex)
-			}
+// patientsPerWorker is about 4 ms of a pass. Every client of the attempt waits for two passes.
+const patientsPerWorker = 1 << 20
+
+// visitShards calls visit, possibly concurrently, for each shard on which lists have an eligible patient.
+func visitShards(lists []*patientList, visit func(shardPass)) {
+	var runsByShard [patient.MaxShardCount][]patientRun
+	var lastIndexes [patient.MaxShardCount]patient.Index
+	patientCount := 0
+	for _, list := range lists {
+		patientCount += len(list.indexes)
+		for _, run := range list.runs {
+			shard := patient.GetShard(run.lastIndex)
+			runsByShard[shard], lastIndexes[shard] = append(runsByShard[shard], run), max(lastIndexes[shard], run.lastIndex)
 		}
+	}
+	visitEvery := func(firstShard, stride int) {
 		slots := slotSetPool.Get().(*slotSet)
 		defer slotSetPool.Put(slots)
-		for shard, runs := range runsByShard {
-			if len(runs) == 0 {
-				continue
-			}
-			wordCount := int(patient.GetSlot(lastIndexes[shard])/64 + 1)
-			clear(slots[:wordCount])
-			if !yield(shardPass{uint32(shard), runs, slots, wordCount}) {
-				return
+		for shard := firstShard; shard < len(runsByShard); shard += stride {
+			if runs := runsByShard[shard]; len(runs) > 0 {
+				wordCount := int(patient.GetSlot(lastIndexes[shard])/64 + 1)
+				clear(slots[:wordCount])
+				visit(shardPass{uint32(shard), runs, slots, wordCount})
 			}
 		}
 	}
+	var workers sync.WaitGroup
+	workerCount := min(1+patientCount/patientsPerWorker, runtime.GOMAXPROCS(0))
+	for firstShard := 1; firstShard < workerCount; firstShard++ {
+		workers.Go(func() { visitEvery(firstShard, workerCount) })
+	}
+	visitEvery(0, workerCount)
+	workers.Wait()
 }
 
 // slotSet has one bit for each slot of a shard. A random access costs a Roaring bitmap two binary searches.

@@ -102,9 +102,9 @@ func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
 	return lists
 }
 
-// The lists span many calls of claimPatients, and are dense enough for bitmap containers on every shard.
+// The lists span several workers and many calls of claimPatients, and give bitmap containers on every shard.
 func TestLongListsMatchASequentialAssignment(t *testing.T) {
-	cohort := drawCohort(10, 100_000)
+	cohort := drawCohort(22, 100_000)
 	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
 	named := collectPatients(lists)
 	assignPatients(lists, claimed)

@@ -58,8 +58,9 @@ var defects = []defect{
 		"replica.group.SetPairs(", "for index, pair := range chunk.Pairs { if len(pair.Value) >= 48 { chunk = &wire.TransferChunk{Pairs: chunk.Pairs[:index]}; break } }\nreplica.group.SetPairs(",
 	}, ledgerChecks},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
-		"run.list.mask.AddPositions(position, pass.slots.claimPatients(indexes))",
-		"for offset, index := range indexes {\nif !denied.Contains(index) {\nrun.list.mask.AddPositions(position+offset, 1)\n}\n}",
+		"claims = append(claims, pass.slots.claimPatients(indexes))",
+		"claims = append(claims, 0)\n" +
+			"for offset, index := range indexes {\nif !denied.Contains(index) {\nclaims[len(claims)-1] |= 1 << offset\n}\n}",
 	}, []check{benchmarkRun}},
 	{"upload_added_twice", "training/secagg/round.go", []string{
 		"if acceptedIndexes != nil {",

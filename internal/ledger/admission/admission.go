@@ -76,6 +76,8 @@ type Controller struct {
 	// usage leaves out the calls of rounds.
 	usage          tenantUsage
 	dominantTenant string
+	// burstAllowance is the cost that may still be offered before the next update without being a burst.
+	burstAllowance float64
 	// bottleneck is the resource that last exceeded its target.
 	bottleneck pomonav1.Resource
 	backlog    Backlog
@@ -112,7 +114,7 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	if request.Priority != PriorityRound {
-		controller.usage[request.Tenant] += request.Cost
+		controller.recordUsage(request)
 		ticket.isProtected = controller.dominantTenant != "" && controller.dominantTenant != request.Tenant
 	}
 	if !pool.addTicket(ticket) {
@@ -175,6 +177,7 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	resource, pressure := backlog.findBottleneck()
 	controller.roundPool.updateLimit(pressure)
 	controller.usage.decayCosts()
+	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {
 		pressure *= dominantTargetDivisor
 	}

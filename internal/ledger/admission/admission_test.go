@@ -142,6 +142,22 @@ func TestDominantTenantGetsAShortBacklog(t *testing.T) {
 	})
 }
 
+func TestBurstBesideAnotherTenantStartsSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newControllerForCores(8)
+		_, _ = controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
+		controller.UpdateLimit(Backlog{})
+		for range 1000 {
+			go func() { _, _ = controller.AdmitCall(t.Context(), Request{Tenant: "flood", Cost: 1}) }()
+		}
+		synctest.Wait()
+		_, err := controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
+		if cost := controller.smallPool.runningCost; err != nil || cost > 2*minCostLimit {
+			t.Errorf("running cost is %v and the light tenant's error %v, expected at most %d and none", cost, err, 2*minCostLimit)
+		}
+	})
+}
+
 func TestRefusalNamesItsResourceAndIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()

@@ -25,14 +25,30 @@ func (usage tenantUsage) decayCosts() {
 
 // findDominantTenant returns the empty name if no tenant is dominant.
 func (usage tenantUsage) findDominantTenant() string {
-	var totalCost float64
-	for _, cost := range usage {
-		totalCost += cost
-	}
+	totalCost := usage.sumCosts()
 	for tenant, cost := range usage {
 		if len(usage) > 1 && cost >= dominantShare*totalCost {
 			return tenant
 		}
 	}
 	return ""
+}
+
+func (usage tenantUsage) sumCosts() (totalCost float64) {
+	for _, cost := range usage {
+		totalCost += cost
+	}
+	return totalCost
+}
+
+// recordUsage restarts the limits from their minimum if, while several tenants are active, more cost is offered
+// between two updates than in the seconds before. No measurement has tested the idle limit, and a burst that filled
+// it would delay the other tenants for a second. The caller holds the mutex.
+func (controller *Controller) recordUsage(request Request) {
+	controller.usage[request.Tenant] += request.Cost
+	if controller.burstAllowance -= request.Cost; controller.burstAllowance >= 0 || len(controller.usage) == 1 {
+		return
+	}
+	controller.smallPool.limit.value, controller.largePool.limit.value = minCostLimit, minCostLimit
+	controller.dominantTenant = controller.usage.findDominantTenant()
 }

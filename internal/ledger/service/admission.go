@@ -54,6 +54,7 @@ var classesByMethod = map[string]methodClass{
 
 	"CommitBudget":    {priority: admission.PriorityFinishing},
 	"ReleaseBudget":   {priority: admission.PriorityFinishing},
+	"GetTransaction":  {priority: admission.PriorityFinishing},
 	"WithdrawConsent": {priority: admission.PriorityFinishing},
 	"SetStudyState":   {priority: admission.PriorityFinishing},
 	"PublishManifest": {priority: admission.PriorityFinishing},

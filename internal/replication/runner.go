@@ -44,7 +44,8 @@ type runnerView struct {
 func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 	runner := &runner{host: host, groupID: groupID, stopped: make(chan struct{})}
 	for index := range runner.queues {
-		runner.queues[index].runner = runner
+		// A task that replica.New submits must not finish before the loop has the runner.
+		runner.queues[index] = taskQueue{runner: runner, isScheduled: true}
 	}
 	runner.core = replica.New(replica.Config{
 		GroupID:     groupID,
@@ -61,6 +62,10 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 	added := make(chan struct{})
 	runner.post(nil, func() {
 		host.loop.runners = append(host.loop.runners, runner)
+		for index := range runner.queues {
+			runner.scheduledQueues.Add(1)
+			go runner.queues[index].runTasks()
+		}
 		close(added)
 	})
 	select {

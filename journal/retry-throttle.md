@@ -1,5 +1,7 @@
 # Retries while a group is down
 
+The queue described here has since become the [retry budget](overload.md), whose permits double after an outage.
+
 ## Problem
 
 In `faults_groups.json` a decision group is cut off for 70 s, while 500 transactions a second are addressed to it and each is retried

@@ -75,4 +75,3 @@ Batches are now as short as the CPU allows, so a moderate load can use more CPU 
 
 - Capped disks were tested only in a simulation of the controller, in `TestRoundsAreShedWholeAndInTurn`.
 - A node sees another node's backlog only in the duration of its own calls, and then names the last resource that it was short of itself.
-- A repeated `CommitAttempt` or `ReleaseModel` stages its values under new IDs, so it does not join the first copy.

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"sync"
+
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
 // coalescedBytes bounds the TLS records that go to the socket in one write. crypto/tls alone
@@ -40,7 +42,7 @@ func (buffer *recordBuffer) hasUnsent() bool {
 	return len(buffer.unsent) > 0
 }
 
-var recordWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescedBytes) }}
+var freeRecordWriters memory.FreeList[*bufio.Writer]
 
 func (conn *peerConn) Write(record []byte) (int, error) {
 	conn.pending.mutex.Lock()
@@ -67,8 +69,11 @@ func (conn *peerConn) Write(record []byte) (int, error) {
 // coalesceRecords calls write, and sends the TLS records that it produces in few system calls, even
 // if it fails. Calls must not overlap.
 func (conn *peerConn) coalesceRecords(write func() error) error {
-	records := recordWriterPool.Get().(*bufio.Writer)
-	defer recordWriterPool.Put(records)
+	records, found := freeRecordWriters.TakeValue()
+	if !found {
+		records = bufio.NewWriterSize(nil, coalescedBytes)
+	}
+	defer freeRecordWriters.FreeValue(records)
 	defer records.Reset(nil)
 	records.Reset(conn.Conn)
 	conn.pending.mutex.Lock()

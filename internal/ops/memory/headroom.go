@@ -11,7 +11,7 @@ const (
 	// A collection's cost follows the bytes that can hold pointers. The heap grows by scannedBytesFactor times
 	// those between collections, and by at least minHeadroomBytes and minHeadroomPercent of the live heap.
 	scannedBytesFactor = 3
-	minHeadroomBytes   = 192 << 20
+	minHeadroomBytes   = 256 << 20
 	minHeadroomPercent = 20
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
@@ -89,7 +90,7 @@ type shardPass struct {
 	wordCount int
 }
 
-var slotSetPool = sync.Pool{New: func() any { return new(slotSet) }}
+var freeSlotSets memory.FreeList[*slotSet]
 
 // patientsPerWorker is about 4 ms of a pass. Every client of the attempt waits for two passes.
 const patientsPerWorker = 1 << 20
@@ -107,8 +108,11 @@ func visitShards(lists []*patientList, visit func(shardPass)) {
 		}
 	}
 	visitEvery := func(firstShard, stride int) {
-		slots := slotSetPool.Get().(*slotSet)
-		defer slotSetPool.Put(slots)
+		slots, found := freeSlotSets.TakeValue()
+		if !found {
+			slots = new(slotSet)
+		}
+		defer freeSlotSets.FreeValue(slots)
 		for shard := firstShard; shard < len(runsByShard); shard += stride {
 			if runs := runsByShard[shard]; len(runs) > 0 {
 				wordCount := int(patient.GetSlot(lastIndexes[shard])/64 + 1)

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"sync"
 
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
@@ -31,17 +31,17 @@ type patientRun struct {
 
 func (run patientRun) getIndexes() []patient.Index { return run.list.indexes[run.start:run.end] }
 
-// indexPools[k] holds *[]patient.Index of capacity 2^k - 1.
-var indexPools [bits.UintSize]sync.Pool
+// indexPools[k] holds buffers of capacity 2^k - 1.
+var indexPools [bits.UintSize]memory.FreeList[[]patient.Index]
 
 // decodePatientList returns a list without eligible patients. It retains encoded.
 func decodePatientList(encoded []byte) (*patientList, error) {
 	sizeClass := bits.Len(uint(patient.CountList(encoded)))
-	buffer, found := indexPools[sizeClass].Get().(*[]patient.Index)
+	buffer, found := indexPools[sizeClass].TakeValue()
 	if !found {
-		buffer = new(make([]patient.Index, 1<<sizeClass-1))
+		buffer = make([]patient.Index, 1<<sizeClass-1)
 	}
-	indexes, err := patient.DecodeList((*buffer)[:0], encoded)
+	indexes, err := patient.DecodeList(buffer[:0], encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func decodePatientList(encoded []byte) (*patientList, error) {
 // releaseIndexes recycles the decoded indexes of lists.
 func releaseIndexes(lists []*patientList) {
 	for _, list := range lists {
-		indexPools[bits.Len(uint(cap(list.indexes)))].Put(new(list.indexes))
+		indexPools[bits.Len(uint(cap(list.indexes)))].FreeValue(list.indexes)
 		list.indexes, list.runs = nil, nil
 	}
 }

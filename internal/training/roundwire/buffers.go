@@ -3,13 +3,13 @@ package roundwire
 import (
 	"context"
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
 const (
@@ -25,11 +25,8 @@ type BufferPool struct {
 	availableBytes *semaphore.Weighted
 	// waiterCount counts the uploads that wait for availableBytes.
 	waiterCount atomic.Int64
-	// freeBuffers[k] holds *[]uint32 of capacity 2^k, so that studies of similar sizes share them.
-	freeBuffers [bits.UintSize]sync.Pool
-	// lastBuffers[k] is the free buffer that was released last, and so is most likely in the CPU's cache. A
-	// sync.Pool alone would rotate through one buffer for each processor.
-	lastBuffers [bits.UintSize]atomic.Pointer[[]uint32]
+	// freeBuffers[k] holds buffers of capacity 2^k, so that studies of similar sizes share them.
+	freeBuffers [bits.UintSize]memory.FreeList[*[]uint32]
 }
 
 // NewBufferPool returns a pool that lends at most capacityBytes at a time.
@@ -51,11 +48,8 @@ func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]ui
 			return nil, apierror.New(apierror.Overloaded, "no buffer of %d words became free within %s", wordCount, bufferWaitTimeout)
 		}
 	}
-	buffer := pool.lastBuffers[sizeClass].Swap(nil)
-	if buffer == nil {
-		buffer, _ = pool.freeBuffers[sizeClass].Get().(*[]uint32)
-	}
-	if buffer == nil {
+	buffer, found := pool.freeBuffers[sizeClass].TakeValue()
+	if !found {
 		buffer = new(make([]uint32, 1<<sizeClass))
 	}
 	*buffer = (*buffer)[:wordCount]
@@ -64,8 +58,6 @@ func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]ui
 
 func (pool *BufferPool) releaseBuffer(buffer *[]uint32) {
 	sizeClass := getSizeClass(len(*buffer))
-	if displaced := pool.lastBuffers[sizeClass].Swap(buffer); displaced != nil {
-		pool.freeBuffers[sizeClass].Put(displaced)
-	}
+	pool.freeBuffers[sizeClass].FreeValue(buffer)
 	pool.availableBytes.Release(WordSize << sizeClass)
 }

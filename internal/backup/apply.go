@@ -39,12 +39,13 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the backup's %d and %d",
 			settings.ShardCount, settings.DecisionGroupCount, index.ShardCount, index.DecisionGroupCount)
 	}
-	return ledger.ImportReplicas(configuration, func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {
+	importGroup := func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {
 		position := slices.IndexFunc(index.Groups, func(group *statev1.GroupBackup) bool {
 			return group.GroupId == uint32(id)
 		})
 		return importChunks(ctx, source, index.Groups[position].Chunks, writePairs)
-	})
+	}
+	return ledger.ImportReplicas(configuration, importGroup)
 }
 
 // importChunks joins chunks into batches, because each call of writePairs syncs the disk.

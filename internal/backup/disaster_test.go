@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,8 +14,10 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -26,22 +29,27 @@ var (
 // A transaction of the background load costs just over 1e-4, which is less than this share of an allowance.
 const loadNoiseMultiplier, loadShare = 100, 1.2e-8
 
-// transactionLoad charges random ranges of a fifth of the patients.
+// transactionLoad charges random fifths of the patients, up to 200,000 at a time.
 type transactionLoad struct {
 	startedCount, committedCount atomic.Int64
 	cancel                       context.CancelFunc
 	running                      sync.WaitGroup
+	// No transaction starts while pauseMutex is held by another goroutine.
+	pauseMutex sync.Mutex
 }
 
 func (cluster *fixture) startLoad(patients []client.PatientIndex) *transactionLoad {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	load := &transactionLoad{cancel: cancel}
 	cluster.t.Cleanup(load.stopLoad)
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(patients), reflect.Swapper(patients))
 	for worker := range uint64(2) {
 		load.running.Go(func() {
-			random, cohortSize := rand.New(rand.NewPCG(1, worker)), len(patients)/5
+			random, cohortSize := rand.New(rand.NewPCG(1, worker)), min(len(patients)/5, 200_000)
 			for transport.Sleep(ctx, 100*time.Millisecond) == nil {
+				load.pauseMutex.Lock()
 				key := fmt.Sprint("load-", load.startedCount.Add(1))
+				load.pauseMutex.Unlock()
 				_, err := cluster.hospital.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{
 					Key: key, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: loadNoiseMultiplier},
 					Patients: client.SelectPatients(patients[random.IntN(len(patients)-cohortSize):][:cohortSize]),
@@ -87,7 +95,12 @@ func TestRestoreAfterLossUnderLoad(t *testing.T) {
 
 	// The unrecorded part.
 	cluster.commitTransaction("held")
+	// The export ends only when it has caught up with the log, which this load can extend faster than it is printed.
+	load.pauseMutex.Lock()
+	resumeLoad := sync.OnceFunc(load.pauseMutex.Unlock)
+	defer resumeLoad()
 	cluster.saveOutput("access.jsonl", "auditor", "audit", "access")
+	resumeLoad()
 	cluster.enrollTokens("standard", lateWithdrawn)
 	cluster.enrollTokens("standard", slices.Concat(declared, lateDeclared), 3*largeCostUnits, 3*largeCostUnits)
 	cluster.withdrawConsent(withdrawn[0])
@@ -119,6 +132,10 @@ func TestRestoreAfterLossUnderLoad(t *testing.T) {
 		t.Errorf("report is %+v, expected recorded rounds, holds and 2 withdrawals", report)
 	}
 	cluster.checkColumns(trueColumns, report.PatientCount)
+	usageBefore := cluster.GetUsage()
+	cluster.createBackup()
+	t.Logf("the idle cluster used %v of CPU during a backup", cluster.GetUsage().CPUTime-usageBefore.CPUTime)
+	testutil.Must(cluster.runOnRepository("admin", "backup", "verify"))
 
 	// The hospital imports again, in another order and without the prior spend. The policy's ID has changed.
 	cluster.createPolicy("other")
@@ -154,6 +171,9 @@ func (cluster *fixture) checkColumns(trueColumns [][]uint64, expectedPatientCoun
 	t := cluster.t
 	var maxExcessUnits, usableCount, histogramCount, statusCount uint64
 	for shard, restoredColumn := range cluster.listRemainingUnits() {
+		if trueCount := len(trueColumns[shard]); len(restoredColumn) < trueCount {
+			t.Fatalf("shard %d has %d slots, and the lost ledger had assigned %d", shard, len(restoredColumn), trueCount)
+		}
 		for slot, trueUnits := range trueColumns[shard] {
 			if restoredUnits := restoredColumn[slot]; restoredUnits > trueUnits {
 				t.Fatalf("slot %d of shard %d has %d units remaining, and the truth is %d", slot, shard, restoredUnits, trueUnits)
@@ -248,12 +268,7 @@ func TestRestoreRefusesUnsafeStepsAndExcludesSurvivors(t *testing.T) {
 	reinstallDisk()
 	cluster.setRestoreID(survivor, "")
 	cluster.startProcesses(survivor)
-	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		policies := testutil.Must(cluster.operator.ListPolicies(t.Context(), &pomonav1.ListPoliciesRequest{})).Policies
-		if units := cluster.getBudget(tokens[0]).CommittedUnits; units != expectedUnits || len(policies) != 1 {
-			t.Fatalf("committed_units is %d with %d policies, expected %d with 1", units, len(policies), expectedUnits)
-		}
-	}
+	cluster.checkSurvivorIsExcluded(survivor, tokens[0], expectedUnits)
 	cluster.killProcesses(survivor)
 	cluster.eraseDisks(survivor)
 	cluster.setRestoreID(survivor, restoreID)
@@ -279,5 +294,24 @@ func TestRestoreRefusesUnsafeStepsAndExcludesSurvivors(t *testing.T) {
 		if budget.CommittedUnits != expectedUnits+capacityUnits/100 || budget.ConsentWithdrawn != (position == 1) {
 			t.Errorf("budget at position %d is %v, expected the charges of both gaps", position, budget)
 		}
+	}
+}
+
+func (cluster *fixture) checkSurvivorIsExcluded(
+	survivor *localcluster.Process, token client.Token, expectedUnits uint64,
+) {
+	t := cluster.t
+	dialer := clustertest.LoadConfig(t, cluster.Cluster, "admin").NewDialer()
+	pinned := ledgerclient.NewPinned(dialer, []string{survivor.Address})
+	defer pinned.Close()
+	testutil.Must(pinned.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{}))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if budget, err := pinned.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:]}); err == nil {
+		t.Errorf("the surviving node answered %v, expected it to reach no leader", budget)
+	}
+	policies := testutil.Must(cluster.operator.ListPolicies(t.Context(), &pomonav1.ListPoliciesRequest{})).Policies
+	if units := cluster.getBudget(token).CommittedUnits; units != expectedUnits || len(policies) != 1 {
+		t.Errorf("committed_units is %d with %d policies, expected %d with 1", units, len(policies), expectedUnits)
 	}
 }

@@ -79,7 +79,8 @@ func FuzzAddAccessRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		log := testutil.Must(readAccessLogs(nil, time.Unix(0, 0)))
 		_ = log.addRecords(bytes.NewReader(file))
-		if charged := log.findChargedPatients(makeOutcome("north", 1000, 2)); charged != nil && charged.GetCardinality() != 2 {
+		charged := log.findChargedPatients(makeOutcome("north", 1000, 2))
+		if charged != nil && charged.GetCardinality() != 2 {
 			t.Errorf("the charged patients are %v, expected 2", charged)
 		}
 	})

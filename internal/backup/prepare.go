@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,7 +84,7 @@ func Prepare(
 		report: Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
 	}
 	for _, runStep := range []func() error{
-		func() error { return state.prepareCatalog(ctx, configuration.NewDialer()) },
+		func() error { return state.prepareCatalog(ctx, configuration) },
 		func() error { return state.loadPatientRecords(evidence, manifest) },
 		func() error { return state.loadAuditLogs(ctx, evidence.AuditLogPaths, manifest) },
 		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
@@ -102,7 +103,7 @@ func Prepare(
 	return &state.report, err
 }
 
-func (state *preparation) prepareCatalog(ctx context.Context, dialer *transport.Dialer) error {
+func (state *preparation) prepareCatalog(ctx context.Context, configuration *config.Config) error {
 	prepare := func(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
 		opened, err := catalog.Open(space)
 		if err != nil {
@@ -113,7 +114,7 @@ func (state *preparation) prepareCatalog(ctx context.Context, dialer *transport.
 			return fmt.Errorf("backup %s has no policy, and so no patient or study to restore", state.backup.index.Id)
 		}
 		state.charges.policies = policies
-		if err := checkNodesStopped(ctx, dialer, lostNodes); err != nil {
+		if err := checkNodesStopped(ctx, configuration, lostNodes); err != nil {
 			return err
 		}
 		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
@@ -122,18 +123,22 @@ func (state *preparation) prepareCatalog(ctx context.Context, dialer *transport.
 }
 
 // checkNodesStopped refuses to copy a ledger that still runs, which would give each patient two allowances.
-func checkNodesStopped(ctx context.Context, dialer *transport.Dialer, nodes []*pomonav1.LedgerNode) error {
+func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
+	addresses := slices.Clone(configuration.LedgerAddresses)
+	for _, node := range nodes {
+		if node.State != placement.Removed && !slices.Contains(addresses, node.Address) {
+			addresses = append(addresses, node.Address)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes errgroup.Group
-	for _, node := range nodes {
-		if node.State == placement.Removed {
-			continue
-		}
+	dialer := configuration.NewDialer()
+	for _, address := range addresses {
 		probes.Go(func() error {
-			if connection, err := dialer.DialTLS(ctx, node.Address, transport.ExpectLedgerNode(node.Id)); err == nil {
+			if connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger}); err == nil {
 				_ = connection.Close()
-				return fmt.Errorf("ledger node %d is running at %s: stop every node before a restore", node.Id, node.Address)
+				return fmt.Errorf("a ledger node is running at %s: stop every node before a restore", address)
 			}
 			return nil
 		})

@@ -123,12 +123,7 @@ func (host *Host) ReadLocal(groupID uint32, read func(machine statestore.StateMa
 }
 
 func (runner *runner) readMachine(read func(machine statestore.StateMachine)) error {
-	runner.readersMutex.RLock()
-	defer runner.readersMutex.RUnlock()
-	if isClosed(runner.stopped) {
-		return newNoReplicaError(runner.groupID)
-	}
-	return runner.host.directory.runCatchingFailure(func() { runner.core.ReadMachine(read) })
+	return runner.runReader(func() { runner.core.ReadMachine(read) })
 }
 
 // WatchApplied returns a channel that is closed when the local state machine

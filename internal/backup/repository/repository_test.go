@@ -101,7 +101,8 @@ func checkIncrementalBackups(t *testing.T, target Repository) {
 	testutil.Must(target.PruneBackups(t.Context(), 1))
 	ids := testutil.Must(target.ListIDs(t.Context()))
 	chunkCount := len(testutil.Must(target.Store.ListObjects(t.Context(), chunkCollection)))
-	if expectedCount := len(ListChunks(second)) + 1; !slices.Equal(ids, []string{second.Id}) || chunkCount != expectedCount {
+	expectedCount := len(ListChunks(second)) + 1
+	if !slices.Equal(ids, []string{second.Id}) || chunkCount != expectedCount {
 		t.Errorf("pruning left backups %v and %d chunks, expected %s and %d", ids, chunkCount, second.Id, expectedCount)
 	}
 	testutil.RequireNoError(t, compareBackup(t, target, second.Id, changed))
@@ -149,7 +150,8 @@ func checkDamageIsDetected(t *testing.T, target Repository) {
 
 func TestKeySpaceMatchesMemoryStore(t *testing.T) {
 	const pairCount = 60
-	source, expected := Repository{testutil.Must(objectstore.Open(t.TempDir())), newKey()}, makeKeySpace(pairCount, 150_000)
+	source := Repository{testutil.Must(objectstore.Open(t.TempDir())), newKey()}
+	expected := makeKeySpace(pairCount, 150_000)
 	index, _, err := writeBackup(t, source, expected, nil, 1)
 	testutil.RequireNoError(t, err)
 	space, random := source.OpenKeySpace(t.Context(), index.Groups[0]), rand.New(rand.NewPCG(1, 2))

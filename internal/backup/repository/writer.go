@@ -34,7 +34,7 @@ type Writer struct {
 	index *statev1.BackupIndex
 }
 
-// NewWriter returns a writer that adds groups to index. It uploads only the chunks that parent, which may be nil, lacks.
+// NewWriter returns a writer that adds groups to index. It uploads only the chunks that parent, if any, lacks.
 func (repository Repository) NewWriter(index, parent *statev1.BackupIndex) *Writer {
 	writer := &Writer{repository: repository, index: index, parentChunks: map[string]*statev1.ChunkReference{}}
 	for _, chunk := range ListChunks(parent) {

@@ -43,3 +43,5 @@ A study's first 31 rounds fold nothing, so a benchmark of a few minutes shows th
 Folding a whole study at once would stall the shard for 32 rounds' worth of work. Each block of 65,536 slots therefore folds
 at a different round. Totals are stored in segments of 4,096 slots, so that a statement reads at most about 50 kB of them for
 each study instead of 800 kB.
+
+Rounds of cluster version 2 are stored as [deltas](patient-set-deltas.md) instead of whole sets.

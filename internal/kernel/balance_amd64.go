@@ -46,8 +46,9 @@ func debitBalancesAVX512(balances [][8]uint64, policyIDs [][8]uint8, costs *Cost
 	lastID, one := archsimd.BroadcastUint64x8(lastVectorPolicyID), archsimd.BroadcastUint64x8(1)
 	policyIDs, bitmap = policyIDs[:len(balances)], bitmap[:len(balances)]
 	for index := range balances {
-		ids := archsimd.BroadcastUint64x8(binary.LittleEndian.Uint64(policyIDs[index][:])).ShiftRight(shifts).And(byteMask)
-		cost, balance := lowCosts.ConcatPermute(highCosts, ids.Min(lastID)), archsimd.LoadUint64x8(&balances[index])
+		ids := archsimd.BroadcastUint64x8(binary.LittleEndian.Uint64(policyIDs[index][:]))
+		ids = ids.ShiftRight(shifts).And(byteMask).Min(lastID)
+		cost, balance := lowCosts.ConcatPermute(highCosts, ids), archsimd.LoadUint64x8(&balances[index])
 		debitedBits := cost.Sub(one).Less(balance).ToBits() & bitmap[index]
 		balance.Sub(cost.Masked(archsimd.Mask64x8FromBits(debitedBits))).Store(&balances[index])
 		bitmap[index] = debitedBits
@@ -61,8 +62,9 @@ func creditBalancesAVX512(balances [][8]uint64, policyIDs [][8]uint8, costs *Cos
 	lastID := archsimd.BroadcastUint64x8(lastVectorPolicyID)
 	policyIDs, bitmap = policyIDs[:len(balances)], bitmap[:len(balances)]
 	for index := range balances {
-		ids := archsimd.BroadcastUint64x8(binary.LittleEndian.Uint64(policyIDs[index][:])).ShiftRight(shifts).And(byteMask)
-		cost := lowCosts.ConcatPermute(highCosts, ids.Min(lastID)).Masked(archsimd.Mask64x8FromBits(bitmap[index]))
+		ids := archsimd.BroadcastUint64x8(binary.LittleEndian.Uint64(policyIDs[index][:]))
+		ids = ids.ShiftRight(shifts).And(byteMask).Min(lastID)
+		cost := lowCosts.ConcatPermute(highCosts, ids).Masked(archsimd.Mask64x8FromBits(bitmap[index]))
 		archsimd.LoadUint64x8(&balances[index]).Add(cost).Store(&balances[index])
 	}
 }

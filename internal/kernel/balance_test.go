@@ -35,3 +35,17 @@ func TestDebitAndCreditBalances(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkBalances credits and debits one block, which stays in the cache.
+func BenchmarkBalances(b *testing.B) {
+	random := newRandom()
+	balances, policyIDs := slices.Repeat([]uint64{1 << 60}, 1<<16), make([]uint8, 1<<16)
+	bitmap := drawSlice(1<<13, func() byte { return byte(random.Uint32() & random.Uint32()) })
+	runWithEachSet(b, func(b *testing.B) {
+		costs := &CostTable{1}
+		for b.Loop() {
+			CreditBalances(balances, policyIDs, costs, bitmap)
+			DebitBalances(balances, policyIDs, costs, bitmap)
+		}
+	})
+}

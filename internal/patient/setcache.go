@@ -30,7 +30,9 @@ func (cache *SetCache[Key]) lockSets() *simplelru.LRU[Key, HashedSet] {
 	cache.mutex.Lock()
 	if cache.sets == nil {
 		// NewLRU fails only for a size below one.
-		cache.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, set HashedSet) { cache.sizeBytes -= set.estimateSize() })
+		cache.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, set HashedSet) {
+			cache.sizeBytes -= set.estimateSize()
+		})
 	}
 	return cache.sets
 }

@@ -40,7 +40,7 @@ type Protocol struct {
 // NewProtocol returns the protocol of one process.
 func NewProtocol(environment Environment, layout sharding.Layout) *Protocol {
 	return &Protocol{
-		MaxAdmitBytes: decision.ChunkSize, environment: environment, layout: layout,
+		MaxAdmitBytes: 2 * decision.ChunkSize, environment: environment, layout: layout,
 		grants: make([]grantCache, layout.DecisionGroupCount), reports: make([]reportQueue, layout.DecisionGroupCount),
 	}
 }

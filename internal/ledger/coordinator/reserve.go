@@ -106,7 +106,8 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 		case call.Err == nil:
 			result := getShardResult(call)
 			answers = append(answers, &statev1.ShardPatients{
-				Shard: call.GroupID.GetIndex(), PatientSet: result.AdmittedPatientSet, PatientSetSha256: result.AdmittedSha256,
+				Shard: call.GroupID.GetIndex(), PatientSet: result.AdmittedPatientSet,
+				PatientSetSha256: result.AdmittedSha256,
 			})
 		case apierror.GetReason(call.Err) == apierror.Stale:
 			// The transaction is decided, and Admit will return its outcome.
@@ -143,8 +144,8 @@ func (protocol *Protocol) admitAnswers(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, answers []*statev1.ShardPatients,
 	cohort *Cohort,
 ) (*Reservation, error) {
-	recorded := omitHashedSets(answers)
-	commands := makeAdmitCommands(decision.MakeSubject(opened.Outcome), recorded, cohort.NamedCount, protocol.MaxAdmitBytes)
+	subject, recorded := decision.MakeSubject(opened.Outcome), omitHashedSets(answers)
+	commands := makeAdmitCommands(subject, recorded, cohort.NamedCount, protocol.MaxAdmitBytes)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
 	// If the transaction has ended, the final command says so too, with the outcome.
 	if err := protocol.proposeAll(ctx, id, earlier); err != nil && apierror.GetReason(err) != apierror.Stale {

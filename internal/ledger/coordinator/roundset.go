@@ -156,7 +156,8 @@ func (protocol *Protocol) CheckUncharged(
 	}
 	for shard, patients := range uncharged.SplitByShard() {
 		if extra, found := patients.FindExtra(admittedByShard[shard]); found {
-			return nil, apierror.New(apierror.InvalidArgument, "uncharged patients include index %d, which was not admitted", extra)
+			return nil, apierror.New(apierror.InvalidArgument,
+				"uncharged patients include index %d, which was not admitted", extra)
 		}
 		hash := sha256.Sum256(admittedByShard[shard].Encode())
 		checkedSets = append(checkedSets, &statev1.ShardPatients{Shard: shard, PatientSetSha256: hash[:]})
@@ -194,7 +195,8 @@ func (protocol *Protocol) readUnreadStudies(ctx context.Context, balance *statev
 	for len(balance.UnreadStudies) > 0 {
 		query := &statev1.GetStudySpends{PatientIndex: balance.PatientIndex, Studies: balance.UnreadStudies}
 		call := router.Call{
-			GroupID: sharding.MakeShardID(patient.GetShard(balance.PatientIndex)), IsQuery: true, Result: &statev1.ShardResult{},
+			GroupID: sharding.MakeShardID(patient.GetShard(balance.PatientIndex)), IsQuery: true,
+			Result:  &statev1.ShardResult{},
 			Request: &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStudySpends{GetStudySpends: query}},
 		}
 		if err := protocol.runCall(ctx, call); err != nil {

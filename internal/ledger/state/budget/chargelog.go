@@ -60,7 +60,8 @@ func (shard *Shard) appendCharge(charged *hold, costUnits []uint64, uncharged pa
 	}
 	key := statestore.AppendIntegerKey(makeStudyKey(roundChargePrefix, study, 0), position)
 	shard.store.Set(key, statestore.Marshal(&statev1.DeltaChargeRecord{
-		CostUnits: costUnits, AdmittedDelta: admittedDelta, UnchargedDelta: patient.EncodeDelta(patient.PackedSet{}, uncharged),
+		CostUnits: costUnits, AdmittedDelta: admittedDelta,
+		UnchargedDelta: patient.EncodeDelta(patient.PackedSet{}, uncharged),
 	}))
 	study.DeltaRoundCount, study.AdmittedSha256 = study.DeltaRoundCount+1, charged.admittedSHA256
 	shard.studies.Set(study.Study, study)
@@ -222,7 +223,9 @@ func (sums *pageAccumulator) addPage(page *statev1.ChargePageRecord, policyIDs [
 }
 
 // invertMembers charges the patients at sums.offsets who are not in members, and refunds those who are.
-func (sums *pageAccumulator) invertMembers(members *patient.Bitmap, policyIDs []uint8, units *kernel.CostTable, count uint64) {
+func (sums *pageAccumulator) invertMembers(
+	members *patient.Bitmap, policyIDs []uint8, units *kernel.CostTable, count uint64,
+) {
 	for _, offset := range sums.offsets {
 		sign := 1 - 2*uint64(members[offset/8]>>(offset%8)&1)
 		members[offset/8] ^= 1 << (offset % 8)

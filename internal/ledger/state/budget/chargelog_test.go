@@ -134,7 +134,7 @@ func TestChargeLogIsExactAndIndependentOfCheckpoints(t *testing.T) {
 	}
 	if keyCounts[recentChargePrefix] > 0 || keyCounts[roundChargePrefix] > 2*pageLength ||
 		keyCounts[chargePagePrefix] > 2*2*pageFoldInterval/pageLength {
-		t.Errorf("the key counts by prefix are %v, which exceeds one fold interval of two studies on two blocks", keyCounts)
+		t.Errorf("the key counts by prefix are %v, more than one fold interval of 2 studies on 2 blocks", keyCounts)
 	}
 }
 

@@ -29,7 +29,7 @@ func (shard *Shard) decodeNamedSet(command *statev1.Reserve) (named patient.Pack
 	case command.StoresDelta && command.Study == "":
 		return named, reject(apierror.InvalidArgument, "stores_delta requires study")
 	case isDelta && (!command.StoresDelta || len(command.PatientSet) > 0):
-		return named, reject(apierror.InvalidArgument, "patient_set_delta requires stores_delta, and excludes patient_set")
+		return named, reject(apierror.InvalidArgument, "patient_set_delta requires stores_delta and no patient_set")
 	case isDelta:
 		base, found := shard.findBase(command.Study, command.BaseSha256)
 		if !found {
@@ -99,7 +99,8 @@ func (shard *Shard) indexRoundHold(held *hold) {
 
 func (shard *Shard) removeRoundHold(ended *hold) {
 	study := ended.record.Study
-	shard.holdsByStudy[study] = slices.DeleteFunc(shard.holdsByStudy[study], func(held *hold) bool { return held == ended })
+	isEnded := func(held *hold) bool { return held == ended }
+	shard.holdsByStudy[study] = slices.DeleteFunc(shard.holdsByStudy[study], isEnded)
 	if len(shard.holdsByStudy[study]) == 0 {
 		delete(shard.holdsByStudy, study)
 	}

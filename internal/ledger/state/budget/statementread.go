@@ -9,8 +9,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// maxStatementReadBytes is the amount after which a query starts no further study. No command runs during a query.
-const maxStatementReadBytes = 1 << 20
+const (
+	// maxStatementReadBytes is the amount after which a query starts no further study. No command runs during a query.
+	maxStatementReadBytes = 1 << 20
+	// minStudyReadBytes accounts for the lookups of a study that has little data.
+	minStudyReadBytes = 16 << 10
+)
 
 // readStatement returns a patient's prior spend and settled spend in the first of studies, and the other studies.
 func (shard *Shard) readStatement(
@@ -19,9 +23,10 @@ func (shard *Shard) readStatement(
 	statement = &pomonav1.Statement{PriorSpendUnits: shard.priorSpendUnits[patient.GetSlot(index)]}
 	for readBytes := 0; len(studies) > 0 && readBytes < maxStatementReadBytes; studies = studies[1:] {
 		total, sizeBytes := shard.readStudyTotal(index, studies[0])
-		if readBytes += sizeBytes; total.roundCount > 0 {
-			spend := &pomonav1.StudySpend{Study: studies[0].Study, CommittedUnits: total.units, RoundCount: total.roundCount}
-			statement.Studies = append(statement.Studies, spend)
+		if readBytes += max(sizeBytes, minStudyReadBytes); total.roundCount > 0 {
+			statement.Studies = append(statement.Studies, &pomonav1.StudySpend{
+				Study: studies[0].Study, CommittedUnits: total.units, RoundCount: total.roundCount,
+			})
 		}
 	}
 	return statement, studies
@@ -32,7 +37,7 @@ func (shard *Shard) readStatement(
 func (shard *Shard) getStudySpends(query *statev1.GetStudySpends) *statev1.ShardResult {
 	slot := patient.GetSlot(query.PatientIndex)
 	if patient.GetShard(query.PatientIndex) != shard.id || int(slot) >= len(shard.remainingUnits) {
-		return reject(apierror.UnknownPatient, "patient_index %d is not enrolled on shard %d", query.PatientIndex, shard.id)
+		return reject(apierror.UnknownPatient, "patient_index %d is not on shard %d", query.PatientIndex, shard.id)
 	}
 	for _, earlier := range query.Studies {
 		current := shard.studies.Get(earlier.Study)
@@ -40,7 +45,8 @@ func (shard *Shard) getStudySpends(query *statev1.GetStudySpends) *statev1.Shard
 			return reject(apierror.NotFound, "study %q has charged no patient of shard %d", earlier.Study, shard.id)
 		}
 		roundsSinceFold := -shard.countRoundsToFold(current, slot/blockSlotCount) % pageFoldInterval
-		if current.RoundCount != earlier.RoundCount || current.DeltaRoundCount-earlier.DeltaRoundCount > roundsSinceFold {
+		laterRoundCount := current.DeltaRoundCount - earlier.DeltaRoundCount
+		if current.RoundCount != earlier.RoundCount || laterRoundCount > roundsSinceFold {
 			return reject(apierror.Unavailable, "the charges of study %q were folded during the read", earlier.Study)
 		}
 	}

@@ -14,7 +14,7 @@ func IsAdmittedByHash(answer *statev1.ShardPatients) bool { return len(answer.Pa
 
 func validateHashedAnswer(answer *statev1.ShardPatients) *statev1.DecisionResult {
 	if len(answer.PatientSetSha256) != sha256.Size || len(answer.PatientSet) > 0 {
-		return reject(apierror.InvalidArgument, "the answer of shard %d has patient_set or an invalid hash", answer.Shard)
+		return reject(apierror.InvalidArgument, "shard %d has patient_set or an invalid hash", answer.Shard)
 	}
 	return nil
 }
@@ -37,7 +37,7 @@ func checkUncharged(
 	}
 	position, found := findShardPatients(checkedSets, shard)
 	if !found || !bytes.Equal(checkedSets[position].PatientSetSha256, answer.PatientSetSha256) {
-		return reject(apierror.InvalidArgument, "admitted_patient_set differs from the set that shard %d admitted", shard)
+		return reject(apierror.InvalidArgument, "admitted_patient_set is not the set that shard %d admitted", shard)
 	}
 	return nil
 }

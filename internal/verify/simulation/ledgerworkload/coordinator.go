@@ -120,7 +120,8 @@ func (workload *workload) checkUncharged(
 	if workload.run.DrawChance(0.2) {
 		admitted = patient.PackedSet{}
 	}
-	checkedSets, err := protocol.CheckUncharged(ctx, id, commit.Subject.GetAttempt(), admitted, patient.PackSet(uncharged))
+	attempt := commit.Subject.GetAttempt()
+	checkedSets, err := protocol.CheckUncharged(ctx, id, attempt, admitted, patient.PackSet(uncharged))
 	if err != nil && !apierror.IsRetryable(err) {
 		workload.run.Fail(fmt.Errorf("the check of admitted patients failed permanently: %w", err))
 	}

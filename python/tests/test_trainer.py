@@ -298,6 +298,17 @@ def test_kernel_whose_rounding_depends_on_position_is_not_vectorized(monkeypatch
     assert "position" in trainer.engine.sequential_reason
 
 
+def test_batch_size_whose_rounding_differs_is_not_used(monkeypatch):
+    def multiply_by_size(inputs, weight, bias):
+        return functional.linear(inputs, weight, bias) * (1 + 2**-23 * (len(inputs) <= 256))
+
+    monkeypatch.setattr(_layers, "_HAS_ONEDNN", True)
+    monkeypatch.setattr(_layers, "_multiply_transposed", multiply_by_size)
+    dataset = TensorDataset(torch.randn(257, 128), torch.randn(257, 128))
+    trainer = LocalTrainer(nn.Linear(128, 128), dataset, range(257), nn.MSELoss())
+    assert np.linalg.norm(trainer.run_round() - trainer.run_round(range(256)) - trainer.run_round([256])) < 1e-12
+
+
 @pytest.mark.parametrize(
     ("lengths", "expected_message"),
     [

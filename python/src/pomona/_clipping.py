@@ -279,11 +279,15 @@ class ClippedSum:
 
 
 def _split_patients(factor: torch.Tensor, slot_counts: list[int], feature_count: int) -> Iterator[torch.Tensor]:
-    """Yield each patient's matrix, with a memory alignment that does not depend on their position.
+    """Return each patient's matrix, with a memory alignment that does not depend on their position.
 
     A BLAS may choose its kernel, and so its rounding, by the alignment.
     """
     is_aligned = factor.stride(0) * factor.element_size() % _ALIGNMENT_BYTES == 0
-    for slots in factor[: sum(slot_counts)].split_with_sizes(slot_counts):
-        matrix = slots.reshape(-1, feature_count)
-        yield matrix if is_aligned else matrix.clone()
+    slots = factor[: sum(slot_counts)]
+    if factor.is_contiguous():
+        row_count = slots[0].numel() // feature_count
+        matrices = iter(slots.view(-1, feature_count).split_with_sizes([row_count * count for count in slot_counts]))
+    else:
+        matrices = (part.reshape(-1, feature_count) for part in slots.split_with_sizes(slot_counts))
+    return matrices if is_aligned else map(torch.clone, matrices)

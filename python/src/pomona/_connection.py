@@ -45,7 +45,9 @@ class Connection:
     def close(self) -> None:
         self._socket.close()
 
-    def send_request(self, operation: str, payload: bytes = b"", **fields: object) -> tuple[Header, bytearray]:
+    def send_request(
+        self, operation: str, payload: bytes | memoryview = b"", **fields: object
+    ) -> tuple[Header, bytearray]:
         """Return the response's header and payload, or raise the error that it holds."""
         if len(payload) > _MAX_PAYLOAD_BYTES:
             raise ValueError(f"{operation} payload has {len(payload)} bytes, expected at most {_MAX_PAYLOAD_BYTES}")
@@ -53,7 +55,9 @@ class Connection:
             raise AgentUnavailableError("the connection to the agent is closed")
         encoded_header = json.dumps({"operation": operation, **fields}).encode()
         try:
-            self._socket.sendall(_LENGTHS.pack(len(encoded_header), len(payload)) + encoded_header + payload)
+            self._socket.sendall(_LENGTHS.pack(len(encoded_header), len(payload)) + encoded_header)
+            if payload:
+                self._socket.sendall(payload)
             header, response_payload = self._read_response()
         except BaseException as error:
             # After any interruption the next response would belong to this request.

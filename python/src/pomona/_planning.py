@@ -26,10 +26,10 @@ _MIN_BATCH_SIZE = 4
 # Each row count up to these has its own check. Above them, a patient has enough rows to amortize a separate call.
 _MAX_ROWS_PER_SLOT = 8
 _MAX_GROUPED_LOSS_ROW_COUNT = 16
-# A loss group is padded to a multiple of two SIMD vectors, so that no patient is in a kernel's scalar remainder loop.
-_LOSS_GROUP_ALIGNMENT = 32
+# With a size that is a multiple of two SIMD vectors, no patient is in a kernel's scalar remainder loop.
+_SIZE_ALIGNMENT = 32
 _PERMUTATION_COUNT = 3
-_LOSS_PERMUTATION_COUNT = 4
+_REDUCED_SIZE_EIGHTHS = (1, 2, 4, 6)
 _RELATIVE_TOLERANCE = 2e-3
 
 _DROPOUT_FUNCTIONS = (
@@ -94,16 +94,21 @@ def _are_close(actual: Sequence[torch.Tensor], expected: Sequence[torch.Tensor])
     )
 
 
-def _is_position_invariant(
-    compute: Callable[[torch.Tensor], list[torch.Tensor]], position_count: int, permutation_count: int
-) -> bool:
-    """Return whether permuting the indexes that `compute` receives permutes its results exactly."""
-    generator, expected = torch.Generator().manual_seed(0), compute(torch.arange(position_count))
-    for _ in range(permutation_count):
-        order = torch.randperm(position_count, generator=generator)
-        if not all(torch.equal(left, right[order]) for left, right in zip(compute(order), expected, strict=True)):
-            return False
-    return True
+class _InvarianceCheck:
+    """`compute` maps the indexes of some of `item_count` items to tensors that have one entry for each index."""
+
+    def __init__(self, compute: Callable[[torch.Tensor], list[torch.Tensor]], item_count: int) -> None:
+        self._compute, self._item_count, self._generator = compute, item_count, torch.Generator().manual_seed(0)
+        self._expected = compute(torch.arange(item_count))
+
+    def is_invariant(self, size: int) -> bool:
+        """Return whether random selections of `size` items, in random order, give the same bits for each item."""
+        for _ in range(_PERMUTATION_COUNT):
+            order = torch.randperm(self._item_count, generator=self._generator)[:size]
+            pairs = zip(self._compute(order), self._expected, strict=True)
+            if not all(torch.equal(actual, expected[order]) for actual, expected in pairs):
+                return False
+        return True
 
 
 class BatchPlanner(NamedTuple):
@@ -193,12 +198,16 @@ class BatchPlanner(NamedTuple):
 
         def compute_slots(order: torch.Tensor) -> list[torch.Tensor]:
             row_indexes = (order[:, None] * rows_per_slot + torch.arange(rows_per_slot)).flatten()
-            result = self._run_batch(batch_format, rows.select_rows(row_indexes), [1] * batch_size)
+            exact_format = batch_format._replace(batch_size=len(order))
+            result = self._run_batch(exact_format, rows.select_rows(row_indexes), [1] * len(order))
             return [leaf for leaf in tree_leaves((result.pair.columns, result.gradients)) if leaf is not None]
 
-        if not _is_position_invariant(compute_slots, batch_size, _PERMUTATION_COUNT):
+        check = _InvarianceCheck(compute_slots, batch_size)
+        if not check.is_invariant(batch_size):
             raise VectorizationError("a patient's rounding depends on their position in the batch")
-        return batch_format, max_slot_count
+        sizes = [batch_size * eighths // 8 for eighths in _REDUCED_SIZE_EIGHTHS]
+        reduced_sizes = [size for size in sizes if size and size % _SIZE_ALIGNMENT == 0 and check.is_invariant(size)]
+        return batch_format._replace(reduced_sizes=tuple(reduced_sizes)), max_slot_count
 
     def _run_batch(self, batch_format: BatchFormat, rows: Rows, slot_counts: list[int]) -> BatchResult:
         result = self.vectorized.run_batch(batch_format, self.weights, rows, slot_counts)
@@ -209,7 +218,7 @@ class BatchPlanner(NamedTuple):
     def _choose_loss_group_size(self, pair: Rows, slot_count: int) -> int:
         """Return 1 if the loss function cannot be vectorized over patients with `slot_count` slots."""
         group_size = pair.row_count // slot_count
-        aligned_size = group_size + -group_size % _LOSS_GROUP_ALIGNMENT
+        aligned_size = group_size + -group_size % _SIZE_ALIGNMENT
         if 16 * aligned_size * slot_count * sum(column[0].nbytes for column in pair.columns) <= self.max_batch_bytes:
             group_size = aligned_size
         segment = Segment(0, group_size, slot_count)
@@ -220,7 +229,7 @@ class BatchPlanner(NamedTuple):
             return [result.losses, *result.gradients]
 
         try:
-            return group_size if _is_position_invariant(compute_group, group_size, _LOSS_PERMUTATION_COUNT) else 1
+            return group_size if _InvarianceCheck(compute_group, group_size).is_invariant(group_size) else 1
         except Exception:
             return 1
 

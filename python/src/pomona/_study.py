@@ -129,9 +129,10 @@ class Round:
 
     def _add_clipped_sum(self, clipped_sum: NDArray[np.float64], patient_count: int) -> None:
         """Private because the agent cannot verify that each patient in a sum was clipped."""
-        self._send_request("add_clipped_sum", np.asarray(clipped_sum, "<f8").tobytes(), patient_count=patient_count)
+        payload = np.ascontiguousarray(clipped_sum, "<f8").view(np.uint8).data
+        self._send_request("add_clipped_sum", payload, patient_count=patient_count)
 
-    def _send_request(self, operation: str, payload: bytes = b"", **fields: object) -> None:
+    def _send_request(self, operation: str, payload: bytes | memoryview = b"", **fields: object) -> None:
         if self._is_closed:
             raise ValueError(f"round {self.number}, attempt {self.attempt} is already submitted")
         if not self._is_lost:

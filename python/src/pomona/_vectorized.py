@@ -3,8 +3,8 @@
 A slot holds one row if the model treats rows independently, and otherwise all of one patient's rows. The loss function
 always receives all of one patient's outputs.
 
-PyTorch's rounding depends on its operands' shapes, so no shape here depends on the batch's patients: the model runs on
-`BatchFormat.batch_size` slots, and the loss function on a number of patients that is fixed by their row count.
+PyTorch's rounding depends on its operands' shapes, so batches are padded: the model runs on one of the checked sizes of
+a BatchFormat, and the loss function on a number of patients that is fixed by their row count.
 """
 
 from collections import defaultdict
@@ -33,6 +33,8 @@ class BatchFormat(NamedTuple):
     # The number of patients in one vectorized call of the loss function, by each one's slot count. For any other slot
     # count the loss function is called for each patient, without vmap.
     loss_group_sizes: Mapping[int, int]
+    # Smaller batch sizes that give the same bits, for a batch that is not full.
+    reduced_sizes: tuple[int, ...] = ()
 
 
 class BatchResult(NamedTuple):
@@ -92,7 +94,8 @@ class BatchRunner:
         streams: BatchStreams | None = None,
     ) -> BatchResult:
         """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills."""
-        batch_size, rows_per_slot, _ = batch_format
+        sizes, rows_per_slot = (batch_format.batch_size, *batch_format.reduced_sizes), batch_format.rows_per_slot
+        batch_size = min(size for size in sizes if size * rows_per_slot >= rows.row_count)
         columns = [_pad_tensor(torch.unflatten(item, 0, (-1, rows_per_slot)), batch_size) for item in rows.columns]
         inputs, targets = tree_unflatten(columns, rows.structure)
         with torch.set_grad_enabled(self._is_training):

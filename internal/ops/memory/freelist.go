@@ -9,6 +9,9 @@ import (
 // trimInterval is how long a free value stays in a FreeList at least. It stays at most twice as long.
 const trimInterval = 5 * time.Second
 
+// scheduledLists maps each FreeList whose trim is scheduled to its removeAll method.
+var scheduledLists sync.Map
+
 // FreeList recycles large buffers. A sync.Pool keeps one for each processor out of the others' reach, and drops
 // the rest within two collections, so it keeps allocating. A FreeList returns the value that was freed last, which
 // is also the most likely to be in the CPU's cache. The zero value is empty, and is safe for concurrent use.
@@ -40,6 +43,7 @@ func (list *FreeList[Value]) FreeValue(value Value) {
 	list.values = append(list.values, value)
 	if !list.isTrimScheduled {
 		list.isTrimScheduled = true
+		scheduledLists.Store(list, list.removeAll)
 		time.AfterFunc(trimInterval, list.trimUnused)
 	}
 }
@@ -51,5 +55,13 @@ func (list *FreeList[Value]) trimUnused() {
 	list.unusedCount = len(list.values)
 	if list.isTrimScheduled = len(list.values) > 0; list.isTrimScheduled {
 		time.AfterFunc(trimInterval, list.trimUnused)
+	} else {
+		scheduledLists.Delete(list)
 	}
+}
+
+func (list *FreeList[Value]) removeAll() {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	list.values, list.unusedCount = nil, 0
 }

@@ -33,3 +33,12 @@ func TestFreeListKeepsOnlyValuesInUse(t *testing.T) {
 		expectValue(0)
 	})
 }
+
+func TestReturnFreeMemoryEmptiesFreeLists(t *testing.T) {
+	var list FreeList[int]
+	list.FreeValue(1)
+	ReturnFreeMemory()
+	if value, found := list.TakeValue(); found {
+		t.Errorf("value %d is free, expected an empty list", value)
+	}
+}

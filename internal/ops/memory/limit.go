@@ -15,6 +15,9 @@ func GetLimitBytes() int64 { return min(debug.SetMemoryLimit(-1), getMachineByte
 // ReturnFreeMemory returns unused memory to the operating system now. An idle process would take minutes, because
 // a sync.Pool keeps its buffers until the second collection.
 func ReturnFreeMemory() {
+	for _, removeAll := range scheduledLists.Range {
+		removeAll.(func())()
+	}
 	runtime.GC()
 	debug.FreeOSMemory()
 }

@@ -168,27 +168,31 @@ func runBenchmarkRound(b *testing.B, studies []*client.Study, cohorts [][]client
 			}
 			neighborCount.Add(int64(update.GetParameters().NeighborCount))
 			uploadSlots <- struct{}{}
-			defer func() { <-uploadSlots }()
-			return sendGradient(ctx, update, model.GetWeights())
+			receipt, err := submitGradient(ctx, update, model.GetWeights())
+			<-uploadSlots
+			if receipt == nil {
+				return err
+			}
+			return receipt.AwaitConfirmation(ctx)
 		})
 	}
 	testutil.RequireNoError(b, group.Wait())
 	return int(neighborCount.Load())
 }
 
-// sendGradient uploads an update that holds one patient's gradient.
-func sendGradient(ctx context.Context, update *client.Update, gradient []float32) error {
+// submitGradient uploads an update that holds one patient's gradient.
+func submitGradient(ctx context.Context, update *client.Update, gradient []float32) (*client.Receipt, error) {
 	sampled := update.GetSampledPatients()
 	if len(sampled) == 0 {
-		return fmt.Errorf("0 of %d patients were admitted", patientsPerClient)
+		return nil, fmt.Errorf("0 of %d patients were admitted", patientsPerClient)
 	}
 	if err := update.AddGradient(sampled[0], gradient); err != nil {
-		return err
+		return nil, err
 	}
 	upload, err := update.Seal(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer upload.Close()
-	return upload.Send(ctx)
+	return upload.Submit(ctx)
 }

@@ -31,6 +31,24 @@ func TestCoalescedBodiesArriveIntact(t *testing.T) {
 	}
 }
 
+func TestCoalescedResponsesArriveIntact(t *testing.T) {
+	server := startTestServer(t)
+	server.mux.HandleFunc("/public/copy", func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		_, _ = writer.Write(body)
+	})
+	client := server.newDialer(t, "operator/admin", nil).NewVectorClient(ledgerPeer)
+	defer client.CloseIdleConnections()
+	for _, length := range []int{maxRecordBytes, maxRecordBytes + 1, 9*coalescedBytes + 5, 1} {
+		body := make([]byte, length)
+		rand.Read(body)
+		received, err := server.postBody(client, "/public/copy", bytes.NewReader(body))
+		if err != nil || received != string(body) {
+			t.Errorf("response has %d bytes with error %v, expected the request's %d", len(received), err, length)
+		}
+	}
+}
+
 // readerConn is a connection that can only be read.
 type readerConn struct {
 	net.Conn

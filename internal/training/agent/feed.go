@@ -63,6 +63,8 @@ type leaseHolder struct {
 	// tenure is canceled once the ledger names another address.
 	tenure    context.Context
 	endTenure context.CancelFunc
+	// failureCount counts the consecutive polls that have not reached address.
+	failureCount atomic.Int32
 }
 
 // announcement is one attempt, with the results that a site's agents share.
@@ -167,6 +169,19 @@ func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
 
 // sendPoll makes one long poll, and also returns the relay that answered it, if any.
 func (feed *feed) sendPoll(ctx context.Context, holder *leaseHolder, request *pomonav1.AwaitAttemptRequest) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
+	if holder.failureCount.Load() >= breakerFailureCount {
+		if err := feed.site.getBreaker(holder.address).admitPoll(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	defer func() {
+		if err == nil || apierror.GetDetail(err) != nil {
+			holder.failureCount.Store(0)
+		} else if ctx.Err() == nil {
+			holder.failureCount.Add(1)
+			feed.site.getBreaker(holder.address).recordFailure()
+		}
+	}()
 	if relay = feed.site.relays.selectRelay(ctx, feed.study.Name); relay != nil {
 		request.AggregatorAddress = holder.address
 		err = relay.sendCall(ctx, func(ctx context.Context) (err error) {

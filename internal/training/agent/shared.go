@@ -84,6 +84,8 @@ type site struct {
 	// watch carries the feeds' long polls. One connection for the whole site can afford frequent pings.
 	watch  *connection
 	relays *relaySet
+	// breakers maps an aggregator's address to its *circuitBreaker.
+	breakers sync.Map
 	// feeds maps a study's name to its *flight.Flight[*feed].
 	feeds sync.Map
 }

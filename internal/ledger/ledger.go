@@ -277,7 +277,11 @@ func openStateMachine(id sharding.GroupID, store statestore.Store) (statestore.S
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
 		command = &statev1.ShardCommand{}
 		open = func(store statestore.Store) (statestore.StateMachine, error) {
-			return budget.Open(id.GetIndex(), store)
+			shard, err := budget.Open(id.GetIndex(), store)
+			if err == nil {
+				shard.AdviseColumns = moveColumnsToHugePages
+			}
+			return shard, err
 		}
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		command = &statev1.DecisionCommand{}

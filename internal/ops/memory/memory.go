@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 )
 
 // TuneGarbageCollector sets the collector's target, unless GOGC is set, and returns a ballast that
@@ -29,4 +30,15 @@ func TuneGarbageCollector(gcPercent, ballastBytes int) (ballast []byte) {
 func UseHugePages(maxBytes uint64) {
 	allocateHugeBlocks(maxBytes)
 	runtime.GC()
+}
+
+// MoveToHugePages asks the kernel to back the aligned 2 MiB ranges within elements with huge pages now. It changes no
+// element, and other goroutines may use them meanwhile. Unlike [UseHugePages], it affects no later allocation.
+func MoveToHugePages[Element uint8 | uint64](elements []Element) {
+	const hugePageBytes = 2 << 20
+	start := unsafe.Pointer(unsafe.SliceData(elements))
+	data := unsafe.Slice((*byte)(start), uintptr(len(elements))*unsafe.Sizeof(Element(0)))
+	for offset := int(-uintptr(start) % hugePageBytes); offset+hugePageBytes <= len(data); offset += hugePageBytes {
+		collapsePages(data[offset : offset+hugePageBytes])
+	}
 }

@@ -48,3 +48,8 @@ func getMachineBytes() int64 {
 	}
 	return machineBytes
 }
+
+func collapsePages(hugePage []byte) {
+	// A kernel before 6.1, or without a free huge page, refuses the advice, which costs only speed.
+	_ = unix.Madvise(hugePage, unix.MADV_COLLAPSE)
+}

@@ -5,3 +5,5 @@ package memory
 func allocateHugeBlocks(uint64) [][]byte { return nil }
 
 func getMachineBytes() int64 { return defaultMachineBytes }
+
+func collapsePages([]byte) {}

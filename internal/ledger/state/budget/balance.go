@@ -14,6 +14,7 @@ import (
 // debit subtracts each patient's cost where it is positive and fits, and returns those patients.
 func (shard *Shard) debit(patients patient.PackedSet, costUnits []uint64) patient.PackedSet {
 	shard.markDirty(patients)
+	shard.adviseColumns(patients)
 	named := patients
 	if patients.HasBitmaps() {
 		patients = patients.FilterBitmaps(func(firstIndex patient.Index, bitmap *patient.Bitmap) {
@@ -40,11 +41,24 @@ func (shard *Shard) debit(patients patient.PackedSet, costUnits []uint64) patien
 	return patients.RemoveMembers(denied)
 }
 
+// minAdvisedCount is the size from which a debit has enough TLB misses to call [Shard.AdviseColumns].
+const minAdvisedCount = 4096
+
+// adviseColumns waits for a large debit, so that an enrollment does not pay for each reallocation of the columns.
+func (shard *Shard) adviseColumns(debited patient.PackedSet) {
+	capacity := cap(shard.remainingUnits) + cap(shard.policyIDs)
+	if shard.AdviseColumns != nil && capacity != shard.advisedCapacity && debited.CountMembers() >= minAdvisedCount {
+		shard.advisedCapacity = capacity
+		shard.AdviseColumns(shard.remainingUnits, shard.policyIDs)
+	}
+}
+
 // debitBatch appends the denied patients to denied. A separate loop collects them, because a store whose address
 // depended on a balance would keep the processor from loading the following balances in parallel.
 func (shard *Shard) debitBatch(costs *kernel.CostTable, batch, denied []patient.Index) []patient.Index {
-	var deniedWords [64]uint64
+	var deniedWords [16]uint64
 	for group := range slices.Chunk(batch, 64*len(deniedWords)) {
+		preloadColumns(shard.remainingUnits, shard.policyIDs, group)
 		debitIndexes(shard.remainingUnits, shard.policyIDs, costs, group, &deniedWords)
 		for wordIndex, word := range deniedWords[:(len(group)+63)/64] {
 			for ; word != 0; word &= word - 1 {
@@ -55,12 +69,26 @@ func (shard *Shard) debitBatch(costs *kernel.CostTable, batch, denied []patient.
 	return denied
 }
 
+// preloadColumns brings the patients' columns into the cache. Its short loops keep more misses in flight than the
+// debit's would. The result only keeps the compiler from removing the loads.
+//
+//go:noinline
+func preloadColumns(balances []uint64, policyIDs []uint8, indexes []patient.Index) (sum uint64) {
+	for _, index := range indexes {
+		sum += balances[patient.GetSlot(index)]
+	}
+	for _, index := range indexes {
+		sum += uint64(policyIDs[patient.GetSlot(index)])
+	}
+	return sum
+}
+
 // debitIndexes sets the bit at the position of each denied patient. It is a function of its own so that its
 // variables stay in registers.
 //
 //go:noinline
 func debitIndexes(
-	balances []uint64, policyIDs []uint8, costs *kernel.CostTable, indexes []patient.Index, deniedWords *[64]uint64,
+	balances []uint64, policyIDs []uint8, costs *kernel.CostTable, indexes []patient.Index, deniedWords *[16]uint64,
 ) {
 	policyIDs = policyIDs[:len(balances)]
 	for start := 0; start < len(indexes); start += 64 {

@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -87,6 +88,10 @@ func benchmarkRounds(b *testing.B, slotCount, cohortSize int, storesDelta bool) 
 	shard.open()
 	store := &countingStore{Store: shard.store}
 	shard.Shard.store = store
+	shard.AdviseColumns = func(balances []uint64, policyIDs []uint8) {
+		memory.MoveToHugePages(balances)
+		memory.MoveToHugePages(policyIDs)
+	}
 	priorSpendUnits, order := make([]uint64, slotCount), random.Perm(slotCount)
 	for _, slot := range random.Perm(slotCount)[:slotCount*6/100] {
 		priorSpendUnits[slot] = capacityUnits

@@ -40,6 +40,11 @@ const MaxPolicyCount = 256
 
 // Shard implements [statestore.StateMachine].
 type Shard struct {
+	// AdviseColumns, if set before the first command, receives the columns that a debit reads, once after each
+	// reallocation. It may tune their paging, and must neither block nor access their elements.
+	AdviseColumns   func(balances []uint64, policyIDs []uint8)
+	advisedCapacity int
+
 	id    uint32
 	store statestore.Store
 

@@ -14,8 +14,12 @@ import (
 // stored byte depends on which refunds are deferred: queries add them, a debit applies them before it denies one of
 // their patients, and Flush and all commands but Reserve and Settle apply them first.
 
-// maxDeferredRefundCount bounds the sets that are kept in memory, and the time to apply them.
-const maxDeferredRefundCount = 4
+const (
+	// A dense set has more than one member in denseSlotCount slots, at which a full block becomes a bitmap.
+	denseSlotCount = 16
+	// maxDeferredRefundCount bounds the sets that are kept in memory, and the time to apply them.
+	maxDeferredRefundCount = 4
+)
 
 // refund returns excessUnits to each held patient, and actualUnits in addition to each uncharged one.
 type refund struct {
@@ -37,7 +41,8 @@ func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged 
 		return
 	}
 	shard.markDirty(ended.admitted)
-	if ended.admitted.HasBitmaps() && !shard.hasExcessPatient(ended.admitted) {
+	isDense := denseSlotCount*int(ended.admitted.CountMembers()) > len(shard.remainingUnits)
+	if isDense && !shard.hasExcessPatient(ended.admitted) {
 		shard.deferredRefunds = append(shard.deferredRefunds, returned)
 		if len(shard.deferredRefunds) > maxDeferredRefundCount {
 			shard.applyDeferredRefunds()

@@ -78,8 +78,8 @@ func (shard *testShard) queryBalance(hospital string, number int) *statev1.Shard
 
 func (shard *testShard) expectRemaining(expectedUnits ...uint64) {
 	shard.t.Helper()
-	if !slices.Equal(shard.remainingUnits, expectedUnits) {
-		shard.t.Errorf("remaining units are %v, expected %v", shard.remainingUnits, expectedUnits)
+	if balances := shard.readBalances(0, len(shard.remainingUnits)); !slices.Equal(balances, expectedUnits) {
+		shard.t.Errorf("remaining units are %v, expected %v", balances, expectedUnits)
 	}
 }
 

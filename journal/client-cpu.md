@@ -103,3 +103,46 @@ calls, and "warm" 1.6 MB. The gains are differences of medians, in µs, out of 1
 
 We first discarded the rotation in place on the warm figure. Only the number of distinct bytes mattered with cold caches: a
 second pass over memory that has just been read is nearly free, so no fusion paid for its code.
+
+## At 1M parameters
+
+The targets are 10 ms for a client's round, and 3 ms for a relay's handling of that upload. Each limit below is the fastest of
+300 runs of the primitive alone, with warm caches, at a load average of about 100.
+
+| Stage | Client, ms | Relay, ms |
+| --- | --- | --- |
+| SHAKE128 for the rotation's signs | 0.35 | |
+| Two transforms of 524,288 values | 0.66 | |
+| Other passes, at 0.11 ms for 4 MB: about 12 at a client, and 3 at a relay | 1.3 | 0.3 |
+| Noise | 0.82 | |
+| 17 masks | 1.68 | |
+| The upload's AES-GCM | 0.90 | 0.90 |
+| Its socket, taken as half of a loopback transfer | 0.7 | 0.7 |
+| **Without the model** | **6.4** | **1.9** |
+| The model's AES-GCM, socket and two passes | 1.8 | 1.8 |
+| Its SHA-256 | 2.86 | |
+| **With the model** | **11.1** | **3.7** |
+
+So on this machine a client that downloads its own model cannot reach 10 ms. The hash is the largest item. It is one dependency
+chain, and the masks' context and the audit log fix its algorithm.
+
+    go test ./client -run '^$' -bench ClientRound/download=client -benchtime 8x -cpu 2 \
+      -clients 48 -hospitals 4 -relays 1 -parameters 1000000
+
+The variants alternated at a load average of 68 to 175, which leaves every buffer cold. A relay's figure is all of its time for each
+client, and includes serving the model and a twelfth of its own two transfers.
+
+| Variant | Client, ms | Relay, ms |
+| --- | --- | --- |
+| Before | 31.4, 27.5, 32.3 | 13.3, 12.1, 13.1 |
+| Servers write a response's TLS records together | 30.0, 29.2, 29.5 | 14.4, 12.4, 13.2 |
+| And the model aliases its file, instead of being decoded | 29.2, 28.9, 28.2 | 13.5, 13.2, 12.6 |
+
+Neither target is met there, and the differences are within the noise. By itself, the first change cut a 4 MB response from 247
+writes to 17, and both ends' CPU time from 10.4, 10.1 and 9.7 ms to 7.8, 9.7 and 9.2. Decoding had been 9% of the client's profile.
+With one download for 12 clients (`download=hospital`), a single run took 16.7 ms and 7.9 ms.
+
+**Fusing the encoder failed again.** We expected a gain now that a block is four times the L2 cache. `experiments/fusedencode.patch`
+reads each block twice, by rows and then by tiles of columns, and gives the same bits. `BenchmarkEncodeCold` took 2.8, 3.1 and
+5.5 ms unchanged, 4.0, 4.8 and 5.0 with tiles of 4 kB, and 2.7, 3.2 and 4.8 with tiles of 32 kB. In the profile the first read of the
+sums and the write of the vector cost as much as before, and the pass over columns cost what the others had saved.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,12 @@ type Config struct {
 
 	// The remaining fields are optional and, except for Logger, apply only to an Agent.
 
+	// AccountDirectory holds the hospital's own account of its patients' spend, by which the agent leaves out
+	// exhausted patients even if the ledger admits them. Agents that name the same patients must share it.
+	// LoadConfig sets it from the table [agent]. If it is empty, the agent keeps no account.
+	AccountDirectory string
+	// StrictAccount counts every admitted attempt at its reserved cost, whatever outcome the operator reports.
+	StrictAccount bool
 	// RelayAddresses are host:port of the hospital's relays. The agent uses one of them for each
 	// study, and calls the aggregator itself while none is running.
 	RelayAddresses []string
@@ -101,13 +108,16 @@ func LoadConfig(path string) (Config, error) {
 	}
 	credential := loaded.Identity.GetCredential()
 	deployment.source, deployment.sourceCertificatePEM = loaded, credential.EncodeCertificatePEM()
+	agentTable := cmp.Or(loaded.Agent, &config.Agent{})
 	return Config{
-		Deployment:      deployment,
-		CertificatePEM:  credential.EncodeCertificatePEM(),
-		PrivateKeyPEM:   credential.EncodePrivateKeyPEM(),
-		LedgerAddresses: loaded.LedgerAddresses,
-		Proxy:           loaded.ProxyURL,
-		RelayAddresses:  loaded.RelayAddresses,
+		Deployment:       deployment,
+		CertificatePEM:   credential.EncodeCertificatePEM(),
+		PrivateKeyPEM:    credential.EncodePrivateKeyPEM(),
+		LedgerAddresses:  loaded.LedgerAddresses,
+		Proxy:            loaded.ProxyURL,
+		RelayAddresses:   loaded.RelayAddresses,
+		AccountDirectory: agentTable.AccountDirectory,
+		StrictAccount:    agentTable.StrictAccount,
 
 		ReceiptDirectory: loaded.GetReceiptDirectory(),
 	}, nil
@@ -157,9 +167,11 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 		FollowIdentity: func(ctx context.Context, isCurrent func(uint64) bool) {
 			config.followIdentity(ctx, dialer, isCurrent)
 		},
-		RelayAddresses: config.RelayAddresses,
-		WrapTransport:  config.WrapTransport,
-		RetryDelay:     config.RetryDelay,
-		Logger:         config.Logger,
+		RelayAddresses:   config.RelayAddresses,
+		WrapTransport:    config.WrapTransport,
+		RetryDelay:       config.RetryDelay,
+		AccountDirectory: config.AccountDirectory,
+		IsAccountStrict:  config.StrictAccount,
+		Logger:           config.Logger,
 	}, nil
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func (app *application) newAgentInitCommand() *cobra.Command {
-	var directory, privateKeyPath string
+	var directory, accountDirectory, privateKeyPath string
 	command := &cobra.Command{
 		Use:   "init NAME --dir DIRECTORY --ca-key FILE",
 		Short: "Certify a training client, and write its configuration",
@@ -23,7 +23,7 @@ func (app *application) newAgentInitCommand() *cobra.Command {
 and manifest. The manifest, ledger addresses and proxy come from the hospital's own configuration.
 
 Repeat the command to replace the key and the certificate, which a running agent reloads. It keeps
-agent.toml and the approvals.`,
+agent.toml, the approvals and the account.`,
 		Example: "  pomona agent init cardiology --config hospital.toml --ca-key ca.key --dir agent",
 		Args:    requireArguments("NAME"),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -40,7 +40,7 @@ agent.toml and the approvals.`,
 			if err != nil {
 				return err
 			}
-			path, err := writeAgentDirectory(directory, hospital, credential)
+			path, err := writeAgentDirectory(directory, accountDirectory, hospital, credential)
 			if err != nil {
 				return err
 			}
@@ -52,13 +52,17 @@ agent.toml and the approvals.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` for the agent's files")
+	command.Flags().StringVar(&accountDirectory, "account-dir", "",
+		"`DIRECTORY` of the account of spend, which agents with common patients must share")
 	addAuthorityFlag(command, &privateKeyPath)
 	requireFlags(command, "dir", "ca-key")
 	return command
 }
 
 // writeAgentDirectory returns the configuration's path. The directory is also the data directory.
-func writeAgentDirectory(directory string, hospital *config.Config, credential *identity.Credential) (string, error) {
+func writeAgentDirectory(
+	directory, accountDirectory string, hospital *config.Config, credential *identity.Credential,
+) (string, error) {
 	if err := config.CreatePrivateDirectory(directory); err != nil {
 		return "", fmt.Errorf("--dir: %w", err)
 	}
@@ -73,9 +77,16 @@ func writeAgentDirectory(directory string, hospital *config.Config, credential *
 	}
 	path := filepath.Join(directory, configName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if accountDirectory != "" {
+			if file.Agent.AccountDirectory, err = filepath.Abs(accountDirectory); err != nil {
+				return "", err
+			}
+		}
 		if contentsByName[configName], err = file.EncodeTOML(); err != nil {
 			return "", err
 		}
+	} else if accountDirectory != "" {
+		return "", newUsageError("--account-dir is set, but %s exists: set agent.account_directory in it", path)
 	}
 	if _, err := config.PinManifest(filepath.Join(directory, file.ManifestPath), hospital.Identity.GetManifest()); err != nil {
 		return "", err

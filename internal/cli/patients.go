@@ -25,7 +25,8 @@ const (
 )
 
 func (app *application) newPatientsCommand() *cobra.Command {
-	return newGroupCommand("patients", "Enroll patients, and record withdrawals of consent", app.newPatientsImportCommand(), app.newPatientsWithdrawCommand())
+	return newGroupCommand("patients", "Enroll patients, and record withdrawals of consent", app.newPatientsImportCommand(), app.newPatientsWithdrawCommand(),
+		app.newPatientsReconcileCommand())
 }
 
 type importOptions struct {

@@ -22,6 +22,9 @@ import (
 
 var expectedRolesByMethod = map[protoreflect.Name]string{
 	"GetAllowanceHistogram": "operator auditor",
+	"ListHospitalBudgets":   "hospital",
+	"GetPatientPolicies":    "client",
+	"GetUploadCharge":       "hospital client",
 
 	"GetLayout":         "operator auditor researcher aggregator ledger hospital client relay trustee",
 	"GetReadiness":      "operator auditor researcher hospital client",

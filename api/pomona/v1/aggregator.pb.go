@@ -270,7 +270,9 @@ type AttemptAnnouncement struct {
 	UploadTimeLeft *durationpb.Duration `protobuf:"bytes,6,opt,name=upload_time_left,json=uploadTimeLeft,proto3" json:"upload_time_left,omitempty"`
 	// The model's safetensors file, if it has at most 16 KiB. The caller must
 	// verify its hash.
-	ModelFile     []byte `protobuf:"bytes,7,opt,name=model_file,json=modelFile,proto3" json:"model_file,omitempty"`
+	ModelFile []byte `protobuf:"bytes,7,opt,name=model_file,json=modelFile,proto3" json:"model_file,omitempty"`
+	// The latest attempt of the study that this aggregator committed, if any.
+	LastCommit    *CommitSummary `protobuf:"bytes,8,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *AttemptAnnouncement) GetUploadTimeLeft() *durationpb.Duration {
 func (x *AttemptAnnouncement) GetModelFile() []byte {
 	if x != nil {
 		return x.ModelFile
+	}
+	return nil
+}
+
+func (x *AttemptAnnouncement) GetLastCommit() *CommitSummary {
+	if x != nil {
+		return x.LastCommit
 	}
 	return nil
 }
@@ -847,7 +856,7 @@ var File_pomona_v1_aggregator_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
-	"\x1apomona/v1/aggregator.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\x86\x01\n" +
+	"\x1apomona/v1/aggregator.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\x86\x01\n" +
 	"\x13AwaitAttemptRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.pomona.v1.AttemptIDR\x05after\x12-\n" +
@@ -864,7 +873,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x12AwaitModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x126\n" +
 	"\vstudy_state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\n" +
-	"studyState\"\xf4\x02\n" +
+	"studyState\"\xaf\x03\n" +
 	"\x13AttemptAnnouncement\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12C\n" +
 	"\x0fscheduled_start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0escheduledStart\x12\x14\n" +
@@ -873,7 +882,9 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x0ejoin_time_left\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fjoinTimeLeft\x12C\n" +
 	"\x10upload_time_left\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0euploadTimeLeft\x12\x1d\n" +
 	"\n" +
-	"model_file\x18\a \x01(\fR\tmodelFile\"\xb5\x01\n" +
+	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
+	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
+	"lastCommit\"\xb5\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -947,6 +958,7 @@ var file_pomona_v1_aggregator_proto_goTypes = []any{
 	(*ModelVersion)(nil),          // 15: pomona.v1.ModelVersion
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*CommitSummary)(nil),         // 18: pomona.v1.CommitSummary
 }
 var file_pomona_v1_aggregator_proto_depIdxs = []int32{
 	13, // 0: pomona.v1.AwaitAttemptRequest.after:type_name -> pomona.v1.AttemptID
@@ -959,26 +971,27 @@ var file_pomona_v1_aggregator_proto_depIdxs = []int32{
 	15, // 7: pomona.v1.AttemptAnnouncement.model:type_name -> pomona.v1.ModelVersion
 	17, // 8: pomona.v1.AttemptAnnouncement.join_time_left:type_name -> google.protobuf.Duration
 	17, // 9: pomona.v1.AttemptAnnouncement.upload_time_left:type_name -> google.protobuf.Duration
-	13, // 10: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
-	17, // 11: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
-	13, // 12: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
-	13, // 13: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
-	10, // 14: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
-	12, // 15: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
-	17, // 16: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
-	0,  // 17: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
-	2,  // 18: pomona.v1.AggregatorService.AwaitModel:input_type -> pomona.v1.AwaitModelRequest
-	5,  // 19: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
-	7,  // 20: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
-	1,  // 21: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
-	3,  // 22: pomona.v1.AggregatorService.AwaitModel:output_type -> pomona.v1.AwaitModelResponse
-	6,  // 23: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
-	8,  // 24: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 10: pomona.v1.AttemptAnnouncement.last_commit:type_name -> pomona.v1.CommitSummary
+	13, // 11: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
+	17, // 12: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
+	13, // 13: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
+	13, // 14: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
+	10, // 15: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
+	12, // 16: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
+	17, // 17: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
+	0,  // 18: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
+	2,  // 19: pomona.v1.AggregatorService.AwaitModel:input_type -> pomona.v1.AwaitModelRequest
+	5,  // 20: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
+	7,  // 21: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
+	1,  // 22: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
+	3,  // 23: pomona.v1.AggregatorService.AwaitModel:output_type -> pomona.v1.AwaitModelResponse
+	6,  // 24: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
+	8,  // 25: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_aggregator_proto_init() }
@@ -986,6 +999,7 @@ func file_pomona_v1_aggregator_proto_init() {
 	if File_pomona_v1_aggregator_proto != nil {
 		return
 	}
+	file_pomona_v1_account_proto_init()
 	file_pomona_v1_outcome_proto_init()
 	file_pomona_v1_study_proto_init()
 	type x struct{}

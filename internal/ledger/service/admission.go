@@ -61,6 +61,7 @@ var classesByMethod = map[string]methodClass{
 
 	"EnrollPatients":        {priority: admission.PriorityBulk},
 	"ListBudgets":           {priority: admission.PriorityBulk, extraCost: scanCost},
+	"ListHospitalBudgets":   {priority: admission.PriorityBulk, extraCost: scanCost},
 	"GetAllowanceHistogram": {priority: admission.PriorityBulk, extraCost: scanCost},
 	"ListAuditRecords":      {priority: admission.PriorityBulk, extraCost: scanCost},
 }
@@ -188,7 +189,7 @@ func (service *Service) addDownloadCost(call *admission.Request, request *pomona
 	}
 	call.Priority = admission.PriorityBulk
 	if study, found := service.definitionsByStudy.Load(request.Study); found {
-		call.Cost += float64(study.(*studyDefinition).countWeightBytes()) / responseBytesPerCost
+		call.Cost += float64(study.(*studyDefinition).countRequestedBytes(request)) / responseBytesPerCost
 	}
 }
 

@@ -46,6 +46,10 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceListBudgetsProcedure:     {operator, auditor},
 		pomonav1connect.LedgerServiceGetEnrollmentProcedure:   {aggregator},
 
+		pomonav1connect.LedgerServiceListHospitalBudgetsProcedure: {hospital},
+		pomonav1connect.LedgerServiceGetPatientPoliciesProcedure:  {client},
+		pomonav1connect.LedgerServiceGetUploadChargeProcedure:     {hospital, client},
+
 		pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure: {operator, auditor},
 
 		pomonav1connect.LedgerServiceReserveBudgetProcedure:     {operator, hospital},

@@ -73,6 +73,10 @@ type Agent struct {
 	DataDirectory string `toml:"data_directory"`
 	// SocketPath is the Unix socket to serve. Load defaults it to agent.sock in DataDirectory.
 	SocketPath string `toml:"socket,omitempty"`
+	// AccountDirectory holds the account of the patients' spend. Load defaults it to account in DataDirectory.
+	AccountDirectory string `toml:"account_directory,omitempty"`
+	// StrictAccount is client.Config.StrictAccount.
+	StrictAccount bool `toml:"strict_account,omitempty"`
 }
 
 // Config is a validated File, with absolute paths, and the keys that it names.

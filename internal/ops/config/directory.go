@@ -17,7 +17,7 @@ func CreatePrivateDirectory(path string) error {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return err
 		}
-		if err := syncDirectory(filepath.Dir(path)); err != nil {
+		if err := SyncDirectory(filepath.Dir(path)); err != nil {
 			return err
 		}
 	}
@@ -45,11 +45,11 @@ func WriteSyncedFile(path string, data []byte, mode fs.FileMode) error {
 	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
 }
 
-// syncDirectory makes the creation and renaming of a directory's entries durable.
-func syncDirectory(path string) error {
+// SyncDirectory makes the creation and renaming of a directory's entries durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -210,6 +210,8 @@ func (config *Config) completeAgent() error {
 		return errors.New("agent.data_directory is missing, expected a directory's path")
 	}
 	agent.DataDirectory = config.resolvePath(agent.DataDirectory)
+	agent.AccountDirectory = cmp.Or(
+		config.resolvePath(agent.AccountDirectory), filepath.Join(agent.DataDirectory, "account"))
 	agent.SocketPath = cmp.Or(config.resolvePath(agent.SocketPath), filepath.Join(agent.DataDirectory, "agent.sock"))
 	return nil
 }

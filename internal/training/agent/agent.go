@@ -8,7 +8,7 @@
 // State has four scopes. A [Shared] holds what all agents of a process can reuse. A site holds the
 // lookups that one hospital's agents make together, with one feed for each study. An [Agent] holds
 // its own connections and keys. An [Update] holds one join's nonce, sample and gradient sum.
-// Nothing is written to disk, so a restart cannot reuse a mask.
+// Only the account of spend is written to disk, so a restart cannot reuse a mask.
 package agent
 
 import (
@@ -23,6 +23,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -42,6 +43,9 @@ type Options struct {
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 	// RetryDelay, if set, replaces exponential backoff.
 	RetryDelay time.Duration
+	// AccountDirectory, if set, holds the account of the patients' spend. See account.Options for IsAccountStrict.
+	AccountDirectory string
+	IsAccountStrict  bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -55,6 +59,7 @@ type Agent struct {
 	toAggregators, toRelays connections
 	retryPolicy             transport.RetryPolicy
 	logger                  *slog.Logger
+	account                 *account.Account // nil without an AccountDirectory
 	closeOnce               sync.Once
 
 	mutex sync.Mutex // guards keys
@@ -81,7 +86,7 @@ func New(options Options) (*Agent, error) {
 	if principal.Role != identity.RoleClient {
 		return nil, fmt.Errorf("certificate is for %s, expected role %s", principal, identity.RoleClient)
 	}
-	return &Agent{
+	agent := &Agent{
 		shared:        options.Shared,
 		site:          options.Shared.acquireSite(options),
 		identity:      options.Identity,
@@ -90,12 +95,20 @@ func New(options Options) (*Agent, error) {
 		retryPolicy:   transport.RetryPolicy{InitialDelay: options.RetryDelay, MaxDelay: options.RetryDelay},
 		logger:        cmp.Or(options.Logger, slog.Default()).With("client", principal.String()),
 		keys:          map[identity.Epoch]*epochKey{},
-	}, nil
+	}
+	if err := agent.openAccount(options); err != nil {
+		agent.Close()
+		return nil, err
+	}
+	return agent, nil
 }
 
 // Close closes the idle connections, and those of the hospital if this was its last agent.
 func (agent *Agent) Close() {
 	agent.closeOnce.Do(func() {
+		if agent.account != nil {
+			agent.account.Close()
+		}
 		agent.toAggregators.closeIdle()
 		agent.toRelays.closeIdle()
 		agent.shared.releaseSite(agent.site)

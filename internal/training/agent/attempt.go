@@ -173,6 +173,10 @@ func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Up
 }
 
 func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index) (*Update, error) {
+	patients, err := attempt.omitExhaustedPatients(ctx, patients)
+	if err != nil {
+		return nil, err
+	}
 	patientList, err := patient.EncodeList(patients)
 	if err != nil {
 		return attempt.joinRoster(ctx, sortPatients(patients))

@@ -26,6 +26,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -38,6 +39,8 @@ const (
 // fixture is a mock ledger and aggregator. It announces one attempt, gives each client that joins a
 // roster of its own with three other hospitals, and admits the patients with an even index.
 type fixture struct {
+	// Ledger is set by the tests of an agent with an account.
+	account.Ledger
 	t          *testing.T
 	deployment *identity.Deployment
 	shared     *Shared

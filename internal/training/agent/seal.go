@@ -48,6 +48,9 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 	if update.session == nil {
 		return nil, errors.New("the update of a rehearsal cannot be sealed")
 	}
+	if err := update.hold.WaitUntilDurable(); err != nil {
+		return nil, update.attempt.wrapError("write the account", err)
+	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	if update.stage == stageSealed {

@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -66,6 +67,7 @@ func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file [
 // Ledger is the part of the ledger's API that agents use.
 type Ledger interface {
 	locator.Ledger
+	account.Ledger
 	Close()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -39,6 +40,7 @@ type Update struct {
 	attempt           *Attempt
 	session           *secagg.Session
 	assignment        *secagg.Assignment
+	hold              account.Hold
 	admitted, sampled []patient.Index
 	isSampleSecret    bool
 	// maxSampleSize is a likely bound on len(sampled) that does not depend on the sample.
@@ -66,7 +68,13 @@ func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Ass
 	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
 		return nil, err
 	}
+	hold, err := attempt.holdAllowance(assignment, admitted)
+	if err != nil {
+		return nil, err
+	}
+	admitted = hold.Patients
 	update := &Update{attempt: attempt, session: session, assignment: assignment, admitted: admitted, sampled: admitted, trainingDeadline: uploadDeadline}
+	update.hold = hold
 	update.maxSampleSize = computeMaxSampleSize(len(admitted), attempt.feed.spec.GetSamplingRate())
 	if samplingRate := attempt.feed.spec.GetSamplingRate(); samplingRate < 1 {
 		now := time.Now()

@@ -32,7 +32,8 @@ type attempt struct {
 	plan       plan
 	definition *studyDefinition
 	model      *modelVersion
-	// excludedClients is immutable.
+	// lastCommit and excludedClients are immutable.
+	lastCommit      *pomonav1.CommitSummary
 	excludedClients map[identity.Principal]bool
 	log             *stageLog
 	// admittedPatientSet is the ledger's answer to the reservation. Only the study's runner uses it.
@@ -101,6 +102,7 @@ func (attempt *attempt) announceAttempt() *pomonav1.AttemptAnnouncement {
 		Epoch:          uint64(attempt.epoch),
 		Model:          attempt.model.metadata,
 		ModelFile:      attempt.model.getInlineFile(),
+		LastCommit:     attempt.lastCommit,
 		JoinTimeLeft:   roundwire.ComputeTimeLeft(attempt.plan.joinDeadline),
 		UploadTimeLeft: roundwire.ComputeTimeLeft(attempt.plan.uploadDeadline),
 	}

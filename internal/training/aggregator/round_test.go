@@ -123,6 +123,10 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	costUnits := study.waitForRelease(firstJoins)
 
 	second := study.awaitAttempt(first.GetAttempt())
+	summary := &pomonav1.CommitSummary{Round: 1, Attempt: 1, CostUnits: []uint64{costUnits}, SurvivorMask: []byte{0b111}}
+	if !proto.Equal(second.GetLastCommit(), summary) {
+		t.Errorf("last_commit is %v, expected %v", second.GetLastCommit(), summary)
+	}
 	file := requireValue(roundwire.FetchModel(t.Context(), replayed.client.vectors, second.address, "replays", second.GetModel()))(t)
 	released := requireValue(cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: "replays"}))(t)
 	if second.GetModel().GetVersion() != 1 || len(second.GetModel().GetSumSha256()) != 0 || !bytes.Equal(file, released.GetWeights()) {

@@ -66,6 +66,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 		epoch:           identity.Epoch(opened.GetEpoch()),
 		definition:      runner.definition,
 		model:           runner.latestModel,
+		lastCommit:      runner.lastCommit,
 		excludedClients: maps.Clone(runner.excludedClients),
 		log:             newStageLog(runner.logger, opened.GetAttempt(), startTime),
 		allJoined:       make(chan struct{}),
@@ -251,8 +252,10 @@ func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, me
 	}
 	var survivors []string
 	var droppedLists []*patientList
+	survivorMask := roundwire.NewPositionMask(len(members))
 	for clientIndex, member := range members {
 		if closed.Record.Survived[clientIndex] {
+			survivorMask.AddPosition(clientIndex)
 			survivors = append(survivors, member.key.Principal.Hospital+"/"+member.key.Principal.Name)
 		} else {
 			droppedLists = append(droppedLists, member.patients)
@@ -274,6 +277,10 @@ func (runner *studyRunner) commitRound(ctx context.Context, attempt *attempt, me
 	})
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
+	}
+	runner.lastCommit = &pomonav1.CommitSummary{
+		Round: attempt.id.GetRound(), Attempt: attempt.id.GetAttempt(),
+		CostUnits: response.GetOutcome().GetCostUnits(), SurvivorMask: survivorMask,
 	}
 	prepared.ChargedCount = response.GetOutcome().GetChargedCount()
 	attempt.log.logStage("commit", "survivor_count", len(survivors), "dropout_count", len(droppedLists), "charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)

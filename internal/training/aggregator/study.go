@@ -53,6 +53,8 @@ type studyRunner struct {
 	rosterCounts map[string]int
 	// committedLog belongs to the latest attempt that this runner committed.
 	committedLog *stageLog
+	// lastCommit summarizes that attempt. Clients settle their accounts from it, without a call of their own.
+	lastCommit *pomonav1.CommitSummary
 }
 
 // studyDefinition is a study's specification in the forms that the stages need. It is immutable.

@@ -48,6 +48,9 @@ var defects = []defect{
 	{"late_reserve_accepted", "ledger/state/budget/settle.go", []string{
 		"return sequence < cursor.floorSequence || cursor.decided.Contains(sequence)", "return sequence < cursor.floorSequence",
 	}, ledgerChecks},
+	{"charge_dropped", "ledger/state/budget/settle.go", []string{
+		"refundHold(ended, decision.CostUnits, ", "refundHold(ended, nil, ",
+	}, []check{reconciliation}},
 	{"missing_fsync", "replication/raftlog/segment.go", []string{"segment.file.Sync()", "nil"}, ledgerChecks},
 	{"commit_before_value_is_durable", "replication/valuestore/valuestore.go", []string{"store.file.Sync()", "nil"}, ledgerChecks},
 	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, ledgerChecks},

@@ -50,6 +50,14 @@ var (
 	}
 )
 
+// The test reaches the reconciliation only if the agents' accounts have kept every patient within the allowance.
+var reconciliation = check{
+	"pomona patients reconcile",
+	[][]string{{"test", "-c", "-vet=off", "../../training/account"}, {"build", "../../../cmd/pomona"}},
+	[]string{"-test.run=^TestAllowanceAndReconciliationOnCluster$", "-sibling-binary"},
+	regexp.MustCompile(`the ledger contradicts the accounts for \d+ patients`),
+}
+
 // writeOverlay returns the path of an overlay file that applies the defect.
 func (defect defect) writeOverlay(t *testing.T) string {
 	var substitutions []overlay.Substitution
@@ -111,7 +119,9 @@ func TestEachDefectIsCaught(t *testing.T) {
 	}
 	t.Run("no_defect", func(t *testing.T) {
 		t.Parallel()
-		for _, check := range []check{benchmarkRun, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation} {
+		for _, check := range []check{
+			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation,
+		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)
 			}

@@ -159,6 +159,8 @@ type ShardQuery struct {
 	//	*ShardQuery_Resolve
 	//	*ShardQuery_GetBalance
 	//	*ShardQuery_ListBudgets
+	//	*ShardQuery_GetPatientPolicies
+	//	*ShardQuery_ListHospitalBudgets
 	//	*ShardQuery_GetEnrollment
 	//	*ShardQuery_GetStatistics
 	//	*ShardQuery_GetAllowanceHistogram
@@ -234,6 +236,24 @@ func (x *ShardQuery) GetListBudgets() *v1.ListBudgetsRequest {
 	return nil
 }
 
+func (x *ShardQuery) GetGetPatientPolicies() *GetPatientPolicies {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_GetPatientPolicies); ok {
+			return x.GetPatientPolicies
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetListHospitalBudgets() *ListHospitalBudgets {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_ListHospitalBudgets); ok {
+			return x.ListHospitalBudgets
+		}
+	}
+	return nil
+}
+
 func (x *ShardQuery) GetGetEnrollment() *v1.GetEnrollmentRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ShardQuery_GetEnrollment); ok {
@@ -304,6 +324,14 @@ type ShardQuery_ListBudgets struct {
 	ListBudgets *v1.ListBudgetsRequest `protobuf:"bytes,3,opt,name=list_budgets,json=listBudgets,proto3,oneof"`
 }
 
+type ShardQuery_GetPatientPolicies struct {
+	GetPatientPolicies *GetPatientPolicies `protobuf:"bytes,31,opt,name=get_patient_policies,json=getPatientPolicies,proto3,oneof"`
+}
+
+type ShardQuery_ListHospitalBudgets struct {
+	ListHospitalBudgets *ListHospitalBudgets `protobuf:"bytes,32,opt,name=list_hospital_budgets,json=listHospitalBudgets,proto3,oneof"`
+}
+
 type ShardQuery_GetEnrollment struct {
 	GetEnrollment *v1.GetEnrollmentRequest `protobuf:"bytes,4,opt,name=get_enrollment,json=getEnrollment,proto3,oneof"`
 }
@@ -334,6 +362,10 @@ func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
 
 func (*ShardQuery_ListBudgets) isShardQuery_Operation() {}
+
+func (*ShardQuery_GetPatientPolicies) isShardQuery_Operation() {}
+
+func (*ShardQuery_ListHospitalBudgets) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetEnrollment) isShardQuery_Operation() {}
 
@@ -370,9 +402,11 @@ type ShardResult struct {
 	// For a Reserve with stores_delta: the SHA-256 of admitted_patient_set.
 	AdmittedSha256 []byte `protobuf:"bytes,20,opt,name=admitted_sha256,json=admittedSha256,proto3" json:"admitted_sha256,omitempty"`
 	// For Reserve: the shard has no set with base_sha256, and changed nothing.
-	BaseMissing   bool `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseMissing     bool                            `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
+	PatientPolicies *v1.GetPatientPoliciesResponse  `protobuf:"bytes,31,opt,name=patient_policies,json=patientPolicies,proto3" json:"patient_policies,omitempty"`
+	HospitalBudgets *v1.ListHospitalBudgetsResponse `protobuf:"bytes,32,opt,name=hospital_budgets,json=hospitalBudgets,proto3" json:"hospital_budgets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -494,6 +528,20 @@ func (x *ShardResult) GetBaseMissing() bool {
 		return x.BaseMissing
 	}
 	return false
+}
+
+func (x *ShardResult) GetPatientPolicies() *v1.GetPatientPoliciesResponse {
+	if x != nil {
+		return x.PatientPolicies
+	}
+	return nil
+}
+
+func (x *ShardResult) GetHospitalBudgets() *v1.ListHospitalBudgetsResponse {
+	if x != nil {
+		return x.HospitalBudgets
+	}
+	return nil
 }
 
 type Enroll struct {
@@ -2220,31 +2268,137 @@ func (x *PriorSpendDeclaration) GetUnbounded() bool {
 	return false
 }
 
+type GetPatientPolicies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	PatientSet    []byte                 `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPatientPolicies) Reset() {
+	*x = GetPatientPolicies{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPatientPolicies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPatientPolicies) ProtoMessage() {}
+
+func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
+func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetPatientPolicies) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *GetPatientPolicies) GetPatientSet() []byte {
+	if x != nil {
+		return x.PatientSet
+	}
+	return nil
+}
+
+type ListHospitalBudgets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	FirstSlot     uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHospitalBudgets) Reset() {
+	*x = ListHospitalBudgets{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHospitalBudgets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHospitalBudgets) ProtoMessage() {}
+
+func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
+func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListHospitalBudgets) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *ListHospitalBudgets) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
 var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xe2\x02\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xe2\x02\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
 	"\areserve\x18\x03 \x01(\v2\x18.pomona.state.v1.ReserveH\x00R\areserve\x121\n" +
 	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settle\x12Z\n" +
 	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementReadB\v\n" +
-	"\toperation\"\xa7\x05\n" +
+	"\toperation\"\xdc\x06\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
 	"\vget_balance\x18\x02 \x01(\v2\x1b.pomona.state.v1.GetBalanceH\x00R\n" +
 	"getBalance\x12B\n" +
-	"\flist_budgets\x18\x03 \x01(\v2\x1d.pomona.v1.ListBudgetsRequestH\x00R\vlistBudgets\x12H\n" +
+	"\flist_budgets\x18\x03 \x01(\v2\x1d.pomona.v1.ListBudgetsRequestH\x00R\vlistBudgets\x12W\n" +
+	"\x14get_patient_policies\x18\x1f \x01(\v2#.pomona.state.v1.GetPatientPoliciesH\x00R\x12getPatientPolicies\x12Z\n" +
+	"\x15list_hospital_budgets\x18  \x01(\v2$.pomona.state.v1.ListHospitalBudgetsH\x00R\x13listHospitalBudgets\x12H\n" +
 	"\x0eget_enrollment\x18\x04 \x01(\v2\x1f.pomona.v1.GetEnrollmentRequestH\x00R\rgetEnrollment\x12L\n" +
 	"\x0eget_statistics\x18\x05 \x01(\v2#.pomona.state.v1.GetShardStatisticsH\x00R\rgetStatistics\x12a\n" +
 	"\x17get_allowance_histogram\x18\x06 \x01(\v2'.pomona.v1.GetAllowanceHistogramRequestH\x00R\x15getAllowanceHistogram\x12T\n" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x124\n" +
 	"\bget_hold\x18\x14 \x01(\v2\x17.pomona.state.v1.HoldIDH\x00R\agetHold\x12K\n" +
 	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpendsB\v\n" +
-	"\toperation\"\xfb\x05\n" +
+	"\toperation\"\xa0\a\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -2265,7 +2419,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	" \x01(\v2(.pomona.v1.GetAllowanceHistogramResponseR\x13allowanceHistograms\x12K\n" +
 	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x12'\n" +
 	"\x0fadmitted_sha256\x18\x14 \x01(\fR\x0eadmittedSha256\x12!\n" +
-	"\fbase_missing\x18\x15 \x01(\bR\vbaseMissing\"\x9e\x02\n" +
+	"\fbase_missing\x18\x15 \x01(\bR\vbaseMissing\x12P\n" +
+	"\x10patient_policies\x18\x1f \x01(\v2%.pomona.v1.GetPatientPoliciesResponseR\x0fpatientPolicies\x12Q\n" +
+	"\x10hospital_budgets\x18  \x01(\v2&.pomona.v1.ListHospitalBudgetsResponseR\x0fhospitalBudgets\"\x9e\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -2401,7 +2557,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x15PriorSpendDeclaration\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
-	"\tunbounded\x18\x03 \x01(\bR\tunboundedBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\tunbounded\x18\x03 \x01(\bR\tunbounded\"Q\n" +
+	"\x12GetPatientPolicies\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
+	"\vpatient_set\x18\x02 \x01(\fR\n" +
+	"patientSet\"P\n" +
+	"\x13ListHospitalBudgets\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlotBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_shard_proto_rawDescOnce sync.Once
@@ -2415,7 +2579,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
@@ -2446,18 +2610,22 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*RecentChargeRecord)(nil),               // 26: pomona.state.v1.RecentChargeRecord
 	(*PriorSpendRecord)(nil),                 // 27: pomona.state.v1.PriorSpendRecord
 	(*PriorSpendDeclaration)(nil),            // 28: pomona.state.v1.PriorSpendDeclaration
-	(*v1.ListBudgetsRequest)(nil),            // 29: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 30: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 31: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 32: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 33: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 34: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 35: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 36: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 37: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 38: pomona.v1.ListAccessRecordsResponse
-	(*v1.Policy)(nil),                        // 39: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 40: pomona.v1.Statement
+	(*GetPatientPolicies)(nil),               // 29: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 30: pomona.state.v1.ListHospitalBudgets
+	(*v1.ListBudgetsRequest)(nil),            // 31: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 32: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 33: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 34: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 35: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 36: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 37: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 38: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 39: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 40: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 41: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 42: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.Policy)(nil),                        // 43: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 44: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -2467,43 +2635,47 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
 	12, // 5: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
 	13, // 6: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	29, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	30, // 8: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	17, // 9: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	31, // 10: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	7,  // 11: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	8,  // 12: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	15, // 13: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	32, // 14: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	33, // 15: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	34, // 16: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 17: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	35, // 18: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	36, // 19: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	18, // 20: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	37, // 21: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	38, // 22: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	39, // 23: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 24: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 25: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 26: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 27: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 28: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	39, // 29: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	16, // 30: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	40, // 31: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	23, // 32: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	23, // 33: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	8,  // 34: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	39, // 35: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	20, // 36: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	24, // 37: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	28, // 38: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	29, // 8: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	30, // 9: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	32, // 10: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	17, // 11: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	33, // 12: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	7,  // 13: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	8,  // 14: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	15, // 15: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	34, // 16: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	35, // 17: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	36, // 18: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 19: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	37, // 20: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	38, // 21: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	18, // 22: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	39, // 23: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	40, // 24: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	41, // 25: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	42, // 26: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	43, // 27: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 28: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 29: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 30: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 31: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 32: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	43, // 33: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	16, // 34: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	44, // 35: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	23, // 36: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	23, // 37: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	8,  // 38: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	43, // 39: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	20, // 40: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	24, // 41: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	28, // 42: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -2522,6 +2694,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_Resolve)(nil),
 		(*ShardQuery_GetBalance)(nil),
 		(*ShardQuery_ListBudgets)(nil),
+		(*ShardQuery_GetPatientPolicies)(nil),
+		(*ShardQuery_ListHospitalBudgets)(nil),
 		(*ShardQuery_GetEnrollment)(nil),
 		(*ShardQuery_GetStatistics)(nil),
 		(*ShardQuery_GetAllowanceHistogram)(nil),
@@ -2536,7 +2710,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,15 @@ const (
 	// LedgerServiceListBudgetsProcedure is the fully-qualified name of the LedgerService's ListBudgets
 	// RPC.
 	LedgerServiceListBudgetsProcedure = "/pomona.v1.LedgerService/ListBudgets"
+	// LedgerServiceListHospitalBudgetsProcedure is the fully-qualified name of the LedgerService's
+	// ListHospitalBudgets RPC.
+	LedgerServiceListHospitalBudgetsProcedure = "/pomona.v1.LedgerService/ListHospitalBudgets"
+	// LedgerServiceGetPatientPoliciesProcedure is the fully-qualified name of the LedgerService's
+	// GetPatientPolicies RPC.
+	LedgerServiceGetPatientPoliciesProcedure = "/pomona.v1.LedgerService/GetPatientPolicies"
+	// LedgerServiceGetUploadChargeProcedure is the fully-qualified name of the LedgerService's
+	// GetUploadCharge RPC.
+	LedgerServiceGetUploadChargeProcedure = "/pomona.v1.LedgerService/GetUploadCharge"
 	// LedgerServiceGetAllowanceHistogramProcedure is the fully-qualified name of the LedgerService's
 	// GetAllowanceHistogram RPC.
 	LedgerServiceGetAllowanceHistogramProcedure = "/pomona.v1.LedgerService/GetAllowanceHistogram"
@@ -195,6 +204,13 @@ type LedgerServiceClient interface {
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
 	ListBudgets(context.Context, *v1.ListBudgetsRequest) (*v1.ListBudgetsResponse, error)
+	// Reads the balances of the caller's patients in a range of one shard. Hospital.
+	ListHospitalBudgets(context.Context, *v1.ListHospitalBudgetsRequest) (*v1.ListHospitalBudgetsResponse, error)
+	// Returns the policy IDs of some of the hospital's patients on one shard. Client.
+	GetPatientPolicies(context.Context, *v1.GetPatientPoliciesRequest) (*v1.GetPatientPoliciesResponse, error)
+	// Reports whether an attempt charged the patients of one of the hospital's
+	// clients. Hospital, client.
+	GetUploadCharge(context.Context, *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error)
 	// Counts one shard's patients by their remaining allowance. Operator, auditor.
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
@@ -362,6 +378,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListBudgetsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListBudgets")),
+			connect.WithClientOptions(opts...),
+		),
+		listHospitalBudgets: connect.NewClient[v1.ListHospitalBudgetsRequest, v1.ListHospitalBudgetsResponse](
+			httpClient,
+			baseURL+LedgerServiceListHospitalBudgetsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListHospitalBudgets")),
+			connect.WithClientOptions(opts...),
+		),
+		getPatientPolicies: connect.NewClient[v1.GetPatientPoliciesRequest, v1.GetPatientPoliciesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetPatientPoliciesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetPatientPolicies")),
+			connect.WithClientOptions(opts...),
+		),
+		getUploadCharge: connect.NewClient[v1.GetUploadChargeRequest, v1.GetUploadChargeResponse](
+			httpClient,
+			baseURL+LedgerServiceGetUploadChargeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetUploadCharge")),
 			connect.WithClientOptions(opts...),
 		),
 		getAllowanceHistogram: connect.NewClient[v1.GetAllowanceHistogramRequest, v1.GetAllowanceHistogramResponse](
@@ -552,6 +586,9 @@ type ledgerServiceClient struct {
 	withdrawConsent       *connect.Client[v1.WithdrawConsentRequest, v1.WithdrawConsentResponse]
 	getBudget             *connect.Client[v1.GetBudgetRequest, v1.GetBudgetResponse]
 	listBudgets           *connect.Client[v1.ListBudgetsRequest, v1.ListBudgetsResponse]
+	listHospitalBudgets   *connect.Client[v1.ListHospitalBudgetsRequest, v1.ListHospitalBudgetsResponse]
+	getPatientPolicies    *connect.Client[v1.GetPatientPoliciesRequest, v1.GetPatientPoliciesResponse]
+	getUploadCharge       *connect.Client[v1.GetUploadChargeRequest, v1.GetUploadChargeResponse]
 	getAllowanceHistogram *connect.Client[v1.GetAllowanceHistogramRequest, v1.GetAllowanceHistogramResponse]
 	getEnrollment         *connect.Client[v1.GetEnrollmentRequest, v1.GetEnrollmentResponse]
 	reserveBudget         *connect.Client[v1.ReserveBudgetRequest, v1.ReserveBudgetResponse]
@@ -711,6 +748,33 @@ func (c *ledgerServiceClient) GetBudget(ctx context.Context, req *v1.GetBudgetRe
 // ListBudgets calls pomona.v1.LedgerService.ListBudgets.
 func (c *ledgerServiceClient) ListBudgets(ctx context.Context, req *v1.ListBudgetsRequest) (*v1.ListBudgetsResponse, error) {
 	response, err := c.listBudgets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListHospitalBudgets calls pomona.v1.LedgerService.ListHospitalBudgets.
+func (c *ledgerServiceClient) ListHospitalBudgets(ctx context.Context, req *v1.ListHospitalBudgetsRequest) (*v1.ListHospitalBudgetsResponse, error) {
+	response, err := c.listHospitalBudgets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetPatientPolicies calls pomona.v1.LedgerService.GetPatientPolicies.
+func (c *ledgerServiceClient) GetPatientPolicies(ctx context.Context, req *v1.GetPatientPoliciesRequest) (*v1.GetPatientPoliciesResponse, error) {
+	response, err := c.getPatientPolicies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetUploadCharge calls pomona.v1.LedgerService.GetUploadCharge.
+func (c *ledgerServiceClient) GetUploadCharge(ctx context.Context, req *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error) {
+	response, err := c.getUploadCharge.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1007,6 +1071,13 @@ type LedgerServiceHandler interface {
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
 	ListBudgets(context.Context, *v1.ListBudgetsRequest) (*v1.ListBudgetsResponse, error)
+	// Reads the balances of the caller's patients in a range of one shard. Hospital.
+	ListHospitalBudgets(context.Context, *v1.ListHospitalBudgetsRequest) (*v1.ListHospitalBudgetsResponse, error)
+	// Returns the policy IDs of some of the hospital's patients on one shard. Client.
+	GetPatientPolicies(context.Context, *v1.GetPatientPoliciesRequest) (*v1.GetPatientPoliciesResponse, error)
+	// Reports whether an attempt charged the patients of one of the hospital's
+	// clients. Hospital, client.
+	GetUploadCharge(context.Context, *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error)
 	// Counts one shard's patients by their remaining allowance. Operator, auditor.
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
@@ -1170,6 +1241,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListBudgetsProcedure,
 		svc.ListBudgets,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListBudgets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListHospitalBudgetsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListHospitalBudgetsProcedure,
+		svc.ListHospitalBudgets,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListHospitalBudgets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetPatientPoliciesHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetPatientPoliciesProcedure,
+		svc.GetPatientPolicies,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetPatientPolicies")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetUploadChargeHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetUploadChargeProcedure,
+		svc.GetUploadCharge,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetUploadCharge")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetAllowanceHistogramHandler := connect.NewUnaryHandlerSimple(
@@ -1372,6 +1461,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetBudgetHandler.ServeHTTP(w, r)
 		case LedgerServiceListBudgetsProcedure:
 			ledgerServiceListBudgetsHandler.ServeHTTP(w, r)
+		case LedgerServiceListHospitalBudgetsProcedure:
+			ledgerServiceListHospitalBudgetsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetPatientPoliciesProcedure:
+			ledgerServiceGetPatientPoliciesHandler.ServeHTTP(w, r)
+		case LedgerServiceGetUploadChargeProcedure:
+			ledgerServiceGetUploadChargeHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAllowanceHistogramProcedure:
 			ledgerServiceGetAllowanceHistogramHandler.ServeHTTP(w, r)
 		case LedgerServiceGetEnrollmentProcedure:
@@ -1495,6 +1590,18 @@ func (UnimplementedLedgerServiceHandler) GetBudget(context.Context, *v1.GetBudge
 
 func (UnimplementedLedgerServiceHandler) ListBudgets(context.Context, *v1.ListBudgetsRequest) (*v1.ListBudgetsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListBudgets is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListHospitalBudgets(context.Context, *v1.ListHospitalBudgetsRequest) (*v1.ListHospitalBudgetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListHospitalBudgets is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetPatientPolicies(context.Context, *v1.GetPatientPoliciesRequest) (*v1.GetPatientPoliciesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetPatientPolicies is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetUploadCharge(context.Context, *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetUploadCharge is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error) {

@@ -141,6 +141,10 @@ func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
 		return shard.getHold(operation.GetHold)
 	case *statev1.ShardQuery_ListBudgets:
 		return shard.listBudgets(operation.ListBudgets)
+	case *statev1.ShardQuery_ListHospitalBudgets:
+		return shard.listHospitalBudgets(operation.ListHospitalBudgets)
+	case *statev1.ShardQuery_GetPatientPolicies:
+		return shard.getPatientPolicies(operation.GetPatientPolicies)
 	case *statev1.ShardQuery_GetAllowanceHistogram:
 		return shard.getAllowanceHistogram(operation.GetAllowanceHistogram)
 	case *statev1.ShardQuery_GetEnrollment:

@@ -1,0 +1,102 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
+
+// ListHospitalBudgets implements LedgerService.
+func (service *Service) ListHospitalBudgets(
+	ctx context.Context, request *pomonav1.ListHospitalBudgetsRequest,
+) (*pomonav1.ListHospitalBudgetsResponse, error) {
+	err := checkIndex("shard", request.Shard, service.layout.ShardCount)
+	if err = cmp.Or(err, acquireResponseBytes(ctx, budgetListBytes)); err != nil {
+		return nil, err
+	}
+	operation := &statev1.ShardQuery_ListHospitalBudgets{
+		ListHospitalBudgets: &statev1.ListHospitalBudgets{Hospital: getHospital(ctx), FirstSlot: request.FirstSlot},
+	}
+	query := &statev1.ShardQuery{Operation: operation}
+	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, query)
+	return result.GetHospitalBudgets(), err
+}
+
+// GetPatientPolicies implements LedgerService.
+func (service *Service) GetPatientPolicies(
+	ctx context.Context, request *pomonav1.GetPatientPoliciesRequest,
+) (*pomonav1.GetPatientPoliciesResponse, error) {
+	patients, err := parseSet("patient_set", request.PatientSet)
+	if err = cmp.Or(err, checkIndex("shard", request.Shard, service.layout.ShardCount)); err != nil {
+		return nil, err
+	}
+	const bytesPerPatient = 5
+	if err := acquireResponseBytes(ctx, int(min(patients.CountMembers()*bytesPerPatient, budgetListBytes))); err != nil {
+		return nil, err
+	}
+	operation := &statev1.ShardQuery_GetPatientPolicies{
+		GetPatientPolicies: &statev1.GetPatientPolicies{Hospital: getHospital(ctx), PatientSet: request.PatientSet},
+	}
+	query := &statev1.ShardQuery{Operation: operation}
+	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, query)
+	return result.GetPatientPolicies(), err
+}
+
+// GetUploadCharge implements LedgerService.
+func (service *Service) GetUploadCharge(
+	ctx context.Context, request *pomonav1.GetUploadChargeRequest,
+) (*pomonav1.GetUploadChargeResponse, error) {
+	id := request.GetAttempt()
+	study, err := service.findStudy(ctx, id.GetStudy())
+	if err != nil {
+		return nil, err
+	}
+	page := &pomonav1.ListAttemptsRequest{Study: id.Study, FirstRound: id.Round, FirstAttempt: id.Attempt, Limit: 1}
+	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}
+	result, err := service.router.QueryDecisions(ctx, study.group, query)
+	if err != nil {
+		return nil, err
+	}
+	response := &pomonav1.GetUploadChargeResponse{State: pomonav1.ChargeState_CHARGE_STATE_UNKNOWN}
+	outcomes := result.Attempts.GetAttempts()
+	if len(outcomes) == 0 || !proto.Equal(outcomes[0].GetAttempt(), id) {
+		return response, nil
+	}
+	switch outcome := outcomes[0]; outcome.State {
+	case pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED:
+		response.State = pomonav1.ChargeState_CHARGE_STATE_UNCHARGED
+	case pomonav1.OutcomeState_OUTCOME_STATE_FAILED:
+		response.CostUnits = outcome.CostUnits
+	case pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED:
+		response.CostUnits = outcome.CostUnits
+		response.State, err = service.findSurvivor(ctx, study, id, getHospital(ctx)+"/"+request.Client)
+	default:
+		response.State = pomonav1.ChargeState_CHARGE_STATE_PENDING
+	}
+	return response, err
+}
+
+// findSurvivor returns the charge state of a client, named as hospital/name, in a released attempt.
+func (service *Service) findSurvivor(
+	ctx context.Context, study *studyDefinition, id *pomonav1.AttemptID, clientName string,
+) (pomonav1.ChargeState, error) {
+	request := &pomonav1.GetModelRequest{Study: id.Study, Version: &id.Round, MetadataOnly: true, IncludeSurvivors: true}
+	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetModel{GetModel: request}}
+	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), study.group, query)
+	switch {
+	case apierror.GetReason(err) == apierror.NotFound:
+		// The survivors were deleted with the model version.
+		return pomonav1.ChargeState_CHARGE_STATE_UNKNOWN, nil
+	case slices.Contains(result.GetModel().GetSurvivors(), clientName):
+		return pomonav1.ChargeState_CHARGE_STATE_CHARGED, err
+	default:
+		return pomonav1.ChargeState_CHARGE_STATE_UNCHARGED, err
+	}
+}

@@ -1,0 +1,57 @@
+package budget
+
+import (
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// getHospitalPatients returns the patients that a hospital enrolled. The caller must not modify the set.
+func (shard *Shard) getHospitalPatients(name string) *patient.Set {
+	if enrolling := shard.hospitals.Get(name); enrolling != nil {
+		return enrolling.patients
+	}
+	return patient.NewSet()
+}
+
+func (shard *Shard) getPatientPolicies(query *statev1.GetPatientPolicies) *statev1.ShardResult {
+	requested, err := patient.ParsePackedSet(query.PatientSet)
+	if err != nil {
+		return reject(apierror.InvalidArgument, "patient_set: %v", err)
+	}
+	if count := requested.CountMembers(); count > maxListedSlotCount {
+		return reject(apierror.InvalidArgument,
+			"patient_set has %d patients, expected at most %d", count, maxListedSlotCount)
+	}
+	enrolled := shard.getHospitalPatients(query.Hospital)
+	response := &pomonav1.GetPatientPoliciesResponse{}
+	var buffer []patient.Index
+	for batch := range requested.IterateBatches(&buffer) {
+		for _, index := range batch {
+			if enrolled.Contains(index) {
+				response.PatientIndexes = append(response.PatientIndexes, index)
+				response.PolicyIds = append(response.PolicyIds, shard.policyIDs[patient.GetSlot(index)])
+			}
+		}
+	}
+	return &statev1.ShardResult{PatientPolicies: response}
+}
+
+func (shard *Shard) listHospitalBudgets(query *statev1.ListHospitalBudgets) *statev1.ShardResult {
+	page := shard.listBudgets(&pomonav1.ListBudgetsRequest{FirstSlot: query.FirstSlot}).Budgets
+	enrolled := shard.getHospitalPatients(query.Hospital)
+	response := &pomonav1.ListHospitalBudgetsResponse{}
+	for offset, policyID := range page.PolicyIds {
+		if index := patient.MakeIndex(shard.id, query.FirstSlot+uint32(offset)); enrolled.Contains(index) {
+			response.PatientIndexes = append(response.PatientIndexes, index)
+			response.PolicyIds = append(response.PolicyIds, policyID)
+			response.RemainingUnits = append(response.RemainingUnits, page.RemainingUnits[offset])
+			response.HeldUnits = append(response.HeldUnits, page.HeldUnits[offset])
+		}
+	}
+	if endSlot := query.FirstSlot + uint32(len(page.PolicyIds)); endSlot < page.PatientCount {
+		response.NextSlot = endSlot
+	}
+	return &statev1.ShardResult{HospitalBudgets: response}
+}

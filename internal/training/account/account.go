@@ -1,0 +1,211 @@
+// Package account keeps a hospital's own durable record of what its patients contributed to training, and
+// reconciles it with the ledger. docs/accounts.md is the guide.
+//
+// An account mirrors the ledger's escrow. For each attempt, an agent makes these calls in order:
+//
+//  1. [Account.SelectPatients] settles earlier uploads, and omits the patients who lack allowance from the join.
+//  2. [Account.HoldAllowance] records the worst-case cost for the admitted patients.
+//  3. [Hold.WaitUntilDurable] must succeed before the agent masks its update.
+//
+// The operator's report can reduce a hold to the actual cost, or release it. It cannot change a settled charge, or
+// a policy that the account has recorded.
+package account
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+)
+
+// roundingTolerance is the relative difference that is allowed between two machines' results of package accounting.
+const roundingTolerance = 1e-9
+
+// Options configure an Account.
+type Options struct {
+	// Path is a result of BuildPath.
+	Path string
+	// Client is the agent's name within its hospital.
+	Client string
+	// IsStrict enforces the allowance on Spend.WorstCaseUnits instead of Spend.MaxUnits. The bound then holds even
+	// if the operator reports false outcomes. It is off by default, because it leaves patients out before an honest
+	// ledger would; turn it on where the operator is not trusted. See journal/hospital-accounts.md.
+	IsStrict bool
+	Ledger   Ledger
+	Logger   *slog.Logger
+}
+
+// Account is one agent's handle on an account file, which other agents of its hospital may share. It is safe for
+// concurrent use.
+//
+// After every transaction, each patient's enforced spend plus held units is at most the capacity of the policy.
+// No lock is held during a call to the ledger.
+type Account struct {
+	options Options
+	store   *store
+	// lifetime bounds the calls to the ledger, which may outlast the join that started them.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+// Open loads an account, or creates an empty one.
+func Open(options Options) (*Account, error) {
+	store, err := openStore(options.Path)
+	if err != nil {
+		return nil, fmt.Errorf("open account %s: %w", options.Path, err)
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Account{options, store, lifetime, cancel}, nil
+}
+
+// Close cancels the calls to the ledger. Later use of the account fails.
+func (account *Account) Close() {
+	account.cancel()
+	account.store.closeStore()
+}
+
+// Attempt describes an attempt that the agent joins.
+type Attempt struct {
+	ID *pomonav1.AttemptID
+	// NoiseMultiplier and SamplingRate are those of the approved specification.
+	NoiseMultiplier, SamplingRate float64
+	// LastCommit comes from the announcement, and may be nil.
+	LastCommit *pomonav1.CommitSummary
+}
+
+// computeCosts returns the cost of a mechanism under each policy.
+func (state *state) computeCosts(noiseMultiplier, samplingRate float64) (costUnits []uint64, err error) {
+	costUnits = make([]uint64, len(state.policies))
+	for id, policy := range state.policies {
+		costUnits[id], err = accounting.ComputeCostUnits(noiseMultiplier, samplingRate, int(policy.Order))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return costUnits, nil
+}
+
+// selection divides patients by whether they have the allowance for a cost. The exhausted ones are in no list.
+type selection struct {
+	// blocked patients lack only what pending uploads hold. unknown patients have no recorded policy.
+	allowed, blocked, unknown []patient.Index
+	costUnits                 []uint64
+}
+
+func (account *Account) dividePatients(state *state, attempt Attempt, patients []patient.Index) (selection, error) {
+	costUnits, err := state.computeCosts(attempt.NoiseMultiplier, attempt.SamplingRate)
+	if err != nil {
+		return selection{}, err
+	}
+	result := selection{allowed: make([]patient.Index, 0, len(patients)), costUnits: costUnits}
+	for _, index := range patients {
+		stored := state.entries.findEntry(index)
+		if stored == nil {
+			result.unknown = append(result.unknown, index)
+			continue
+		}
+		spentUnits := stored.settled.MaxUnits
+		if account.options.IsStrict {
+			spentUnits = stored.settled.WorstCaseUnits
+		}
+		requiredUnits := addUnits(spentUnits, costUnits[stored.policyID])
+		switch capacityUnits := state.policies[stored.policyID].CapacityUnits; {
+		case addUnits(requiredUnits, stored.heldUnits) <= capacityUnits:
+			result.allowed = append(result.allowed, index)
+		case requiredUnits <= capacityUnits:
+			result.blocked = append(result.blocked, index)
+		}
+	}
+	return result, nil
+}
+
+// SelectPatients returns those of patients, in order, who have the allowance for attempt. It calls the ledger only
+// for new patients and for uploads that attempt.LastCommit does not settle. Once ctx ends it stops waiting for the
+// answers, and omits the patients who depend on them.
+func (account *Account) SelectPatients(
+	ctx context.Context, attempt Attempt, patients []patient.Index,
+) ([]patient.Index, error) {
+	if err := account.settleFromSummary(attempt); err != nil {
+		return nil, err
+	}
+	var selected selection
+	var queried []*statev1.PendingUpload
+	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
+		selected, err = account.dividePatients(state, attempt, patients)
+		queried = state.scheduleQueries(attempt.ID, selected.blocked, time.Now())
+		return nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := account.queryLedger(ctx, selected, queried); err != nil {
+		return nil, err
+	}
+	if len(selected.blocked)+len(selected.unknown) > 0 {
+		err = account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
+			selected, err = account.dividePatients(state, attempt, patients)
+			return nil, err
+		})
+	}
+	return selected.allowed, err
+}
+
+// Admission is the verified result of a join.
+type Admission struct {
+	// Patients is in ascending order.
+	Patients    []patient.Index
+	RosterIndex uint32
+	// MaxNoiseMultiplier is the sum's noise multiplier if the whole roster survives.
+	MaxNoiseMultiplier float64
+}
+
+// Hold is the allowance that an account holds for one upload.
+type Hold struct {
+	// Patients are the admitted patients whose data the agent may use.
+	Patients []patient.Index
+	syncOnce func() error
+}
+
+// WaitUntilDurable returns nil once the hold is on disk. A Hold that no account returned has nothing to wait for.
+func (hold Hold) WaitUntilDurable() error {
+	if hold.syncOnce == nil {
+		return nil
+	}
+	return hold.syncOnce()
+}
+
+// HoldAllowance holds the worst-case cost for each admitted patient who has the allowance. A concurrent attempt may
+// have taken it since SelectPatients. The write to disk overlaps the caller's training.
+func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hold, error) {
+	var hold Hold
+	err := account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
+		selected, err := account.dividePatients(state, attempt, admission.Patients)
+		if hold.Patients = selected.allowed; len(hold.Patients) == 0 {
+			return nil, err
+		}
+		upload := &statev1.PendingUpload{
+			Id: rand.Uint64(), Attempt: attempt.ID, Client: account.options.Client, RosterIndex: admission.RosterIndex,
+			WorstCaseUnits: selected.costUnits, TimeUnixMs: time.Now().UnixMilli(),
+		}
+		upload.BestCaseUnits, err = state.computeCosts(admission.MaxNoiseMultiplier, attempt.SamplingRate)
+		if err != nil {
+			return nil, err
+		}
+		upload.PatientList, err = patient.EncodeList(hold.Patients)
+		settlements := state.listRollbackSettlements(upload)
+		return &statev1.AccountRecord{Settlements: settlements, Uploads: []*statev1.PendingUpload{upload}}, err
+	})
+	if err != nil || len(hold.Patients) == 0 {
+		return Hold{}, err
+	}
+	hold.syncOnce = sync.OnceValue(account.store.syncFile)
+	go func() { _ = hold.WaitUntilDurable() }()
+	return hold, nil
+}

@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/training/account"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// accountWaitTimeout is the longest that a join waits for the account's calls to the ledger.
+const accountWaitTimeout = 5 * time.Second
+
+// openAccount does nothing for an agent without an AccountDirectory.
+func (agent *Agent) openAccount(options Options) (err error) {
+	if options.AccountDirectory == "" {
+		return nil
+	}
+	principal := agent.identity.GetPrincipal()
+	agent.account, err = account.Open(account.Options{
+		Path:   account.BuildPath(options.AccountDirectory, agent.identity.GetManifest().DeploymentID, principal.Hospital),
+		Client: principal.Name, IsStrict: options.IsAccountStrict, Ledger: agent.site.ledger, Logger: agent.logger,
+	})
+	return err
+}
+
+func (attempt *Attempt) describeForAccount() account.Attempt {
+	return account.Attempt{
+		ID: attempt.GetID(), LastCommit: attempt.announcement.GetLastCommit(),
+		NoiseMultiplier: attempt.feed.spec.GetNoiseMultiplier(), SamplingRate: attempt.feed.spec.GetSamplingRate(),
+	}
+}
+
+// omitExhaustedPatients returns the patients who have the allowance for this attempt in the agent's account.
+func (attempt *Attempt) omitExhaustedPatients(ctx context.Context, patients []patient.Index) ([]patient.Index, error) {
+	if attempt.agent.account == nil {
+		return patients, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(time.Until(attempt.GetJoinDeadline())/2, accountWaitTimeout))
+	defer cancel()
+	return attempt.agent.account.SelectPatients(ctx, attempt.describeForAccount(), patients)
+}
+
+// holdAllowance records the admitted patients in the agent's account.
+func (attempt *Attempt) holdAllowance(assignment *secagg.Assignment, admitted []patient.Index) (account.Hold, error) {
+	if attempt.agent.account == nil {
+		return account.Hold{Patients: admitted}, nil
+	}
+	context := &assignment.Context
+	maxHonestSurvivorCount := int(context.ClientCount - context.LargestHospitalSize)
+	maxNoiseMultiplier, err := context.Parameters.ComputeEffectiveNoiseMultiplier(maxHonestSurvivorCount)
+	if err != nil {
+		return account.Hold{}, err
+	}
+	return attempt.agent.account.HoldAllowance(attempt.describeForAccount(), account.Admission{
+		Patients: admitted, RosterIndex: assignment.ClientIndex, MaxNoiseMultiplier: maxNoiseMultiplier,
+	})
+}

@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// policyLedger gives every patient a capacity of 1.8, and never decides an attempt. At its order, the fixture's
+// study reserves 1 for a round, which costs at least 2/3.
+type policyLedger struct{}
+
+func (policyLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
+	policy := &pomonav1.Policy{Epsilon: 20, Delta: 1e-5, Order: 2, CapacityUnits: 1.8e15}
+	return &pomonav1.ListPoliciesResponse{Policies: []*pomonav1.Policy{policy}}, nil
+}
+
+func (policyLedger) GetPatientPolicies(
+	_ context.Context, request *pomonav1.GetPatientPoliciesRequest,
+) (*pomonav1.GetPatientPoliciesResponse, error) {
+	indexes := patient.OpenPackedSet(request.PatientSet).Unpack().ToArray()
+	return &pomonav1.GetPatientPoliciesResponse{PatientIndexes: indexes, PolicyIds: make([]byte, len(indexes))}, nil
+}
+
+func (policyLedger) GetUploadCharge(
+	context.Context, *pomonav1.GetUploadChargeRequest,
+) (*pomonav1.GetUploadChargeResponse, error) {
+	return &pomonav1.GetUploadChargeResponse{State: pomonav1.ChargeState_CHARGE_STATE_PENDING}, nil
+}
+
+// Only the announcement's last_commit can leave the allowance for round 2.
+func TestAccountOverridesAdmission(t *testing.T) {
+	fixture, directory := newFixture(t, 1), t.TempDir()+"/account"
+	fixture.Ledger = policyLedger{}
+	fixture.editRound = func(context *secagg.Context, _ *secagg.RosterEntry) {
+		context.Round = fixture.announcement.Attempt.Round
+	}
+	for position, expected := range [][]patient.Index{{2}, {2}, {}} {
+		// The third join repeats round 2, which is the study's last.
+		previousRound := min(position, 1)
+		fixture.announcement.Attempt.Round = uint64(previousRound + 1)
+		fixture.announcement.Model.Version = uint64(previousRound)
+		fixture.announcement.LastCommit = &pomonav1.CommitSummary{
+			Round: uint64(previousRound), Attempt: 1, CostUnits: []uint64{0}, SurvivorMask: []byte{0xf},
+		}
+		agent := fixture.newAgent("agent")
+		mustSucceed(t, agent.openAccount(Options{AccountDirectory: directory}))
+		update, err := fixture.joinAttempt(agent, 2)
+		mustSucceed(t, err)
+		if admitted := update.GetAdmittedPatients(); !slices.Equal(admitted, expected) {
+			t.Errorf("join %d admitted %v, expected %v", position+1, admitted, expected)
+		}
+		agent.Close()
+	}
+}

@@ -31,3 +31,18 @@ one period after each trustee, 156 of 156 rounds were on time in each of two run
 A third run, at a load average of about 130, had all rounds on time but admitted 98.3% of the patients, short of the workload's
 99%: after a study moved, some clients missed the 0.5 s join window. We did not separate the starvation from the cost of new
 connections to the next aggregator.
+
+## Balancing by headroom
+
+One slow machine caused nearly all of the 4 MB ceiling's missed joins, and kept its share of the studies.
+
+| Option | Outcome |
+| --- | --- |
+| Report a capacity, load divided by utilization | Not built. Fixed costs and noise dominate at low utilization, so idle machines would exchange studies, and each move costs every client a handshake. |
+| Multiply the reported load by a weight | Not built. A group compares totals with a study's unweighted load, so two weighted aggregators would exchange one study for ever. |
+| Add a penalty that integrates the utilization above 85% | Chosen. It needs no new command, and is zero while there is headroom. |
+
+In a model of one hour with 60 studies on each aggregator (`TestStudiesLeaveAnAggregatorWithoutHeadroom`), machines with room for
+40, 25, 30 and 45 studies had at most 34, 22, 26 and 39 after five minutes. A study then keeps moving around the target: 26 to
+1,013 moves in all, or up to 3.5% of the releases. Nothing moves if all machines or none have headroom. It has not run on
+machines of different speeds.

@@ -38,7 +38,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 		RemainingUnits:   shard.remainingUnits[slot] + shard.getDeferredUnits(index),
 		ConsentWithdrawn: shard.withdrawn.Contains(index),
 	}
-	for _, held := range shard.holds.Select(func(candidate *hold) bool { return candidate.containsPatient(index) }) {
+	for _, held := range shard.holdIndex.listHolds(index) {
 		balance.Holds = append(balance.Holds, &statev1.PatientHold{Id: held.record.Id, HeldUnits: held.record.CostUnits[policyID], Study: held.record.Study})
 	}
 	balance.ExcessPriorSpendUnits, balance.PriorSpendUnbounded = shard.readExcess(index)

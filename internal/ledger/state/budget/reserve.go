@@ -1,8 +1,6 @@
 package budget
 
 import (
-	"math"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -14,15 +12,7 @@ const (
 	MaxDecisionGroupCount = 1 << 10
 	sequenceBitCount      = 54
 	maxSequence           = 1<<sequenceBitCount - 1
-
-	// maxFilteredCount is the size up to which a hold has a useful filter.
-	maxFilteredCount = 16
-
-	// TransactionDigestSize is the length of a Reserve command's transaction_digest.
-	TransactionDigestSize = 20
 )
-
-type transactionDigest [TransactionDigestSize]byte
 
 // hold is the allowance that one transaction has reserved on the shard.
 type hold struct {
@@ -31,29 +21,16 @@ type hold struct {
 	admitted patient.PackedSet
 	// admittedSHA256 is the hash of record.PatientSet, if record.StoresDelta is set.
 	admittedSHA256 []byte
-	// filter has the bit of each admitted patient, and possibly others. A budget
-	// read visits every hold, and most are of a few patients.
-	filter uint64
+	// indexPosition belongs to the shard's holdIndex.
+	indexPosition int
 }
-
-func getFilterBit(index patient.Index) uint64 { return 1 << (index % 64) }
 
 func newHold(record *statev1.Reserve, admitted patient.PackedSet) *hold {
-	created := &hold{record: record, admitted: admitted, filter: math.MaxUint64}
-	if admitted.CountMembers() <= maxFilteredCount {
-		created.filter = 0
-		buffer := make([]patient.Index, 0, maxFilteredCount)
-		for batch := range admitted.IterateBatches(&buffer) {
-			for _, index := range batch {
-				created.filter |= getFilterBit(index)
-			}
-		}
-	}
-	return created
+	return &hold{record: record, admitted: admitted}
 }
 
-func (held *hold) containsPatient(index patient.Index) bool {
-	return held.filter&getFilterBit(index) != 0 && held.admitted.Contains(index)
+func (held *hold) getKey() uint64 {
+	return makeHoldKey(held.record.Id.GetDecisionGroup(), held.record.Id.GetSequence())
 }
 
 func makeHoldKey(decisionGroup uint32, sequence uint64) uint64 {
@@ -98,7 +75,7 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	}
 	added := newHold(command, held)
 	shard.holds.Set(key, added)
-	shard.indexHold(added)
+	shard.holdIndex.addHold(added, &shard.batchBuffer)
 	if command.StoresDelta {
 		shard.addRoundHold(added)
 	}
@@ -115,16 +92,10 @@ func (shard *Shard) supersedeOtherTry(command *statev1.Reserve) (rejection *stat
 	case size != TransactionDigestSize:
 		return reject(apierror.InvalidArgument, "transaction_digest has %d bytes, expected %d", size, TransactionDigestSize)
 	}
-	other := shard.holdsByTransaction[transactionDigest(command.TransactionDigest)]
+	other := shard.holdIndex.byTransaction[transactionDigest(command.TransactionDigest)]
 	if other != nil && command.Speculative {
 		return reject(apierror.Conflict, "the transaction has a hold with sequence %d", other.record.Id.GetSequence())
 	}
 	shard.releaseHold(other)
 	return nil
-}
-
-func (shard *Shard) indexHold(held *hold) {
-	if digest := held.record.TransactionDigest; len(digest) == TransactionDigestSize {
-		shard.holdsByTransaction[transactionDigest(digest)] = held
-	}
 }

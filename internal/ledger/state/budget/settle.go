@@ -91,10 +91,8 @@ func (shard *Shard) releaseHold(released *hold) {
 }
 
 func (shard *Shard) deleteHold(ended *hold) {
-	shard.holds.Delete(makeHoldKey(ended.record.Id.GetDecisionGroup(), ended.record.Id.GetSequence()))
-	if digest := ended.record.TransactionDigest; len(digest) == TransactionDigestSize {
-		delete(shard.holdsByTransaction, transactionDigest(digest))
-	}
+	shard.holds.Delete(ended.getKey())
+	shard.holdIndex.removeHold(ended)
 	if ended.record.StoresDelta {
 		shard.removeRoundHold(ended)
 	}

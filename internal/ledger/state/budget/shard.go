@@ -63,8 +63,7 @@ type Shard struct {
 	holds             *statestore.Table[uint64, *hold]
 	studies           *statestore.Table[string, *statev1.ChargingStudyRecord]
 	cursors           *statestore.Table[uint64, *decisionCursor]
-	// holdsByTransaction indexes the holds that have a transaction_digest.
-	holdsByTransaction map[transactionDigest]*hold
+	holdIndex         holdIndex
 	// holdsByStudy indexes the holds that have stores_delta. latestSets is as in roundset.go.
 	holdsByStudy map[string][]*hold
 	latestSets   patient.SetCache[string]

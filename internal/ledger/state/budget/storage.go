@@ -95,6 +95,9 @@ func Open(id uint32, store statestore.Store) (*Shard, error) {
 	if err := shard.load(); err != nil {
 		return nil, fmt.Errorf("open budget shard %d: %w", id, err)
 	}
+	for held := range shard.holds.IterateUnordered() {
+		shard.holdIndex.addHold(held, &shard.batchBuffer)
+	}
 	return shard, nil
 }
 
@@ -131,10 +134,6 @@ func (shard *Shard) load() (err error) {
 	}
 	if shard.holds, err = statestore.OpenTable(shard.store, holdCodec); err != nil {
 		return err
-	}
-	shard.holdsByTransaction = map[transactionDigest]*hold{}
-	for held := range shard.holds.IterateUnordered() {
-		shard.indexHold(held)
 	}
 	if shard.cursors, err = statestore.OpenTable(shard.store, cursorCodec); err != nil {
 		return err

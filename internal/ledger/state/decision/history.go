@@ -53,7 +53,7 @@ func makeHistoryKey(position uint64) []byte {
 }
 
 func makeSubjectIndexKey(named subject) []byte {
-	return append([]byte{subjectIndexPrefix}, makeSubjectKey(named)...)
+	return bytes.Clone(appendSubjectKey(append(make([]byte, 0, usualKeyCapacity), subjectIndexPrefix), named))
 }
 
 // findTransaction returns the transaction of named. A decided one has only its

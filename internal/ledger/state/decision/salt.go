@@ -52,7 +52,7 @@ func (group *Group) restrictHistory() {
 }
 
 func (group *Group) deriveSalt(named subject) []byte {
-	return hashConcatenation(group.salt.GetKey(), []byte(makeSubjectKey(named)))[:saltSize]
+	return hashConcatenation(group.salt.GetKey(), appendSubjectKey(make([]byte, 0, usualKeyCapacity), named))[:saltSize]
 }
 
 func hashConcatenation(first, second []byte) []byte {

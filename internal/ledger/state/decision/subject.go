@@ -56,12 +56,19 @@ func MakeSubject(outcome *pomonav1.Outcome) *statev1.Subject {
 //	"a" length:varint study round:8 attempt:4
 //	"t" length:varint hospital key
 func makeSubjectKey(named subject) string {
+	return string(appendSubjectKey(make([]byte, 0, usualKeyCapacity), named))
+}
+
+// usualKeyCapacity lets most subject keys be built on the stack.
+const usualKeyCapacity = 96
+
+func appendSubjectKey(buffer []byte, named subject) []byte {
 	if attempt := named.GetAttempt(); attempt != nil {
-		key := binary.BigEndian.AppendUint64(appendAttemptPrefix(nil, attempt.Study), attempt.Round)
-		return string(binary.BigEndian.AppendUint32(key, attempt.Attempt))
+		key := binary.BigEndian.AppendUint64(appendAttemptPrefix(buffer, attempt.Study), attempt.Round)
+		return binary.BigEndian.AppendUint32(key, attempt.Attempt)
 	}
 	transaction := named.GetTransaction()
-	return string(appendWithLength([]byte{'t'}, transaction.GetHospital())) + transaction.GetKey()
+	return append(appendWithLength(append(buffer, 't'), transaction.GetHospital()), transaction.GetKey()...)
 }
 
 // appendAttemptPrefix appends the part of a subject key that all of a study's attempts share.

@@ -6,7 +6,7 @@ A round of 3M among 14M patients is a 1.75 MB bitmap. Every replica wrote it thr
 group's log, and to the statements, which folded it again every 32 rounds. Each round also made two passes over 112 MB of balances.
 At 3M of 140M the set has 6 MB, and a round cost about ten times as much.
 
-All times here are CPU time on 32 cores that other work kept at a load average of 40 to 240, so they are high and noisy.
+All times here are from 32 cores that other work kept at a load average of 40 to 240, so they are high and noisy.
 Byte counts do not depend on that.
 
 ## Storing the set
@@ -40,7 +40,9 @@ a statement reads: by estimate 0.6 MB for each such study, about three times as 
 | Statements | 23.7 | 9.3 | 75.8 | 20.3 |
 | Decision group's commands, computed | 9.5 | 0.7 | 29 | 0.8 |
 
-That leaves out checkpoints of balances and holds, and Pebble's amplification. At 140M on 78 shards, a round's records are under
+A study of 48,000 patients took a shard 0.32 and 0.33 ms a round, against 0.40 and 0.56 with whole sets.
+
+The table leaves out checkpoints of balances and holds, and Pebble's amplification. At 140M on 78 shards, a round's records are under
 16 KiB and do pass through Pebble.
 
 On the production topology, with four studies of 1,000 parameters and 40 rounds, the service wrote 36.2 MB a round before
@@ -59,6 +61,7 @@ No run had a violation. All missed the latency limits, and two the admission lim
 | A collector target that falls as the columns grow | The service's memory in the runs above: 9,394 to 7,095 MiB, with the same CPU time |
 
 A loop for 64 balances of one policy, without the table lookup, was not clearly faster (22 to 42 µs), and was dropped.
+Collapsing the pages costs a node of 14M patients about 0.5 CPU s once, in the background.
 
 **Why 140M costs more.** It is not the shard count. At one patient in 47, every debit and refund misses the cache and, every
 eleventh time, the TLB, where a dense pass streams. The old loop overlapped few of those misses.

@@ -8,7 +8,7 @@ import (
 
 const unitsPerRenyi = 1e15
 
-// computeCostUnits is the cost formula of docs/privacy.md, before rounding.
+// computeCostUnits is the cost formula of docs/privacy-officer/privacy.md, before rounding.
 func computeCostUnits(order uint32, noiseMultiplier, samplingRate float64) float64 {
 	alpha, variance := float64(order), noiseMultiplier*noiseMultiplier
 	if samplingRate == 1 {

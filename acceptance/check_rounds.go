@@ -10,7 +10,7 @@ import (
 
 const expiryLimit = 60 * time.Second
 
-// computeEffectiveMultiplier is σ√h′/Δ of docs/privacy.md, for a round that has survivors.
+// computeEffectiveMultiplier is σ√h′/Δ of docs/privacy-officer/privacy.md, for a round that has survivors.
 func (charged round) computeEffectiveMultiplier() float64 {
 	hospitalCounts := map[string]int{}
 	for _, survivor := range charged.survivors {

@@ -21,7 +21,7 @@ func (cluster *cluster) loadKeyPair(name string) (tls.Certificate, error) {
 }
 
 // issueCertificate writes keys/NAME.crt and keys/NAME.key for the principal ROLE/HOSPITAL/NAME, as
-// docs/identity.md specifies them.
+// docs/operator/identity.md specifies them.
 func (cluster *cluster) issueCertificate(role, hospital, name string) error {
 	authority, authorityErr := cluster.loadKeyPair(hospital + "-ca")
 	operator, operatorErr := cluster.loadKeyPair("admin")

@@ -29,7 +29,7 @@ var (
 )
 
 // injector applies one scenario at a time, and waits for full recovery between two. At most a
-// minority of a group therefore has an empty or old disk, as docs/replication.md requires.
+// minority of a group therefore has an empty or old disk, as docs/contributor/replication.md requires.
 type injector struct {
 	run     *run
 	cluster *cluster

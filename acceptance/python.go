@@ -19,7 +19,7 @@ import (
 
 const (
 	pythonStudy = "python"
-	// pythonMaxDropout makes h of docs/privacy.md equal pythonHonestCount, for three clients and for four.
+	// pythonMaxDropout makes h of docs/privacy-officer/privacy.md equal pythonHonestCount, for three clients and for four.
 	pythonMaxDropout  = 0.4
 	pythonHonestCount = 1
 )

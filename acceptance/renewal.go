@@ -21,7 +21,7 @@ import (
 const shortCertificateLifetime = 12 * time.Second
 
 // renewCertificates restarts every server and daemon with a certificate that is about to expire, so
-// that all their connections use one. It renews them as docs/deployment.md does, and waits beyond
+// that all their connections use one. It renews them as docs/operator/deployment.md does, and waits beyond
 // the expiry. No process restarts after the renewal.
 func (injector *injector) renewCertificates(ctx context.Context) error {
 	cluster := injector.cluster

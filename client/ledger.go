@@ -1,6 +1,6 @@
 // Package client is the Go library of Pomona. A [Ledger] manages policies, patients, budgets and
 // studies, and an [Agent] is one of a hospital's training clients. Both are created from a [Config],
-// whose certificate decides what they may do. docs/go-library.md is the guide.
+// whose certificate decides what they may do. docs/reference/go-library.md is the guide.
 package client
 
 import (

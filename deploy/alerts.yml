@@ -1,5 +1,5 @@
 # Prometheus rules for one deployment, whose processes are scraped as the job "pomona".
-# docs/monitoring.md says what to do about each. alerts_test.yml tests them.
+# docs/operator/monitoring.md says what to do about each. alerts_test.yml tests them.
 groups:
   - name: pomona
     rules:

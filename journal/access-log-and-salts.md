@@ -50,4 +50,4 @@ Callers other than auditors get one total.
 
 That total, like the balance, is still exact, and can identify the study of a patient who is in few. Rounding balances for hospitals
 would hide this from reads, but it would end the exact balances that their programs check, and admission to a reservation would
-still reveal the remaining allowance. It was not built; the [threat model](../docs/threat-model.md#not-covered) lists the inference.
+still reveal the remaining allowance. It was not built; the [threat model](../docs/privacy-officer/threat-model.md#not-covered) lists the inference.

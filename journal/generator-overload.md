@@ -16,7 +16,7 @@ On a 32-vCPU Zen 5 virtual machine, `ceiling.json` released 28 rounds and then n
 | A backlog of uploads outlived their deadlines | | Once a run is invalid, such uploads are skipped | Not isolated |
 | Cohort lookups missed the cache one at a time | | Batched loops | 176 ms a round to about 125 |
 
-With these and the aggregators' [skipping of slots](../docs/rounds.md), the ceiling releases about half of its rounds, in 27 GB.
+With these and the aggregators' [skipping of slots](../docs/contributor/rounds.md), the ceiling releases about half of its rounds, in 27 GB.
 
 ## What failed
 

@@ -49,7 +49,7 @@ These promises are **not checked**:
 
 **Cluster.** `pomona dev up` supplies keys and configurations. The check discards that cluster's data, runs `ledger init`, and
 starts 5 ledger nodes, 4 standby nodes, 2 aggregators, 4 trustees and 2 relays as its own children. Each has its own CONNECT
-proxy through the `proxy` key. It issues the relays' and clients' certificates itself, from docs/identity.md.
+proxy through the `proxy` key. It issues the relays' and clients' certificates itself, from docs/operator/identity.md.
 
 **Load.** Eight agents of four hospitals train five studies, among them a periodic, a sampled and a capped one. Two hospitals
 use relays. Some uploads are dropped, repeated or sent at the deadline. Eight analysts send about 85 transactions a second,
@@ -139,7 +139,7 @@ Seed 21 ran all 18 scenarios. Seed 22 skipped `shard-outage`. Seed 23 ended befo
 `drain-node`, and its `aggregator-at-commit` saw no round between commit and release.
 
 Seed 11 had only the three new scenarios, and seed 13 none that fails ledger nodes alone. Both exposed an error in the
-check. The first rounded h up, where docs/privacy.md rounds it down, and so expected twice the cost. The second passed every
+check. The first rounded h up, where docs/privacy-officer/privacy.md rounds it down, and so expected twice the cost. The second passed every
 check and then could not delete its directory, because its own open clients restored `manifest.json`. It now closes them.
 
 Seed 15 first failed on 95a6eef, before any fault. `vectorize` had become the default, and the check's model read a tensor's
@@ -163,8 +163,8 @@ layout and the certificates at the first try. These points were unclear, and hav
 
 | Where | What |
 | --- | --- |
-| docs/replication.md | Its advice to operators names `AwaitedPeers` and `StartReplica`, which no user can reach. The status has `awaited_node_ids`, and the command is `pomona node replace`. |
-| docs/relays.md | It does not say how to get a relay's certificate, and `pomona dev up` creates no relay. |
+| docs/contributor/replication.md | Its advice to operators names `AwaitedPeers` and `StartReplica`, which no user can reach. The status has `awaited_node_ids`, and the command is `pomona node replace`. |
+| docs/hospital/relays.md | It does not say how to get a relay's certificate, and `pomona dev up` creates no relay. |
 | `ledger.proto` | It does not say what `CommitBudget` returns after a release or expiry, or `ReleaseBudget` after a commit. The check accepts only `ERROR_REASON_STALE` as a refusal. |
 
 ## The generator's upload slots

@@ -87,4 +87,4 @@ A test enumerates all 65,536 strips and checks the cover in integer arithmetic. 
 | No new key for a pooled sampler; a constant key | Correlation between calls |
 | The keystream's position not advanced | Eight tests |
 
-The sampler is not constant-time; `docs/privacy.md` lists that among its assumptions.
+The sampler is not constant-time; `docs/privacy-officer/privacy.md` lists that among its assumptions.

@@ -36,7 +36,7 @@ multiplier barely above z could exceed its reservation. σ is therefore derived 
 ## Does the formula hold for a sum of discrete Gaussians?
 
 The sampled-Gaussian formula is proved for continuous noise, and the bound for sums of discrete Gaussians has no
-sampling, so neither covers this mechanism by itself. `docs/privacy.md` has the argument that joins them. Its checks:
+sampling, so neither covers this mechanism by itself. `docs/privacy-officer/privacy.md` has the argument that joins them. Its checks:
 
 | Question | Finding |
 | --- | --- |

@@ -11,7 +11,7 @@ Read line by line: `privacy`, `noise`, `encoding`, `evaluation`, `secagg`, `trus
 `client/` and the Python package. Read in part: the masks and conversions of `kernel` and its portable ziggurat; the
 aggregator's join, assignment, upload, commit and release; the relay's joins and sums; the ledger's costs, commit and
 redaction; the audit verifier and receipts. Not read: the Hadamard kernels and the vectorized ziggurat. The papers' texts
-were not available, so the formulas were checked against the derivations in `docs/privacy.md`.
+were not available, so the formulas were checked against the derivations in `docs/privacy-officer/privacy.md`.
 
 ## Findings
 

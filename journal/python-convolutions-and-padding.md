@@ -75,7 +75,7 @@ The sparse dense case went from +26% and +33% to +22% and +25%, a much smaller g
 
 ## What still misses the target
 
-`docs/python.md` at commit 47448c2 has the figures. The models other than `mlp` and `cnn` were timed once during
+`docs/hospital/python.md` at commit 47448c2 has the figures. The models other than `mlp` and `cnn` were timed once during
 development, and nothing was fitted to them.
 
 - **Sparse samples, few patients and mixed row counts** pay for the forward and backward passes of the padding. Packing the

@@ -36,7 +36,7 @@ two nodes' writes twice stalled together for 145 to 246 ms.
 
 | Cause | Evidence | Change | Gain by itself |
 | --- | --- | --- | --- |
-| The generator's collections, 140 to 450 ms, delayed the transactions' goroutines. Each fsync of a ledger node also waited for a goroutine there. | They overlapped two of the first run's five stalls | [Child processes](../docs/benchmarks.md#the-load). The budget readers stay: they have no latency limit, and need the latest round's patients. | 315 to 157 ms, but the first run's worst stall came with 870 MB/s of disk writes |
+| The generator's collections, 140 to 450 ms, delayed the transactions' goroutines. Each fsync of a ledger node also waited for a goroutine there. | They overlapped two of the first run's five stalls | [Child processes](../docs/contributor/benchmarks.md#the-load). The budget readers stay: they have no latency limit, and need the latest round's patients. | 315 to 157 ms, but the first run's worst stall came with 870 MB/s of disk writes |
 | After a partition, the client's [retry backlog collapsed](retry-throttle.md#the-backlog-after-a-recovery) | 4,700 reservations had no owner for 30 s. Budget reads scanned their holds, and the generator polled them, for about 0.6 CPUs. | See there | 81 such reservations, and the last column above |
 | A woken thread waits for the end of a busy one's 2.8 ms slice | We switched the slice every 0.77 s within one run | Ledger nodes and the harness's children request 0.5 ms | With 16% idle: p90 107 ms by default, 76 with 0.3 ms, 79 with 1 ms. With 22% idle and the proxy: 93, 99 with 0.1 ms, 85 with 0.7 ms. |
 | Replicas flushed 64 MiB within 4 ms of each other, and allocating a memtable blocked writes for up to 116 ms | The event log | A random size of 16 to 24 MiB | A flush takes 72 ms instead of 258. Disk writes rose from 8.4 to 9.4 GB on the large load. |

@@ -1,5 +1,5 @@
 // Command pomona-bench runs workloads against a Pomona cluster and checks what the clients saw.
-// docs/benchmarks.md describes the workloads, the checks and the report.
+// docs/contributor/benchmarks.md describes the workloads, the checks and the report.
 //
 // The exit code is 0 only if every check and every pass criterion holds.
 package main

@@ -36,8 +36,8 @@ def build_script(text: str) -> str:
 
 def build_tutorial_script() -> str:
     _, setup, cleanup = read_page("tutorial.md", "Start a consortium", "Clean up")
-    creation, results = read_page("tutorial-researcher.md", "Follow the study")
-    return build_script(setup + creation + (REPOSITORY / "docs/tutorial-hospital.md").read_text() + results + cleanup)
+    creation, results = read_page("researcher/tutorial.md", "Follow the study")
+    return build_script(setup + creation + (REPOSITORY / "docs/hospital/tutorial.md").read_text() + results + cleanup)
 
 
 def run_script(script: str, directory: Path, environment: dict[str, str]) -> str:

@@ -29,7 +29,7 @@ const (
 	machineDirectory = "operator/cluster/machines/127.0.0.1/"
 )
 
-// consortium is the deployment of docs/deployment.md, with one study that never stops training.
+// consortium is the deployment of docs/operator/deployment.md, with one study that never stops training.
 type consortium struct {
 	*pageShell
 	operator *client.Ledger
@@ -134,7 +134,7 @@ func (consortium *consortium) readCertificates() map[string]string {
 
 func TestDeploymentPage(t *testing.T) {
 	t.Parallel()
-	consortium := &consortium{pageShell: startPageShell(t, filepath.Join("..", "..", "..", "docs", "deployment.md"))}
+	consortium := &consortium{pageShell: startPageShell(t, filepath.Join("..", "..", "..", "docs", "operator", "deployment.md"))}
 	for _, heading := range []string{"Create the keys", "Agree on the first manifest", "Start the operator's servers", "Start the hospitals", "Add a researcher"} {
 		consortium.runSection(heading)
 	}

@@ -1,5 +1,5 @@
 // Package config reads the TOML file that gives any principal its identity and the cluster's
-// addresses, and a server its own settings. docs/configuration.md describes every key.
+// addresses, and a server its own settings. docs/reference/configuration.md describes every key.
 package config
 
 import (

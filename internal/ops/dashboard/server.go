@@ -1,6 +1,6 @@
 // Package dashboard serves a read-only web page on loopback, from the ledger's API and with the
 // caller's own credentials. The ledger decides what a role may see, and a section whose call it
-// denies is left out. docs/dashboard.md describes the page.
+// denies is left out. docs/operator/dashboard.md describes the page.
 //
 //	server.go     the listener and its guards
 //	collector.go  one snapshot of everything on the page

@@ -1,5 +1,5 @@
 // Package monitoring serves a process's Prometheus metrics and health endpoints.
-// docs/monitoring.md lists them.
+// docs/operator/monitoring.md lists them.
 //
 // [Run] passes a role a context that carries the process's monitor. With any other context this
 // package's functions do nothing, so a process without metrics_address pays nothing, and a test may

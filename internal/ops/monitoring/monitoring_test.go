@@ -96,7 +96,7 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 	}
 
 	var exportedNames []string
-	documentation := readFile("../../../docs/monitoring.md")
+	documentation := readFile("../../../docs/operator/monitoring.md")
 	for _, current := range endpoints {
 		current.waitForResponse(t, "/health/live", http.StatusOK, "^live")
 		current.waitForResponse(t, "/health/ready", http.StatusOK, "^ready")
@@ -108,7 +108,7 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		for _, match := range regexp.MustCompile(`# TYPE (pomona_\S+)`).FindAllStringSubmatch(metrics, -1) {
 			exportedNames = append(exportedNames, match[1])
 			if !strings.Contains(documentation, "`"+match[1]+"`") {
-				t.Errorf("docs/monitoring.md lacks metric %s", match[1])
+				t.Errorf("docs/operator/monitoring.md lacks metric %s", match[1])
 			}
 		}
 	}

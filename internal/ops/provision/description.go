@@ -22,7 +22,7 @@ const (
 	defaultPort         = 7400
 )
 
-// Description is the content of the file that "pomona init" reads. docs/cluster.md describes the keys.
+// Description is the content of the file that "pomona init" reads. docs/operator/cluster.md describes the keys.
 type Description struct {
 	Sizes
 	// DataDirectory is the parent of the ledger nodes' data directories, on their machines.

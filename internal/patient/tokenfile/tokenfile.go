@@ -1,4 +1,4 @@
-// Package tokenfile reads tables of patient tokens as hospitals export them. docs/token-files.md
+// Package tokenfile reads tables of patient tokens as hospitals export them. docs/hospital/token-files.md
 // describes the format.
 //
 // Files are streamed. A caller that must not act on part of an invalid file calls [Validate], rewinds,

@@ -6,7 +6,7 @@
 // capacities round down. The last bits of math.Exp and math.Log differ between
 // processors, so compute an amount once and replicate the integer; a state
 // machine must not call this package's floating-point functions.
-// docs/privacy.md states the guarantee and the formulas.
+// docs/privacy-officer/privacy.md states the guarantee and the formulas.
 package accounting
 
 import (

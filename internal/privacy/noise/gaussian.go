@@ -24,7 +24,7 @@ import (
 )
 
 // The range of sigma. From MinSigma up, a sum of discrete Gaussians is
-// indistinguishable from one discrete Gaussian; see docs/privacy.md.
+// indistinguishable from one discrete Gaussian; see docs/privacy-officer/privacy.md.
 const (
 	MinSigma = 16
 	MaxSigma = 1 << 28

@@ -12,7 +12,7 @@
 //
 // The privacy guarantee rests on one invariant: zeroing one patient's
 // contribution moves the output of Encode by at most [Parameters.Sensitivity]
-// in L2 norm, for every input and every rotation seed. docs/privacy.md has the
+// in L2 norm, for every input and every rotation seed. docs/privacy-officer/privacy.md has the
 // derivation.
 //
 // Every result is bit-identical across machines. The package uses only

@@ -1,4 +1,4 @@
-// Package studyfile reads the TOML file that defines a study. docs/study-files.md describes every key.
+// Package studyfile reads the TOML file that defines a study. docs/researcher/study-files.md describes every key.
 //
 // Files that differ only in layout, in stating a default, or in how their weights were serialized give
 // the same specification, and so the same hash.

@@ -1,5 +1,5 @@
 // Package account keeps a hospital's own durable record of what its patients contributed to training, and
-// reconciles it with the ledger. docs/accounts.md is the guide.
+// reconciles it with the ledger. docs/hospital/accounts.md is the guide.
 //
 // An account mirrors the ledger's escrow. For each attempt, an agent makes these calls in order:
 //

@@ -1,6 +1,6 @@
 // Package aggregator runs the rounds of the studies that it holds a lease on. It keeps no durable
 // state: the ledger decides every attempt's outcome, and any aggregator can finish a charged round.
-// docs/rounds.md describes the protocol.
+// docs/contributor/rounds.md describes the protocol.
 //
 // One goroutine renews the lease of each decision group (lease.go), and starts one goroutine for
 // each study that the lease covers (study.go). That goroutine runs every stage of a round, in order:

@@ -1,5 +1,5 @@
 // Package relay stands between one hospital's clients and the aggregators, so that one vector each
-// way crosses the WAN in a round. docs/relays.md describes the protocol.
+// way crosses the WAN in a round. docs/hospital/relays.md describes the protocol.
 //
 // A relay holds no secret and no durable state, and nothing depends on it: each client keeps its
 // request until the aggregator's own answer has come back, and sends it directly after any failure.

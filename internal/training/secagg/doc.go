@@ -2,7 +2,7 @@
 // single vector, and no party sees the sum until a quorum of trustees agrees.
 // It uses double masking on a sparse graph, with the Shamir shares of the seeds
 // held by long-lived trustees. It reads no clock, disk or network. The protocol
-// and its security argument are in docs/secure-aggregation.md.
+// and its security argument are in docs/privacy-officer/secure-aggregation.md.
 //
 // The callers' duties for one attempt, in order:
 //

@@ -1,3 +1,3 @@
 // Package layers has only a test, which holds the imports to the table of layers in
-// docs/architecture.md.
+// docs/contributor/architecture.md.
 package layers

@@ -25,14 +25,14 @@ var (
 	packagePattern = regexp.MustCompile("`([a-z/-]+)`")
 )
 
-// layerTable is the table under "Layers" in docs/architecture.md.
+// layerTable is the table under "Layers" in docs/contributor/architecture.md.
 type layerTable struct {
 	names           []string // from the top
 	layersByPackage map[string]int
 }
 
 func readLayerTable(t *testing.T) layerTable {
-	page, err := os.ReadFile(path.Join(moduleRoot, "docs/architecture.md"))
+	page, err := os.ReadFile(path.Join(moduleRoot, "docs/contributor/architecture.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,7 +88,7 @@ func TestImportsFollowLayers(t *testing.T) {
 		fields := strings.Fields(line)
 		importer, entry, layer := fields[0], table.findEntry(fields[0]), table.findLayer(fields[0])
 		if entry == "" {
-			t.Errorf("%s is missing from the layers of docs/architecture.md", importer)
+			t.Errorf("%s is missing from the layers of docs/contributor/architecture.md", importer)
 			continue
 		}
 		isUsed[entry] = true
@@ -104,7 +104,7 @@ func TestImportsFollowLayers(t *testing.T) {
 	}
 	for entry := range table.layersByPackage {
 		if !isUsed[entry] {
-			t.Errorf("docs/architecture.md lists %s, which is not a package", entry)
+			t.Errorf("docs/contributor/architecture.md lists %s, which is not a package", entry)
 		}
 	}
 }

@@ -1,3 +1,3 @@
-// Package limits has only tests. They give the real binary input past the limits of docs/limits.md,
+// Package limits has only tests. They give the real binary input past the limits of docs/reference/limits.md,
 // and require a clear refusal within a bound on time and memory, with nothing lost.
 package limits

@@ -15,8 +15,8 @@ const apiPackage = "pomona.v1"
 
 const apiIntroduction = "# API\n\n" +
 	"Package `" + apiPackage + "`, from [api/pomona/v1](../../api/pomona/v1). A call is a POST to `/" + apiPackage + ".SERVICE/METHOD` over\n" +
-	"mutual TLS, with the Connect protocol in binary or JSON, or with gRPC. The [certificate](../identity.md) gives the caller's\n" +
-	"role. A failure has an [Error](#error) as its detail. [Limits](../limits.md) apply to every call.\n"
+	"mutual TLS, with the Connect protocol in binary or JSON, or with gRPC. The [certificate](../operator/identity.md) gives the caller's\n" +
+	"role. A failure has an [Error](#error) as its detail. [Limits](limits.md) apply to every call.\n"
 
 // GenerateAPI returns the Markdown reference of the public .proto files under apiDirectory. It
 // compiles them, because the generated descriptors have no comments.

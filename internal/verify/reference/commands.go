@@ -19,7 +19,7 @@ func GenerateCommands(root *cobra.Command) string {
 	for _, command := range root.Commands() {
 		fmt.Fprintf(&page, "| [`%s`](#%s) | %s |\n", command.CommandPath(), strings.ReplaceAll(command.CommandPath(), " ", "-"), formatCell(command.Short))
 	}
-	page.WriteString("\nEvery command takes these flags. [Configuration](../configuration.md#global-flags-and-exit-codes) has the exit codes.\n")
+	page.WriteString("\nEvery command takes these flags. [Configuration](configuration.md#global-flags-and-exit-codes) has the exit codes.\n")
 	writeFlags(&page, root.PersistentFlags())
 	for _, command := range root.Commands() {
 		writeCommand(&page, command, "##")

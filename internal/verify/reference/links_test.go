@@ -33,7 +33,7 @@ func hasAnchor(path, anchor string) bool {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"../../../*.md", "../../../*/*.md", "../../../docs/reference/*.md"} {
+	for _, pattern := range []string{"../../../*.md", "../../../*/*.md", "../../../docs/*/*.md"} {
 		pages := testutil.Must(filepath.Glob(pattern))
 		if len(pages) == 0 {
 			t.Errorf("no page matches %s", pattern)

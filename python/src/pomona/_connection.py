@@ -1,4 +1,4 @@
-"""The framing of the agent's socket protocol, which docs/agent.md describes."""
+"""The framing of the agent's socket protocol, which docs/hospital/agent.md describes."""
 
 import json
 import socket

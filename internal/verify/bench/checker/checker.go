@@ -22,7 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
-// CheckID numbers the checks as docs/benchmarks.md does.
+// CheckID numbers the checks as docs/contributor/benchmarks.md does.
 type CheckID int
 
 // The checks.

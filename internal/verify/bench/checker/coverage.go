@@ -4,7 +4,7 @@ package checker
 // unchecked: it has neither passed nor is it a violation.
 type Rule int
 
-// The rules. docs/benchmarks.md lists the evidence that each one needs.
+// The rules. docs/contributor/benchmarks.md lists the evidence that each one needs.
 const (
 	RuleFinalOutcome Rule = iota
 	RuleReleaseAfterCommit

@@ -61,7 +61,7 @@ func (step Step) containsTime(instant time.Duration) bool {
 	return step.Begin <= instant && instant < step.End
 }
 
-// Report is the JSON report. docs/benchmarks.md defines each key. A figure without samples is nil, and
+// Report is the JSON report. docs/contributor/benchmarks.md defines each key. A figure without samples is nil, and
 // fails its target.
 type Report struct {
 	Options

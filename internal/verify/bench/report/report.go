@@ -16,7 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
-// Report is the JSON report. docs/benchmarks.md defines each key. A figure without samples is nil.
+// Report is the JSON report. docs/contributor/benchmarks.md defines each key. A figure without samples is nil.
 type Report struct {
 	Passed bool `json:"passed"`
 	// Violations lists the failed checks, and UnmetCriteria the failed thresholds.

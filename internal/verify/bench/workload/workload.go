@@ -1,5 +1,5 @@
 // Package workload parses and validates the JSON files that describe a benchmark run.
-// docs/benchmarks.md defines every field.
+// docs/contributor/benchmarks.md defines every field.
 package workload
 
 import (

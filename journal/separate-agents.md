@@ -44,6 +44,14 @@ time varied by a factor of two between runs, so only large differences mean anyt
 Three changes were measured only together: a model of up to 16 KiB is part of its announcement, uploads of up to 64 KiB wait briefly
 for one connection, and idle connections to the ledger close after 2 s.
 
+## A stall of the generator
+
+With 2,000 agents, relays and 20 studies on an overloaded machine, the generator stalled for about 40 s and never recovered. Its
+profile had 375 CPU s in `runtime.adjustsudogs`. In Go 1.26, shrinking the stack of a goroutine that waits for a mutex walks that
+mutex's later waiters, so a collection is quadratic in their number. The most contended mutex was the one that each `sync.Pool` takes
+after a collection, and each agent had its own Connect client, with pools, for its relay. Agents now share that client, as they do
+an aggregator's. Whether that is enough is not measured.
+
 ## Considered and not built
 
 - **Caching locations.** A stale answer names the former holder, and the agent would cancel its attempt at the current one. A batch

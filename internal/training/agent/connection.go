@@ -89,3 +89,18 @@ func (connection *connection) bindService(ctx context.Context, address string) (
 	}
 	return context.WithValue(ctx, connectionKey{}, connection), service.(pomonav1connect.AggregatorServiceClient)
 }
+
+// relayServices is services for pomonav1connect.RelayServiceClient.
+var relayServices sync.Map
+
+// bindRelayService is bindService for a relay's own service.
+func (connection *connection) bindRelayService(
+	ctx context.Context, address string,
+) (context.Context, pomonav1connect.RelayServiceClient) {
+	service, found := relayServices.Load(address)
+	if !found {
+		url, options := transport.FormatURL(address), transport.NewClientOptions()
+		service, _ = relayServices.LoadOrStore(address, pomonav1connect.NewRelayServiceClient(contextSender{}, url, options))
+	}
+	return context.WithValue(ctx, connectionKey{}, connection), service.(pomonav1connect.RelayServiceClient)
+}

@@ -56,7 +56,9 @@ type relay struct {
 // relaySession is a period in which a relay has answered without interruption.
 type relaySession struct {
 	address string
+	// service sends on watch, and requires lifetime or the context that sendCall passes.
 	service pomonav1connect.RelayServiceClient
+	watch   *connection
 	// lifetime is canceled when the session ends.
 	lifetime context.Context
 	// isSlow keeps new attempts from using the relay, and does not affect those in progress.
@@ -147,14 +149,14 @@ func (set *relaySet) hasManifest(sequence uint64) (isReported bool) {
 
 // runProbes keeps one probe pending until ctx ends.
 func (relay *relay) runProbes(ctx context.Context, watch *connection, logger *slog.Logger) {
-	service := pomonav1connect.NewRelayServiceClient(watch.Client, transport.FormatURL(relay.address), transport.NewClientOptions())
+	ctx, service := watch.bindRelayService(ctx, relay.address)
 	markProbed := sync.OnceFunc(func() { close(relay.probed) })
 	for isFirst := true; ; isFirst = false {
 		_, err := service.ProbeRelay(ctx, &pomonav1.ProbeRelayRequest{})
 		hasAnswered := err == nil
 		if hasAnswered {
 			lifetime, endSession := context.WithCancel(ctx)
-			session := &relaySession{address: relay.address, service: service, lifetime: lifetime}
+			session := &relaySession{address: relay.address, service: service, watch: watch, lifetime: lifetime}
 			relay.session.Store(session)
 			go session.timeProbes()
 			markProbed()
@@ -179,7 +181,7 @@ func (session *relaySession) sendCall(ctx context.Context, call func(context.Con
 	if session.lifetime.Err() != nil {
 		return errRelayFailed
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, connectionKey{}, session.watch))
 	defer cancel()
 	defer context.AfterFunc(session.lifetime, cancel)()
 	err := call(ctx)

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/testmachine"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -70,6 +72,8 @@ type testNode struct {
 	// beforeSync can block or fail a sync, and beforeApply can block a command.
 	beforeSync  atomic.Pointer[func() error]
 	beforeApply atomic.Pointer[func()]
+	// logSyncMutex blocks the syncs of the log, and no others, while a test holds it.
+	logSyncMutex sync.Mutex
 }
 
 // newCluster creates nodes 1 to nodeCount, with empty disks and no host.
@@ -132,6 +136,10 @@ func (cluster *testCluster) getStorageConfig(nodeID uint64) replication.StorageC
 			return nil
 		}
 		time.Sleep(time.Duration(node.syncDelay.Load()))
+		if strings.HasSuffix(operation.Path, raftlog.FileSuffix) {
+			node.logSyncMutex.Lock()
+			defer node.logSyncMutex.Unlock()
+		}
 		if beforeSync := node.beforeSync.Load(); beforeSync != nil {
 			return (*beforeSync)()
 		}

@@ -312,3 +312,37 @@ func TestCloseAfterDoesNotWaitForCallerAfterStorageFailure(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, syscall.ENOSPC)
 	}
 }
+
+// A record that followed the deletion of its group would make the log of every group unreadable.
+func TestDeleteReplicaWaitsForQueuedLogWrite(t *testing.T) {
+	t.Parallel()
+	const deletedGroup, stepDelay = testGroup + 1, 300 * time.Millisecond
+	cluster := newCluster(t, 1, replication.Limits{})
+	votersByGroup := map[uint32][]uint64{testGroup: {1}, deletedGroup: {1}}
+	testutil.RequireNoError(t, replication.Init(cluster.getStorageConfig(1), votersByGroup))
+	cluster.start(1)
+	host := cluster.getHost(1)
+	testutil.RequireNoError(t, host.StartReplica(deletedGroup, nil))
+	cluster.writeKeys(0, 1)
+	cluster.waitUntil("deletedGroup has an entry", func() bool {
+		_, err := host.Propose(t.Context(), deletedGroup, []byte("key=1"))
+		return err == nil
+	})
+
+	// The record of testGroup is being written, and that of deletedGroup is in the next batch.
+	cluster.nodes[1].logSyncMutex.Lock()
+	for _, groupID := range []uint32{testGroup, deletedGroup} {
+		host.StartProposal(groupID, []byte("key=2"), time.Time{}, func([]byte, error) {})
+		time.Sleep(stepDelay)
+	}
+	time.AfterFunc(stepDelay, cluster.nodes[1].logSyncMutex.Unlock)
+	testutil.RequireNoError(t, host.DeleteReplica(deletedGroup))
+	cluster.writeKeys(1, 2)
+
+	cluster.stop(1)
+	cluster.start(1)
+	cluster.checkKeys(2)
+	if groupIDs, err := cluster.getHost(1).ListStoredGroups(); err != nil || len(groupIDs) != 1 {
+		t.Errorf("ListStoredGroups returned %v and %v, expected only group %d", groupIDs, err, testGroup)
+	}
+}

@@ -132,6 +132,10 @@ func (loop *loop) finishPass() {
 	loop.host.applyWorkers.wakeIfQueued()
 	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {
 		loop.writeStartTime = time.Now()
+		// The write counts as a task of each replica, so that [runner.stop] waits for it.
+		for _, event := range loop.nextBatch.events {
+			event.runner.scheduledQueues.Add(1)
+		}
 		loop.logRequests <- loop.nextBatch
 		loop.nextBatch = logBatch{}
 	}
@@ -140,11 +144,20 @@ func (loop *loop) finishPass() {
 func (loop *loop) writeLog() {
 	for batch := range loop.logRequests {
 		loop.host.directory.engine.WriteLog(batch.records...)
+		for _, event := range batch.events {
+			event.runner.scheduledQueues.Done()
+		}
 		loop.logResults <- batch
 	}
 }
 
+// removeRunner discards the replica's unwritten record, which could otherwise follow the deletion of its log.
 func (loop *loop) removeRunner(removed *runner) {
+	batch := &loop.nextBatch
+	batch.records = slices.DeleteFunc(batch.records, func(record raftlog.Record) bool {
+		return record.GroupID == removed.groupID
+	})
+	batch.events = slices.DeleteFunc(batch.events, func(event event) bool { return event.runner == removed })
 	loop.runners = slices.DeleteFunc(loop.runners, func(other *runner) bool { return other == removed })
 	removed.isRemoved = true
 	close(removed.stopped)

@@ -41,6 +41,17 @@ type Record struct {
 	Entries []*raftpb.Entry
 }
 
+// checkContinuity returns an error if the record relies on entries that old lacks. No restart could replay it.
+func (record Record) checkContinuity(old State) error {
+	previousIndex, keptLastIndex := record.State.Previous.Index, record.State.LastIndex-uint64(len(record.Entries))
+	if keptLastIndex == previousIndex ||
+		old.Previous.Index <= previousIndex && previousIndex < keptLastIndex && keptLastIndex <= old.LastIndex {
+		return nil
+	}
+	return fmt.Errorf("group %d: state %+v with %d entries does not continue %+v",
+		record.GroupID, record.State, len(record.Entries), old)
+}
+
 // Options sets the sizes of a [Log].
 type Options struct {
 	// SegmentBytes is a multiple of the block size. Only a segment with a single write is longer.
@@ -122,6 +133,9 @@ func (log *Log) IsSeparate(entry *raftpb.Entry) bool {
 
 // Write makes records durable. Without records, it still writes and syncs one block.
 func (log *Log) Write(records ...Record) error {
+	if err := log.checkRecords(records); err != nil {
+		return err
+	}
 	stored, err := log.storeSeparateData(records)
 	if err != nil {
 		return err
@@ -137,6 +151,22 @@ func (log *Log) Write(records ...Record) error {
 		log.err = log.writePending()
 	}
 	return log.err
+}
+
+// checkRecords checks that each record continues the preceding state of its group.
+func (log *Log) checkRecords(records []Record) error {
+	for position, record := range records {
+		old := log.GetState(record.GroupID)
+		for index := range position {
+			if records[index].GroupID == record.GroupID {
+				old = records[index].State
+			}
+		}
+		if err := record.checkContinuity(old); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // storeSeparateData makes the large entries' data durable before any record refers to it.
@@ -209,8 +239,8 @@ func (log *Log) indexRecord(record storedRecord) {
 	// The old entries at the positions in [start, end) remain.
 	var start, end uint64
 	if keptLastIndex := state.LastIndex - uint64(len(record.locations)); keptLastIndex != state.Previous.Index {
-		if state.Previous.Index < old.Previous.Index || keptLastIndex < state.Previous.Index || keptLastIndex > old.LastIndex {
-			panic(fmt.Sprintf("%+v with %d entries does not continue %+v", state, len(record.locations), old))
+		if err := record.checkContinuity(old); err != nil {
+			panic(fmt.Sprintf("two writes overlapped: %v", err))
 		}
 		start, end = state.Previous.Index-old.Previous.Index, keptLastIndex-old.Previous.Index
 	}

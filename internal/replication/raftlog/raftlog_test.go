@@ -115,6 +115,15 @@ func TestCrashKeepsOrLosesOnlyTheWholeLastWrite(t *testing.T) {
 	})
 }
 
+func TestRecordAfterGapIsRejectedBeforeItIsWritten(t *testing.T) {
+	directory := blockfiletest.NewDirectory()
+	if err := testutil.Must(openLog(directory)).Write(Record{State: State{LastIndex: 1}}); err == nil {
+		t.Error("Write accepted LastIndex 1 for an empty log without entries")
+	}
+	_, err := openLog(directory)
+	testutil.RequireNoError(t, err)
+}
+
 func TestQuietGroupKeepsOnlyItsOwnSegment(t *testing.T) {
 	directory := blockfiletest.NewDirectory()
 	log := testutil.Must(openLog(directory))

@@ -70,7 +70,8 @@ in one run each at load averages of 62 and 180, which is too noisy to call a mea
 
 **No measurable gain.** Building subject keys on the stack cut a decision group's allocations from 95 to 80 a transaction, and
 not its time. Two changes were built and not kept: followers that apply once a tick (1.04 ms of CPU a transaction against 1.00), and
-datagrams that wait for the replication loop's next flush (4.02 cores against 4.04). A starved process batches by itself, so
+on top of that, datagrams that wait for the replication loop's next flush (4.02 cores against 4.04 with neither, in runs that both
+failed their latency criteria). A starved process batches by itself, so
 both may still gain on an idle machine.
 
 **What remains** at 2,000 a second is flat: system calls 19%, scheduling 11%, the replication loop 15%, and the state machines 20%.

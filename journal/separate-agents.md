@@ -50,7 +50,11 @@ With 2,000 agents, relays and 20 studies on an overloaded machine, the generator
 profile had 375 CPU s in `runtime.adjustsudogs`. In Go 1.26, shrinking the stack of a goroutine that waits for a mutex walks that
 mutex's later waiters, so a collection is quadratic in their number. The most contended mutex was the one that each `sync.Pool` takes
 after a collection, and each agent had its own Connect client, with pools, for its relay. Agents now share that client, as they do
-an aggregator's. Whether that is enough is not measured.
+an aggregator's.
+
+The next run had 20 s in that function, though its profile lost 184 s of samples. It collapsed too. Before time zero, relays were silent
+for over 1.5 s, agents bypassed them, and the generator then exhausted its 20,000 descriptors. Only a run with 4 studies had all rounds on
+time, with 11,205 descriptors, and its lag of 838 ms made it invalid. So none of these runs shows that the full workload passes.
 
 ## Considered and not built
 

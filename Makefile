@@ -50,7 +50,7 @@ test-go:
 # Runs SEEDS seeds of each simulation workload that matches WORKLOAD, in JOBS processes.
 FIRST_SEED ?= 1
 SEEDS ?= 1000
-WORKLOAD ?= Ledger|Replication
+WORKLOAD ?= Ledger|Merges|Replication
 simulate:
 	CGO_ENABLED=0 $(GO) test -c -o bin/simulation.test ./internal/verify/simulation
 	internal/verify/simulation/run-seeds bin/simulation.test '$(WORKLOAD)' $(FIRST_SEED) $(SEEDS) $(JOBS)

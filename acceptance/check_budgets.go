@@ -6,8 +6,9 @@ import (
 	"slices"
 )
 
+// listBudgetReads returns the reads of single tokens. checkMerges checks the others.
 func (analysis *analysis) listBudgetReads() []BudgetRead {
-	return slices.Concat(analysis.BudgetReads, analysis.FinalBudgets)
+	return slices.DeleteFunc(slices.Concat(analysis.BudgetReads, analysis.FinalBudgets), BudgetRead.isMerged)
 }
 
 func checkAllowance(analysis *analysis, report reporter) {
@@ -34,7 +35,7 @@ func checkAllowance(analysis *analysis, report reporter) {
 // checkFinalBalances finds any charge that was lost, repeated or applied on only some shards.
 func checkFinalBalances(analysis *analysis, report reporter) {
 	for _, read := range analysis.FinalBudgets {
-		if expected := analysis.computeFinalSpend(read.Patient); read.Committed != expected {
+		if expected := analysis.computeFinalSpend(read.Patient); read.Committed != expected && !read.isMerged() {
 			report("patient %d ends with committed %d, expected %d", read.Patient, read.Committed, expected)
 		}
 	}
@@ -165,6 +166,11 @@ func checkTransactions(analysis *analysis, report reporter) {
 	for patient := range analysis.Patients {
 		// The holds of all clients together stay far below 1,000.
 		hasAmpleRoom[patient] = analysis.computeFinalSpend(patient)+1000*unitsPerRenyi < analysis.getCapacity(patient)
+	}
+	for _, merge := range analysis.Merges {
+		for _, patient := range []uint32{merge.Kept, merge.Duplicate} {
+			withdrawals[patient] = Interval{Start: min(merge.Start, withdrawals[patient].Start)}
+		}
 	}
 	for _, transaction := range analysis.Transactions {
 		key, final, admission := transaction.Key, transaction.Final, transaction.getAdmission()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 )
 
@@ -123,6 +124,13 @@ func addLateAttemptRead(record *Record) {
 	record.AttemptReads = append(record.AttemptReads, AttemptRead{newInterval(95), Outcome{State: stateReserved}, AttemptID{"study", 3, 1}})
 }
 
+// addMerge merges patient 1 into patient 0, with no effect on any amount.
+func addMerge(record *Record, second time.Duration) *pomonav1.MergeSummary {
+	record.Merges = []Merge{{Interval{second * time.Second, second * time.Second}, 0, 1}}
+	record.FinalBudgets[0].Merge = &pomonav1.MergeSummary{TokenCount: 2}
+	return record.FinalBudgets[0].Merge
+}
+
 func modifyStudy(record *Record, modify func(*Study)) {
 	study := record.Studies["study"]
 	modify(&study)
@@ -155,6 +163,15 @@ var defects = []recordDefect{
 	{"withdrawal", "attempt 1 admitted", func(r *Record) { r.Withdrawals[0].Patient = 2 }},
 	{"withdrawal", "contradicts", func(r *Record) { r.FinalBudgets[withdrawnPatient].Withdrawn = false }},
 	{"withdrawal", "contradicts", func(r *Record) { r.BudgetReads[0].Withdrawn = true }},
+	{"merges", "lacks the merge", func(r *Record) { r.Merges = []Merge{{newInterval(150), 0, 1}} }},
+	{"merges", "duplicate 1 was charged", func(r *Record) { addMerge(r, 5) }},
+	{"merges", "of the duplicate", func(r *Record) { addMerge(r, 150) }},
+	{"merges", "of shared releases", func(r *Record) { addMerge(r, 150) }},
+	{"merges", "shows too much", func(r *Record) { addMerge(r, 150) }},
+	{"merges", "expected committed", func(r *Record) { addMerge(r, 150).SpendUnits++ }},
+	{"merges", "precedes any merge", func(r *Record) { addMerge(r, 300) }},
+	{"merges", "a withdrawal", func(r *Record) { addMerge(r, 5); r.Withdrawals[0].Patient = 1 }},
+	{"merges", "beyond the capacity", func(r *Record) { addMerge(r, 5); r.Patients[1] = Patient{0, capacityUnits} }},
 	{"study-cap", "above its cap", func(r *Record) { modifyStudy(r, func(study *Study) { study.MaxAllowanceShare = 1e-4 }) }},
 	{"transactions", "different request", func(r *Record) { r.Transactions[0].Calls[4].Error = "" }},
 	{"transactions", "and ends as", func(r *Record) { r.Transactions[0].Final.State = stateExpired }},

@@ -73,6 +73,7 @@ func (run *run) readBudget(ctx context.Context, ledger pomonav1connect.LedgerSer
 		Committed: response.CommittedUnits, Reserved: response.ReservedUnits, Remaining: response.RemainingUnits,
 		Provisional: response.Provisional, Withdrawn: response.ConsentWithdrawn, Prior: response.Statement.GetPriorSpendUnits(),
 		Spend: map[string]uint64{directSource: response.Statement.GetDirectTransactionUnits()}, RoundCounts: map[string]uint64{},
+		Merge: response.Merge,
 	}
 	for _, spend := range response.Statement.GetStudies() {
 		read.Spend[spend.Study] += spend.CommittedUnits

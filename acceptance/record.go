@@ -36,6 +36,7 @@ type Record struct {
 	Transactions  []*Transaction
 	Contributions []*Contribution
 	Withdrawals   []Withdrawal
+	Merges        []Merge
 	BudgetReads   []BudgetRead
 	ModelReads    []ModelRead
 	AttemptReads  []AttemptRead
@@ -211,6 +212,7 @@ type BudgetRead struct {
 	Prior                          uint64
 	Spend                          map[string]uint64 // by study name, or directSource
 	RoundCounts                    map[string]uint64
+	Merge                          *pomonav1.MergeSummary `json:",omitempty"`
 }
 
 func (read BudgetRead) isBatched() bool { return read.Node == batchedSource }

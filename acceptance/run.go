@@ -209,6 +209,7 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	}
 	workers.Go(func() { run.sendBatchedReads(loadCtx) })
 	workers.Go(func() { run.withdrawPatients(loadCtx) })
+	workers.Go(func() { run.mergePatients(ctx, loadCtx) })
 
 	if err := injector.injectScenarios(ctx, selected); err != nil {
 		if ctx.Err() != nil {

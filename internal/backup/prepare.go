@@ -39,6 +39,8 @@ type Report struct {
 	ChargedHoldCount int `json:"charged_hold_count"`
 	// ReplayedWithdrawalCount counts the receipts and tokens whose withdrawal the backup lacks.
 	ReplayedWithdrawalCount int `json:"replayed_withdrawal_count"`
+	// UnfinishedMergeCount counts the persons who are denied until the operator repeats their merges.
+	UnfinishedMergeCount int `json:"unfinished_merge_count"`
 	GapCounts
 	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
 	ChargedShares map[string]float64 `json:"charged_shares"`
@@ -58,6 +60,7 @@ type preparation struct {
 	tailsByGroup        [][]auditTail
 	withdrawalsByShard  map[uint32][]patient.Digest
 	declarationsByShard map[uint32][]budget.Declaration
+	mergedByShard       map[uint32][]*replayedToken
 
 	reportMutex sync.Mutex
 	report      Report
@@ -84,8 +87,7 @@ func Prepare(
 		report: Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
 	}
 	for _, runStep := range []func() error{
-		func() error { return state.prepareCatalog(ctx, configuration) },
-		func() error { return state.loadPatientRecords(evidence, manifest) },
+		func() error { return state.prepareCatalog(ctx, configuration, evidence) },
 		func() error { return state.loadAuditLogs(ctx, evidence.AuditLogPaths, manifest) },
 		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
 		func() error { return state.backup.visitGroups(ctx, kindShard, state.prepareShard) },
@@ -103,7 +105,7 @@ func Prepare(
 	return &state.report, err
 }
 
-func (state *preparation) prepareCatalog(ctx context.Context, configuration *config.Config) error {
+func (state *preparation) prepareCatalog(ctx context.Context, configuration *config.Config, evidence Evidence) error {
 	prepare := func(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
 		opened, err := catalog.Open(space)
 		if err != nil {
@@ -115,6 +117,9 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		}
 		state.charges.policies = policies
 		if err := checkNodesStopped(ctx, configuration, lostNodes); err != nil {
+			return err
+		}
+		if err := state.loadPatientRecords(opened, evidence, configuration.Identity.GetManifest()); err != nil {
 			return err
 		}
 		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
@@ -146,18 +151,23 @@ func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes 
 	return probes.Wait()
 }
 
-func (state *preparation) loadPatientRecords(evidence Evidence, manifest *identity.Manifest) error {
+func (state *preparation) loadPatientRecords(
+	restored *catalog.Catalog, evidence Evidence, manifest *identity.Manifest,
+) error {
 	receipts, err := evidence.readReceipts(manifest)
 	if err != nil {
 		return err
 	}
 	state.withdrawalsByShard, state.declarationsByShard = map[uint32][]patient.Digest{}, map[uint32][]budget.Declaration{}
 	for _, digest := range evidence.WithdrawnDigests {
-		state.addReceipt(receipt.Receipt{IsWithdrawal: true, Digests: digest[:]})
+		receipts = append(receipts, receipt.Receipt{IsWithdrawal: true, Digests: digest[:]})
 	}
 	for _, acknowledged := range receipts {
-		state.addReceipt(acknowledged)
+		if !acknowledged.IsMerge {
+			state.addReceipt(acknowledged)
+		}
 	}
+	state.loadMerges(restored, receipts)
 	state.access, err = readAccessLogs(evidence.AccessLogPaths, time.UnixMilli(state.backup.index.StartTimeUnixMs))
 	return err
 }
@@ -273,6 +283,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 		}
 	}
 	shard.ReplayDeclarations(state.declarationsByShard[number])
+	unfinishedMergeCount := state.replayMerges(number, shard)
 	shareBillionths := state.worstCase.getShareBillionths()
 	if err := shard.CoverGap(budget.Gap{
 		FirstPolicy:         state.charges.policies[0],
@@ -290,6 +301,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 	state.report.PatientCount += shard.CountPatients()
 	state.report.ChargedHoldCount += holdCount
 	state.report.ReplayedWithdrawalCount += withdrawalCount
+	state.report.UnfinishedMergeCount += unfinishedMergeCount
 	state.reportMutex.Unlock()
 	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
 }

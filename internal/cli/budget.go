@@ -40,6 +40,8 @@ type budgetResult struct {
 	// ExcessPriorSpend was stated after the allowance for it was spent or held. It is not part of Committed.
 	ExcessPriorSpend      renyiValue `json:"excess_prior_spend,omitempty"`
 	IsPriorSpendUnbounded bool       `json:"prior_spend_unbounded,omitempty"`
+	// Merge is set for a merged token. Its amounts are part of PriorSpend or ExcessPriorSpend.
+	Merge *mergeSummary `json:"merge,omitempty"`
 	// These three add up to Committed.
 	PriorSpend         renyiValue         `json:"prior_spend"`
 	DirectTransactions renyiValue         `json:"direct_transactions"`
@@ -53,6 +55,30 @@ type studySpendResult struct {
 	Committed  renyiValue `json:"committed"`
 	// Epsilon is what this spend would amount to if it were the patient's only one.
 	Epsilon float64 `json:"epsilon"`
+	// AllowanceShare is Committed divided by the capacity.
+	AllowanceShare float64 `json:"allowance_share"`
+	// The patient's rounds were opened between FirstTime and LatestTime, which only auditors get.
+	FirstTime  time.Time `json:"first_time,omitzero"`
+	LatestTime time.Time `json:"latest_time,omitzero"`
+}
+
+// convertUnixMs returns the zero time for zero.
+func convertUnixMs(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs).UTC()
+}
+
+func (spend studySpendResult) formatShareAndDates() string {
+	text := fmt.Sprintf("%s%% of the allowance", formatUpperBound(100*spend.AllowanceShare))
+	if !spend.FirstTime.IsZero() {
+		text += ", from " + spend.FirstTime.Format(time.DateOnly)
+	}
+	if !spend.LatestTime.IsZero() {
+		text += " until " + spend.LatestTime.Format(time.DateOnly)
+	}
+	return text
 }
 
 func (app *application) newBudgetShowCommand() *cobra.Command {
@@ -102,11 +128,17 @@ func newBudgetResult(budget *pomonav1.GetBudgetResponse) (budgetResult, error) {
 		PriorSpend:         renyiValue(statement.GetPriorSpendUnits()),
 		DirectTransactions: renyiValue(statement.GetDirectTransactionUnits()),
 		Studies: convertAll(statement.GetStudies(), func(spend *pomonav1.StudySpend) studySpendResult {
-			return studySpendResult{spend.GetStudy(), spend.GetRoundCount(), renyiValue(spend.GetCommittedUnits()), computeEpsilon(spend.GetCommittedUnits())}
+			return studySpendResult{
+				Study: spend.Study, RoundCount: spend.RoundCount,
+				Committed: renyiValue(spend.CommittedUnits), Epsilon: computeEpsilon(spend.CommittedUnits),
+				AllowanceShare: float64(spend.CommittedUnits) / float64(max(1, policy.GetCapacityUnits())),
+				FirstTime:      convertUnixMs(spend.FirstTimeUnixMs), LatestTime: convertUnixMs(spend.LatestTimeUnixMs),
+			}
 		}),
 	}
 	result.ExcessPriorSpend = renyiValue(budget.GetExcessPriorSpendUnits())
 	result.IsPriorSpendUnbounded = budget.GetPriorSpendUnbounded()
+	result.Merge = newMergeSummary(budget.GetMerge())
 	return result, conversionError
 }
 
@@ -114,7 +146,9 @@ func (result budgetResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Policy:\t%s (epsilon %v, delta %v, order %d)\n", result.Policy, result.Epsilon, result.Delta, result.Order)
 	fmt.Fprintf(writer, "Capacity:\t%s\n", result.Capacity.formatAsAllowance())
 	fmt.Fprintf(writer, "Committed:\t%s (epsilon %s)\n", result.Committed.formatAsSpend(), formatUpperBound(result.EpsilonSpent))
-	if result.PriorSpend > 0 {
+	if result.PriorSpend > 0 && result.Merge != nil {
+		fmt.Fprintf(writer, "  prior and merged\t%s\n", result.PriorSpend.formatAsSpend())
+	} else if result.PriorSpend > 0 {
 		fmt.Fprintf(writer, "  before enrollment\t%s\n", result.PriorSpend.formatAsSpend())
 	}
 	if result.DirectTransactions > 0 {
@@ -125,14 +159,17 @@ func (result budgetResult) printText(writer io.Writer) {
 			fmt.Fprintf(writer, "  studies\t%s\n", spend.Committed.formatAsSpend())
 			continue
 		}
-		fmt.Fprintf(writer, "  study %s\t%s in %s (epsilon %s alone)\n", spend.Study, spend.Committed.formatAsSpend(), formatCount(spend.RoundCount, "round"), formatUpperBound(spend.Epsilon))
+		fmt.Fprintf(writer, "  study %s\t%s in %s (epsilon %s alone), %s\n", spend.Study, spend.Committed.formatAsSpend(),
+			formatCount(spend.RoundCount, "round"), formatUpperBound(spend.Epsilon), spend.formatShareAndDates())
 	}
 	fmt.Fprintf(writer, "Reserved:\t%s\n", result.Reserved.formatAsSpend())
 	fmt.Fprintf(writer, "Remaining:\t%s\n", result.Remaining.formatAsAllowance())
 	if result.ConsentWithdrawn {
 		fmt.Fprintln(writer, "Consent:\twithdrawn")
 	}
-	if result.ExcessPriorSpend > 0 {
+	if result.Merge != nil {
+		result.Merge.printText(writer, result.ExcessPriorSpend)
+	} else if result.ExcessPriorSpend > 0 {
 		fmt.Fprintf(writer, "A further prior spend of %s was stated after the allowance for it was spent or reserved.\n",
 			result.ExcessPriorSpend.formatAsSpend())
 	}

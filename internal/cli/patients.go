@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
@@ -26,6 +25,7 @@ const (
 
 func (app *application) newPatientsCommand() *cobra.Command {
 	return newGroupCommand("patients", "Enroll patients, and record withdrawals of consent", app.newPatientsImportCommand(), app.newPatientsWithdrawCommand(),
+		app.newPatientsMergeCommand(),
 		app.newPatientsReconcileCommand())
 }
 
@@ -178,29 +178,5 @@ func (printer *progressPrinter) printIfDue(format string, arguments ...any) {
 	if now := time.Now(); now.Sub(printer.lastTime) >= progressInterval {
 		printer.lastTime = now
 		fmt.Fprintf(printer.writer, format+"\n", arguments...)
-	}
-}
-
-func (app *application) newPatientsWithdrawCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "withdraw TOKEN",
-		Short: "Record that a patient has withdrawn consent",
-		Long: `Deny the patient in every later reservation, at all hospitals. This cannot be undone.
-
-A reservation that already holds the patient's allowance may still be charged.`,
-		Example: `  pomona patients withdraw "$TOKEN"`,
-		Args:    requireArguments("TOKEN"),
-		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			token, err := session.parseTokenArgument(arguments[0])
-			if err != nil {
-				return err
-			}
-			if _, err := session.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: token}); err != nil {
-				return err
-			}
-			return app.printResult(map[string]bool{"consent_withdrawn": true}, func(writer io.Writer) {
-				fmt.Fprintln(writer, "Consent is withdrawn. Every later reservation denies this patient.")
-			})
-		}),
 	}
 }

@@ -110,6 +110,10 @@ func appendTokenDigests(
 func printRestoreReport(writer io.Writer, report *backup.Report) {
 	fmt.Fprintf(writer, "Backup:\t%s\nPatients:\t%d\nWithdrawals replayed:\t%d\nHolds charged in full:\t%d\n",
 		report.BackupID, report.PatientCount, report.ReplayedWithdrawalCount, report.ChargedHoldCount)
+	if report.UnfinishedMergeCount > 0 {
+		fmt.Fprintf(writer, "Merges:\t%s denied until 'pomona patients merge' is repeated\n",
+			formatCount(report.UnfinishedMergeCount, "person"))
+	}
 	fmt.Fprintf(writer, "Rounds:\t%d recorded, %d skipped\n", report.RecordedRoundCount, report.SkippedRoundCount)
 	fmt.Fprintf(writer, "Direct transactions:\t%d charged to their own patients, %d to every patient\n",
 		report.AttributedTransactionCount, report.UnattributedTransactionCount)

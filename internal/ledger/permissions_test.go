@@ -40,6 +40,8 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"EnrollPatients":    "operator hospital",
 	"ResolvePatients":   "operator hospital client",
 	"WithdrawConsent":   "operator hospital",
+	"WithdrawPatients":  "operator hospital",
+	"MergePatients":     "operator",
 	"GetBudget":         "operator auditor hospital",
 	"ListBudgets":       "operator auditor",
 	"GetEnrollment":     "aggregator",

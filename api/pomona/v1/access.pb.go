@@ -29,6 +29,7 @@ const (
 	AccessKind_ACCESS_KIND_WITHDRAWAL         AccessKind = 2
 	AccessKind_ACCESS_KIND_STATEMENT_READ     AccessKind = 3
 	AccessKind_ACCESS_KIND_DIRECT_TRANSACTION AccessKind = 4
+	AccessKind_ACCESS_KIND_MERGE              AccessKind = 5
 )
 
 // Enum value maps for AccessKind.
@@ -39,6 +40,7 @@ var (
 		2: "ACCESS_KIND_WITHDRAWAL",
 		3: "ACCESS_KIND_STATEMENT_READ",
 		4: "ACCESS_KIND_DIRECT_TRANSACTION",
+		5: "ACCESS_KIND_MERGE",
 	}
 	AccessKind_value = map[string]int32{
 		"ACCESS_KIND_UNSPECIFIED":        0,
@@ -46,6 +48,7 @@ var (
 		"ACCESS_KIND_WITHDRAWAL":         2,
 		"ACCESS_KIND_STATEMENT_READ":     3,
 		"ACCESS_KIND_DIRECT_TRANSACTION": 4,
+		"ACCESS_KIND_MERGE":              5,
 	}
 )
 
@@ -97,6 +100,8 @@ type AccessRecord struct {
 	// Who committed or released the transaction, and when. Unset if it expired.
 	EndActor      string `protobuf:"bytes,8,opt,name=end_actor,json=endActor,proto3" json:"end_actor,omitempty"`
 	EndTimeUnixMs int64  `protobuf:"varint,9,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
+	// The reservation or the commit stated a sampling rate below 1.
+	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +197,13 @@ func (x *AccessRecord) GetEndTimeUnixMs() int64 {
 		return x.EndTimeUnixMs
 	}
 	return 0
+}
+
+func (x *AccessRecord) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 type ListAccessRecordsRequest struct {
@@ -324,7 +336,7 @@ var File_pomona_v1_access_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/access.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\x1a\x16pomona/v1/status.proto\"\xde\x02\n" +
+	"\x16pomona/v1/access.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\x1a\x16pomona/v1/status.proto\"\xf8\x02\n" +
 	"\fAccessRecord\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.pomona.v1.AccessKindR\x04kind\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12 \n" +
@@ -336,7 +348,8 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\vtransaction\x18\x06 \x01(\v2\x12.pomona.v1.OutcomeR\vtransaction\x122\n" +
 	"\x15uncharged_patient_set\x18\a \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
 	"\tend_actor\x18\b \x01(\tR\bendActor\x12'\n" +
-	"\x10end_time_unix_ms\x18\t \x01(\x03R\rendTimeUnixMs\"\xad\x01\n" +
+	"\x10end_time_unix_ms\x18\t \x01(\x03R\rendTimeUnixMs\x12\x18\n" +
+	"\asampled\x182 \x01(\bR\asampled\"\xad\x01\n" +
 	"\x18ListAccessRecordsRequest\x123\n" +
 	"\n" +
 	"group_kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\tgroupKind\x12\x1f\n" +
@@ -347,14 +360,15 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\x19ListAccessRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.pomona.v1.AccessRecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor*\xa5\x01\n" +
+	"nextCursor*\xbc\x01\n" +
 	"\n" +
 	"AccessKind\x12\x1b\n" +
 	"\x17ACCESS_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ACCESS_KIND_ENROLLMENT\x10\x01\x12\x1a\n" +
 	"\x16ACCESS_KIND_WITHDRAWAL\x10\x02\x12\x1e\n" +
 	"\x1aACCESS_KIND_STATEMENT_READ\x10\x03\x12\"\n" +
-	"\x1eACCESS_KIND_DIRECT_TRANSACTION\x10\x04B<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\x1eACCESS_KIND_DIRECT_TRANSACTION\x10\x04\x12\x15\n" +
+	"\x11ACCESS_KIND_MERGE\x10\x05B<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_access_proto_rawDescOnce sync.Once

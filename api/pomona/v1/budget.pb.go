@@ -960,8 +960,10 @@ type GetBudgetResponse struct {
 	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
 	// See EnrollPatientsResponse.unbounded_positions.
 	PriorSpendUnbounded bool `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set for a merged token. The other fields then describe the whole person.
+	Merge         *MergeSummary `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBudgetResponse) Reset() {
@@ -1057,6 +1059,123 @@ func (x *GetBudgetResponse) GetPriorSpendUnbounded() bool {
 	return false
 }
 
+func (x *GetBudgetResponse) GetMerge() *MergeSummary {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// MergeSummary is what merges add to a person's prior spend.
+type MergeSummary struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TokenCount uint32                 `protobuf:"varint,1,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// The requested token is a duplicate, which every reservation denies.
+	Duplicate bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The merge is not finished. The unspent allowance is in reserved_units.
+	Pending bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The duplicates' spend, unless spend_unbounded is set.
+	SpendUnits uint64 `protobuf:"varint,4,opt,name=spend_units,json=spendUnits,proto3" json:"spend_units,omitempty"`
+	// A duplicate has spend at a lower Rényi order. The person is exhausted.
+	SpendUnbounded bool `protobuf:"varint,5,opt,name=spend_unbounded,json=spendUnbounded,proto3" json:"spend_unbounded,omitempty"`
+	// What the releases that included several of the tokens cost beyond their
+	// charges, unless overlap_unbounded is set.
+	OverlapUnits uint64 `protobuf:"varint,6,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
+	// Such a release may have been a sampled direct transaction, whose cost has no
+	// known bound. The person is exhausted.
+	OverlapUnbounded bool `protobuf:"varint,7,opt,name=overlap_unbounded,json=overlapUnbounded,proto3" json:"overlap_unbounded,omitempty"`
+	// The part of the capacity that a duplicate's stricter policy does not allow.
+	WithheldUnits uint64 `protobuf:"varint,8,opt,name=withheld_units,json=withheldUnits,proto3" json:"withheld_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeSummary) Reset() {
+	*x = MergeSummary{}
+	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeSummary) ProtoMessage() {}
+
+func (x *MergeSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeSummary.ProtoReflect.Descriptor instead.
+func (*MergeSummary) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MergeSummary) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+func (x *MergeSummary) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *MergeSummary) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *MergeSummary) GetSpendUnits() uint64 {
+	if x != nil {
+		return x.SpendUnits
+	}
+	return 0
+}
+
+func (x *MergeSummary) GetSpendUnbounded() bool {
+	if x != nil {
+		return x.SpendUnbounded
+	}
+	return false
+}
+
+func (x *MergeSummary) GetOverlapUnits() uint64 {
+	if x != nil {
+		return x.OverlapUnits
+	}
+	return 0
+}
+
+func (x *MergeSummary) GetOverlapUnbounded() bool {
+	if x != nil {
+		return x.OverlapUnbounded
+	}
+	return false
+}
+
+func (x *MergeSummary) GetWithheldUnits() uint64 {
+	if x != nil {
+		return x.WithheldUnits
+	}
+	return 0
+}
+
 // Statement divides a patient's committed_units by purpose. Its parts add up exactly.
 type Statement struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1190,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	mi := &file_pomona_v1_budget_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1202,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[16]
+	mi := &file_pomona_v1_budget_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1215,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Statement) GetPriorSpendUnits() uint64 {
@@ -1125,14 +1244,18 @@ type StudySpend struct {
 	Study          string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
 	CommittedUnits uint64                 `protobuf:"varint,2,opt,name=committed_units,json=committedUnits,proto3" json:"committed_units,omitempty"`
 	// The rounds that charged the patient.
-	RoundCount    uint64 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundCount uint64 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// For an auditor: when the study opened its first attempt and its latest charged one. The
+	// patient's rounds lie between them. Zero if its decision group did not answer.
+	FirstTimeUnixMs  int64 `protobuf:"varint,50,opt,name=first_time_unix_ms,json=firstTimeUnixMs,proto3" json:"first_time_unix_ms,omitempty"`
+	LatestTimeUnixMs int64 `protobuf:"varint,51,opt,name=latest_time_unix_ms,json=latestTimeUnixMs,proto3" json:"latest_time_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StudySpend) Reset() {
 	*x = StudySpend{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[17]
+	mi := &file_pomona_v1_budget_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1267,7 @@ func (x *StudySpend) String() string {
 func (*StudySpend) ProtoMessage() {}
 
 func (x *StudySpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[17]
+	mi := &file_pomona_v1_budget_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1280,7 @@ func (x *StudySpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudySpend.ProtoReflect.Descriptor instead.
 func (*StudySpend) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StudySpend) GetStudy() string {
@@ -1181,6 +1304,20 @@ func (x *StudySpend) GetRoundCount() uint64 {
 	return 0
 }
 
+func (x *StudySpend) GetFirstTimeUnixMs() int64 {
+	if x != nil {
+		return x.FirstTimeUnixMs
+	}
+	return 0
+}
+
+func (x *StudySpend) GetLatestTimeUnixMs() int64 {
+	if x != nil {
+		return x.LatestTimeUnixMs
+	}
+	return 0
+}
+
 type ListBudgetsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1193,7 +1330,7 @@ type ListBudgetsRequest struct {
 
 func (x *ListBudgetsRequest) Reset() {
 	*x = ListBudgetsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[18]
+	mi := &file_pomona_v1_budget_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1342,7 @@ func (x *ListBudgetsRequest) String() string {
 func (*ListBudgetsRequest) ProtoMessage() {}
 
 func (x *ListBudgetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[18]
+	mi := &file_pomona_v1_budget_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1355,7 @@ func (x *ListBudgetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBudgetsRequest.ProtoReflect.Descriptor instead.
 func (*ListBudgetsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListBudgetsRequest) GetShard() uint32 {
@@ -1259,7 +1396,7 @@ type ListBudgetsResponse struct {
 
 func (x *ListBudgetsResponse) Reset() {
 	*x = ListBudgetsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[19]
+	mi := &file_pomona_v1_budget_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1408,7 @@ func (x *ListBudgetsResponse) String() string {
 func (*ListBudgetsResponse) ProtoMessage() {}
 
 func (x *ListBudgetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[19]
+	mi := &file_pomona_v1_budget_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1421,7 @@ func (x *ListBudgetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBudgetsResponse.ProtoReflect.Descriptor instead.
 func (*ListBudgetsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBudgetsResponse) GetPolicyIds() []byte {
@@ -1335,7 +1472,7 @@ type GetEnrollmentRequest struct {
 
 func (x *GetEnrollmentRequest) Reset() {
 	*x = GetEnrollmentRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[20]
+	mi := &file_pomona_v1_budget_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1484,7 @@ func (x *GetEnrollmentRequest) String() string {
 func (*GetEnrollmentRequest) ProtoMessage() {}
 
 func (x *GetEnrollmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[20]
+	mi := &file_pomona_v1_budget_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1497,7 @@ func (x *GetEnrollmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnrollmentRequest.ProtoReflect.Descriptor instead.
 func (*GetEnrollmentRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetEnrollmentRequest) GetShard() uint32 {
@@ -1395,7 +1532,7 @@ type GetEnrollmentResponse struct {
 
 func (x *GetEnrollmentResponse) Reset() {
 	*x = GetEnrollmentResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[21]
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1544,7 @@ func (x *GetEnrollmentResponse) String() string {
 func (*GetEnrollmentResponse) ProtoMessage() {}
 
 func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[21]
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1557,7 @@ func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*GetEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEnrollmentResponse) GetPatientCount() uint64 {
@@ -1451,7 +1588,7 @@ type PatientSelection struct {
 
 func (x *PatientSelection) Reset() {
 	*x = PatientSelection{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1600,7 @@ func (x *PatientSelection) String() string {
 func (*PatientSelection) ProtoMessage() {}
 
 func (x *PatientSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1613,7 @@ func (x *PatientSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientSelection.ProtoReflect.Descriptor instead.
 func (*PatientSelection) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PatientSelection) GetForm() isPatientSelection_Form {
@@ -1535,7 +1672,7 @@ type ReserveBudgetRequest struct {
 
 func (x *ReserveBudgetRequest) Reset() {
 	*x = ReserveBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1684,7 @@ func (x *ReserveBudgetRequest) String() string {
 func (*ReserveBudgetRequest) ProtoMessage() {}
 
 func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1697,7 @@ func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReserveBudgetRequest) GetKey() string {
@@ -1608,7 +1745,7 @@ type ReserveBudgetResponse struct {
 
 func (x *ReserveBudgetResponse) Reset() {
 	*x = ReserveBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1757,7 @@ func (x *ReserveBudgetResponse) String() string {
 func (*ReserveBudgetResponse) ProtoMessage() {}
 
 func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1770,7 @@ func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReserveBudgetResponse) GetTransaction() *Outcome {
@@ -1677,7 +1814,7 @@ type CommitBudgetRequest struct {
 
 func (x *CommitBudgetRequest) Reset() {
 	*x = CommitBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1826,7 @@ func (x *CommitBudgetRequest) String() string {
 func (*CommitBudgetRequest) ProtoMessage() {}
 
 func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1839,7 @@ func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetRequest.ProtoReflect.Descriptor instead.
 func (*CommitBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitBudgetRequest) GetKey() string {
@@ -1735,7 +1872,7 @@ type CommitBudgetResponse struct {
 
 func (x *CommitBudgetResponse) Reset() {
 	*x = CommitBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1884,7 @@ func (x *CommitBudgetResponse) String() string {
 func (*CommitBudgetResponse) ProtoMessage() {}
 
 func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1897,7 @@ func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetResponse.ProtoReflect.Descriptor instead.
 func (*CommitBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitBudgetResponse) GetTransaction() *Outcome {
@@ -1783,7 +1920,7 @@ type BatchTransactionsRequest struct {
 
 func (x *BatchTransactionsRequest) Reset() {
 	*x = BatchTransactionsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1932,7 @@ func (x *BatchTransactionsRequest) String() string {
 func (*BatchTransactionsRequest) ProtoMessage() {}
 
 func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1945,7 @@ func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchTransactionsRequest) GetCalls() []*TransactionCall {
@@ -1838,7 +1975,7 @@ type TransactionCall struct {
 
 func (x *TransactionCall) Reset() {
 	*x = TransactionCall{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1987,7 @@ func (x *TransactionCall) String() string {
 func (*TransactionCall) ProtoMessage() {}
 
 func (x *TransactionCall) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2000,7 @@ func (x *TransactionCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionCall.ProtoReflect.Descriptor instead.
 func (*TransactionCall) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransactionCall) GetKind() isTransactionCall_Kind {
@@ -1917,7 +2054,7 @@ type BatchTransactionsResponse struct {
 
 func (x *BatchTransactionsResponse) Reset() {
 	*x = BatchTransactionsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2066,7 @@ func (x *BatchTransactionsResponse) String() string {
 func (*BatchTransactionsResponse) ProtoMessage() {}
 
 func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2079,7 @@ func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchTransactionsResponse) GetResults() []*TransactionResult {
@@ -1969,7 +2106,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2118,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2131,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionResult) GetKind() isTransactionResult_Kind {
@@ -2069,7 +2206,7 @@ type ReleaseBudgetRequest struct {
 
 func (x *ReleaseBudgetRequest) Reset() {
 	*x = ReleaseBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2218,7 @@ func (x *ReleaseBudgetRequest) String() string {
 func (*ReleaseBudgetRequest) ProtoMessage() {}
 
 func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2231,7 @@ func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseBudgetRequest) GetKey() string {
@@ -2113,7 +2250,7 @@ type ReleaseBudgetResponse struct {
 
 func (x *ReleaseBudgetResponse) Reset() {
 	*x = ReleaseBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2262,7 @@ func (x *ReleaseBudgetResponse) String() string {
 func (*ReleaseBudgetResponse) ProtoMessage() {}
 
 func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2275,7 @@ func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseBudgetResponse) GetTransaction() *Outcome {
@@ -2157,7 +2294,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2306,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2319,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransactionRequest) GetKey() string {
@@ -2201,7 +2338,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2350,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2363,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTransactionResponse) GetTransaction() *Outcome {
@@ -2250,7 +2387,7 @@ type GetAllowanceHistogramRequest struct {
 
 func (x *GetAllowanceHistogramRequest) Reset() {
 	*x = GetAllowanceHistogramRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2399,7 @@ func (x *GetAllowanceHistogramRequest) String() string {
 func (*GetAllowanceHistogramRequest) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2412,7 @@ func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramRequest.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetAllowanceHistogramRequest) GetShard() uint32 {
@@ -2309,7 +2446,7 @@ type GetAllowanceHistogramResponse struct {
 
 func (x *GetAllowanceHistogramResponse) Reset() {
 	*x = GetAllowanceHistogramResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[36]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2458,7 @@ func (x *GetAllowanceHistogramResponse) String() string {
 func (*GetAllowanceHistogramResponse) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[36]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2471,7 @@ func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramResponse.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{36}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAllowanceHistogramResponse) GetHistograms() []*AllowanceHistogram {
@@ -2361,7 +2498,7 @@ type AllowanceHistogram struct {
 
 func (x *AllowanceHistogram) Reset() {
 	*x = AllowanceHistogram{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[37]
+	mi := &file_pomona_v1_budget_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2510,7 @@ func (x *AllowanceHistogram) String() string {
 func (*AllowanceHistogram) ProtoMessage() {}
 
 func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[37]
+	mi := &file_pomona_v1_budget_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2523,7 @@ func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowanceHistogram.ProtoReflect.Descriptor instead.
 func (*AllowanceHistogram) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{37}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AllowanceHistogram) GetPolicyId() uint32 {
@@ -2478,7 +2615,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x17WithdrawConsentResponse\"U\n" +
 	"\x10GetBudgetRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
-	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\xa7\x03\n" +
+	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\xd6\x03\n" +
 	"\x11GetBudgetResponse\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fcommitted_units\x18\x02 \x01(\x04R\x0ecommittedUnits\x12%\n" +
@@ -2489,17 +2626,31 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\tstatement\x18\a \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
-	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\"\xa2\x01\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x12-\n" +
+	"\x05merge\x182 \x01(\v2\x17.pomona.v1.MergeSummaryR\x05merge\"\xaa\x02\n" +
+	"\fMergeSummary\x12\x1f\n" +
+	"\vtoken_count\x18\x01 \x01(\rR\n" +
+	"tokenCount\x12\x1c\n" +
+	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x18\n" +
+	"\apending\x18\x03 \x01(\bR\apending\x12\x1f\n" +
+	"\vspend_units\x18\x04 \x01(\x04R\n" +
+	"spendUnits\x12'\n" +
+	"\x0fspend_unbounded\x18\x05 \x01(\bR\x0espendUnbounded\x12#\n" +
+	"\roverlap_units\x18\x06 \x01(\x04R\foverlapUnits\x12+\n" +
+	"\x11overlap_unbounded\x18\a \x01(\bR\x10overlapUnbounded\x12%\n" +
+	"\x0ewithheld_units\x18\b \x01(\x04R\rwithheldUnits\"\xa2\x01\n" +
 	"\tStatement\x12*\n" +
 	"\x11prior_spend_units\x18\x01 \x01(\x04R\x0fpriorSpendUnits\x128\n" +
 	"\x18direct_transaction_units\x18\x02 \x01(\x04R\x16directTransactionUnits\x12/\n" +
-	"\astudies\x18\x03 \x03(\v2\x15.pomona.v1.StudySpendR\astudies\"l\n" +
+	"\astudies\x18\x03 \x03(\v2\x15.pomona.v1.StudySpendR\astudies\"\xc8\x01\n" +
 	"\n" +
 	"StudySpend\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12'\n" +
 	"\x0fcommitted_units\x18\x02 \x01(\x04R\x0ecommittedUnits\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\x04R\n" +
-	"roundCount\"h\n" +
+	"roundCount\x12+\n" +
+	"\x12first_time_unix_ms\x182 \x01(\x03R\x0ffirstTimeUnixMs\x12-\n" +
+	"\x13latest_time_unix_ms\x183 \x01(\x03R\x10latestTimeUnixMs\"h\n" +
 	"\x12ListBudgetsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2595,7 +2746,7 @@ func file_pomona_v1_budget_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_budget_proto_rawDescData
 }
 
-var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_pomona_v1_budget_proto_goTypes = []any{
 	(*Policy)(nil),                        // 0: pomona.v1.Policy
 	(*Mechanism)(nil),                     // 1: pomona.v1.Mechanism
@@ -2613,61 +2764,63 @@ var file_pomona_v1_budget_proto_goTypes = []any{
 	(*WithdrawConsentResponse)(nil),       // 13: pomona.v1.WithdrawConsentResponse
 	(*GetBudgetRequest)(nil),              // 14: pomona.v1.GetBudgetRequest
 	(*GetBudgetResponse)(nil),             // 15: pomona.v1.GetBudgetResponse
-	(*Statement)(nil),                     // 16: pomona.v1.Statement
-	(*StudySpend)(nil),                    // 17: pomona.v1.StudySpend
-	(*ListBudgetsRequest)(nil),            // 18: pomona.v1.ListBudgetsRequest
-	(*ListBudgetsResponse)(nil),           // 19: pomona.v1.ListBudgetsResponse
-	(*GetEnrollmentRequest)(nil),          // 20: pomona.v1.GetEnrollmentRequest
-	(*GetEnrollmentResponse)(nil),         // 21: pomona.v1.GetEnrollmentResponse
-	(*PatientSelection)(nil),              // 22: pomona.v1.PatientSelection
-	(*ReserveBudgetRequest)(nil),          // 23: pomona.v1.ReserveBudgetRequest
-	(*ReserveBudgetResponse)(nil),         // 24: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetRequest)(nil),           // 25: pomona.v1.CommitBudgetRequest
-	(*CommitBudgetResponse)(nil),          // 26: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsRequest)(nil),      // 27: pomona.v1.BatchTransactionsRequest
-	(*TransactionCall)(nil),               // 28: pomona.v1.TransactionCall
-	(*BatchTransactionsResponse)(nil),     // 29: pomona.v1.BatchTransactionsResponse
-	(*TransactionResult)(nil),             // 30: pomona.v1.TransactionResult
-	(*ReleaseBudgetRequest)(nil),          // 31: pomona.v1.ReleaseBudgetRequest
-	(*ReleaseBudgetResponse)(nil),         // 32: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionRequest)(nil),         // 33: pomona.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),        // 34: pomona.v1.GetTransactionResponse
-	(*GetAllowanceHistogramRequest)(nil),  // 35: pomona.v1.GetAllowanceHistogramRequest
-	(*GetAllowanceHistogramResponse)(nil), // 36: pomona.v1.GetAllowanceHistogramResponse
-	(*AllowanceHistogram)(nil),            // 37: pomona.v1.AllowanceHistogram
-	(*durationpb.Duration)(nil),           // 38: google.protobuf.Duration
-	(*Outcome)(nil),                       // 39: pomona.v1.Outcome
-	(*Error)(nil),                         // 40: pomona.v1.Error
+	(*MergeSummary)(nil),                  // 16: pomona.v1.MergeSummary
+	(*Statement)(nil),                     // 17: pomona.v1.Statement
+	(*StudySpend)(nil),                    // 18: pomona.v1.StudySpend
+	(*ListBudgetsRequest)(nil),            // 19: pomona.v1.ListBudgetsRequest
+	(*ListBudgetsResponse)(nil),           // 20: pomona.v1.ListBudgetsResponse
+	(*GetEnrollmentRequest)(nil),          // 21: pomona.v1.GetEnrollmentRequest
+	(*GetEnrollmentResponse)(nil),         // 22: pomona.v1.GetEnrollmentResponse
+	(*PatientSelection)(nil),              // 23: pomona.v1.PatientSelection
+	(*ReserveBudgetRequest)(nil),          // 24: pomona.v1.ReserveBudgetRequest
+	(*ReserveBudgetResponse)(nil),         // 25: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetRequest)(nil),           // 26: pomona.v1.CommitBudgetRequest
+	(*CommitBudgetResponse)(nil),          // 27: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsRequest)(nil),      // 28: pomona.v1.BatchTransactionsRequest
+	(*TransactionCall)(nil),               // 29: pomona.v1.TransactionCall
+	(*BatchTransactionsResponse)(nil),     // 30: pomona.v1.BatchTransactionsResponse
+	(*TransactionResult)(nil),             // 31: pomona.v1.TransactionResult
+	(*ReleaseBudgetRequest)(nil),          // 32: pomona.v1.ReleaseBudgetRequest
+	(*ReleaseBudgetResponse)(nil),         // 33: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionRequest)(nil),         // 34: pomona.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),        // 35: pomona.v1.GetTransactionResponse
+	(*GetAllowanceHistogramRequest)(nil),  // 36: pomona.v1.GetAllowanceHistogramRequest
+	(*GetAllowanceHistogramResponse)(nil), // 37: pomona.v1.GetAllowanceHistogramResponse
+	(*AllowanceHistogram)(nil),            // 38: pomona.v1.AllowanceHistogram
+	(*durationpb.Duration)(nil),           // 39: google.protobuf.Duration
+	(*Outcome)(nil),                       // 40: pomona.v1.Outcome
+	(*Error)(nil),                         // 41: pomona.v1.Error
 }
 var file_pomona_v1_budget_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.CreatePolicyResponse.policy:type_name -> pomona.v1.Policy
 	0,  // 1: pomona.v1.UpdatePolicyResponse.policy:type_name -> pomona.v1.Policy
 	0,  // 2: pomona.v1.ListPoliciesResponse.policies:type_name -> pomona.v1.Policy
 	0,  // 3: pomona.v1.GetBudgetResponse.policy:type_name -> pomona.v1.Policy
-	16, // 4: pomona.v1.GetBudgetResponse.statement:type_name -> pomona.v1.Statement
-	17, // 5: pomona.v1.Statement.studies:type_name -> pomona.v1.StudySpend
-	22, // 6: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
-	1,  // 7: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	38, // 8: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
-	39, // 9: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	22, // 10: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
-	1,  // 11: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	39, // 12: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	28, // 13: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
-	23, // 14: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
-	25, // 15: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
-	30, // 16: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
-	24, // 17: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
-	26, // 18: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
-	40, // 19: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
-	39, // 20: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	39, // 21: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
-	37, // 22: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 4: pomona.v1.GetBudgetResponse.statement:type_name -> pomona.v1.Statement
+	16, // 5: pomona.v1.GetBudgetResponse.merge:type_name -> pomona.v1.MergeSummary
+	18, // 6: pomona.v1.Statement.studies:type_name -> pomona.v1.StudySpend
+	23, // 7: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
+	1,  // 8: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	39, // 9: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
+	40, // 10: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	23, // 11: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
+	1,  // 12: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	40, // 13: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	29, // 14: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
+	24, // 15: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
+	26, // 16: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
+	31, // 17: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
+	25, // 18: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
+	27, // 19: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
+	41, // 20: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
+	40, // 21: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	40, // 22: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
+	38, // 23: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_budget_proto_init() }
@@ -2681,15 +2834,15 @@ func file_pomona_v1_budget_proto_init() {
 		(*CreatePolicyRequest_Epsilon)(nil),
 		(*CreatePolicyRequest_CapacityUnits)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[22].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[23].OneofWrappers = []any{
 		(*PatientSelection_Tokens)(nil),
 		(*PatientSelection_PatientSet)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[28].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[29].OneofWrappers = []any{
 		(*TransactionCall_Reserve)(nil),
 		(*TransactionCall_Commit)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[30].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[31].OneofWrappers = []any{
 		(*TransactionResult_Reserve)(nil),
 		(*TransactionResult_Commit)(nil),
 		(*TransactionResult_Error)(nil),
@@ -2700,7 +2853,7 @@ func file_pomona_v1_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_budget_proto_rawDesc), len(file_pomona_v1_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

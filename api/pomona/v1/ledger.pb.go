@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xe8\x1d\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x99\x1f\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -39,7 +39,9 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\fListPolicies\x12\x1e.pomona.v1.ListPoliciesRequest\x1a\x1f.pomona.v1.ListPoliciesResponse\x12U\n" +
 	"\x0eEnrollPatients\x12 .pomona.v1.EnrollPatientsRequest\x1a!.pomona.v1.EnrollPatientsResponse\x12X\n" +
 	"\x0fResolvePatients\x12!.pomona.v1.ResolvePatientsRequest\x1a\".pomona.v1.ResolvePatientsResponse\x12X\n" +
-	"\x0fWithdrawConsent\x12!.pomona.v1.WithdrawConsentRequest\x1a\".pomona.v1.WithdrawConsentResponse\x12F\n" +
+	"\x0fWithdrawConsent\x12!.pomona.v1.WithdrawConsentRequest\x1a\".pomona.v1.WithdrawConsentResponse\x12[\n" +
+	"\x10WithdrawPatients\x12\".pomona.v1.WithdrawPatientsRequest\x1a#.pomona.v1.WithdrawPatientsResponse\x12R\n" +
+	"\rMergePatients\x12\x1f.pomona.v1.MergePatientsRequest\x1a .pomona.v1.MergePatientsResponse\x12F\n" +
 	"\tGetBudget\x12\x1b.pomona.v1.GetBudgetRequest\x1a\x1c.pomona.v1.GetBudgetResponse\x12L\n" +
 	"\vListBudgets\x12\x1d.pomona.v1.ListBudgetsRequest\x1a\x1e.pomona.v1.ListBudgetsResponse\x12d\n" +
 	"\x13ListHospitalBudgets\x12%.pomona.v1.ListHospitalBudgetsRequest\x1a&.pomona.v1.ListHospitalBudgetsResponse\x12a\n" +
@@ -92,85 +94,89 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*EnrollPatientsRequest)(nil),         // 10: pomona.v1.EnrollPatientsRequest
 	(*ResolvePatientsRequest)(nil),        // 11: pomona.v1.ResolvePatientsRequest
 	(*WithdrawConsentRequest)(nil),        // 12: pomona.v1.WithdrawConsentRequest
-	(*GetBudgetRequest)(nil),              // 13: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 14: pomona.v1.ListBudgetsRequest
-	(*ListHospitalBudgetsRequest)(nil),    // 15: pomona.v1.ListHospitalBudgetsRequest
-	(*GetPatientPoliciesRequest)(nil),     // 16: pomona.v1.GetPatientPoliciesRequest
-	(*GetUploadChargeRequest)(nil),        // 17: pomona.v1.GetUploadChargeRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 18: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 19: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 20: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 21: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 22: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 23: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 24: pomona.v1.GetTransactionRequest
-	(*CreateStudyRequest)(nil),            // 25: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 26: pomona.v1.GetStudyRequest
-	(*LocateStudiesRequest)(nil),          // 27: pomona.v1.LocateStudiesRequest
-	(*ListStudiesRequest)(nil),            // 28: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 29: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 30: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 31: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 32: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 33: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 34: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 35: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 36: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 37: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 38: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 39: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 40: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 41: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 42: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 43: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 44: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 45: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 46: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 47: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 48: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 49: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 50: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 51: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 52: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 53: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 54: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 55: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 56: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 57: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 58: pomona.v1.WithdrawConsentResponse
-	(*GetBudgetResponse)(nil),             // 59: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 60: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 61: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 62: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 63: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 64: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 65: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 66: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 67: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 68: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 69: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 70: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 71: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 72: pomona.v1.GetStudyResponse
-	(*LocateStudiesResponse)(nil),         // 73: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 74: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 75: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 76: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 77: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 78: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 79: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 80: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 81: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 82: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 83: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 84: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 85: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 86: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 87: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 88: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 89: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 90: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 91: pomona.v1.FailRoundResponse
+	(*WithdrawPatientsRequest)(nil),       // 13: pomona.v1.WithdrawPatientsRequest
+	(*MergePatientsRequest)(nil),          // 14: pomona.v1.MergePatientsRequest
+	(*GetBudgetRequest)(nil),              // 15: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 16: pomona.v1.ListBudgetsRequest
+	(*ListHospitalBudgetsRequest)(nil),    // 17: pomona.v1.ListHospitalBudgetsRequest
+	(*GetPatientPoliciesRequest)(nil),     // 18: pomona.v1.GetPatientPoliciesRequest
+	(*GetUploadChargeRequest)(nil),        // 19: pomona.v1.GetUploadChargeRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 20: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 21: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 22: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 23: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 24: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 25: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 26: pomona.v1.GetTransactionRequest
+	(*CreateStudyRequest)(nil),            // 27: pomona.v1.CreateStudyRequest
+	(*GetStudyRequest)(nil),               // 28: pomona.v1.GetStudyRequest
+	(*LocateStudiesRequest)(nil),          // 29: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 30: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 31: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 32: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 33: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 34: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 35: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 36: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 37: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 38: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 39: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 40: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 41: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 42: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 43: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 44: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 45: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 46: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 47: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 48: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 49: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 50: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 51: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 52: pomona.v1.ExcuseNodeResponse
+	(*GetManifestResponse)(nil),           // 53: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 54: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 55: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 56: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 57: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 58: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 59: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 60: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 61: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 62: pomona.v1.MergePatientsResponse
+	(*GetBudgetResponse)(nil),             // 63: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 64: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 65: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 66: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 67: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 68: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 69: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 70: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 71: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 72: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 73: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 74: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 75: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 76: pomona.v1.GetStudyResponse
+	(*LocateStudiesResponse)(nil),         // 77: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 78: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 79: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 80: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 81: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 82: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 83: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 84: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 85: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 86: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 87: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 88: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 89: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 90: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 91: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 92: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 93: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 94: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 95: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -186,87 +192,91 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	10, // 10: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
 	11, // 11: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
 	12, // 12: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
-	13, // 13: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	14, // 14: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	15, // 15: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
-	16, // 16: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
-	17, // 17: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
-	18, // 18: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	19, // 19: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	20, // 20: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	21, // 21: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	22, // 22: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	23, // 23: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	24, // 24: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	25, // 25: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	26, // 26: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	27, // 27: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
-	28, // 28: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	29, // 29: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	30, // 30: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	31, // 31: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	32, // 32: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	33, // 33: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	34, // 34: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	35, // 35: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	36, // 36: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	37, // 37: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	38, // 38: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	39, // 39: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	40, // 40: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	41, // 41: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	42, // 42: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	43, // 43: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	44, // 44: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	45, // 45: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	46, // 46: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	47, // 47: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	48, // 48: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	49, // 49: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	50, // 50: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	51, // 51: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	52, // 52: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	53, // 53: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	54, // 54: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	55, // 55: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	56, // 56: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	57, // 57: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	58, // 58: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	59, // 59: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	60, // 60: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	61, // 61: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	62, // 62: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	63, // 63: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	64, // 64: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	65, // 65: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	66, // 66: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	67, // 67: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	68, // 68: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	69, // 69: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	70, // 70: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	71, // 71: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	72, // 72: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	73, // 73: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	74, // 74: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	75, // 75: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	76, // 76: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	77, // 77: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	78, // 78: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	79, // 79: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	80, // 80: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	81, // 81: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	82, // 82: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	83, // 83: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	84, // 84: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	85, // 85: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	86, // 86: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	87, // 87: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	88, // 88: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	89, // 89: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	90, // 90: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	91, // 91: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	46, // [46:92] is the sub-list for method output_type
-	0,  // [0:46] is the sub-list for method input_type
+	13, // 13: pomona.v1.LedgerService.WithdrawPatients:input_type -> pomona.v1.WithdrawPatientsRequest
+	14, // 14: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
+	15, // 15: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	16, // 16: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	17, // 17: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
+	18, // 18: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
+	19, // 19: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
+	20, // 20: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	21, // 21: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	22, // 22: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	23, // 23: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	24, // 24: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	25, // 25: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	26, // 26: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	27, // 27: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	28, // 28: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	29, // 29: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	30, // 30: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	31, // 31: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	32, // 32: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	33, // 33: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	34, // 34: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	35, // 35: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	36, // 36: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	37, // 37: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	38, // 38: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	39, // 39: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	40, // 40: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	41, // 41: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	42, // 42: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	43, // 43: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	44, // 44: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	45, // 45: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	46, // 46: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	47, // 47: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	48, // 48: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	49, // 49: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	50, // 50: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	51, // 51: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	52, // 52: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	53, // 53: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	54, // 54: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	55, // 55: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	56, // 56: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	57, // 57: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	58, // 58: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	59, // 59: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	60, // 60: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	61, // 61: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	62, // 62: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	63, // 63: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	64, // 64: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	65, // 65: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	66, // 66: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	67, // 67: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	68, // 68: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	69, // 69: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	70, // 70: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	71, // 71: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	72, // 72: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	73, // 73: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	74, // 74: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	75, // 75: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	76, // 76: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	77, // 77: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	78, // 78: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	79, // 79: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	80, // 80: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	81, // 81: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	82, // 82: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	83, // 83: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	84, // 84: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	85, // 85: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	86, // 86: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	87, // 87: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	88, // 88: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	89, // 89: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	90, // 90: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	91, // 91: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	92, // 92: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	93, // 93: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	94, // 94: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	95, // 95: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	48, // [48:96] is the sub-list for method output_type
+	0,  // [0:48] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -284,6 +294,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_health_proto_init()
 	file_pomona_v1_location_proto_init()
 	file_pomona_v1_manifest_proto_init()
+	file_pomona_v1_merge_proto_init()
 	file_pomona_v1_node_proto_init()
 	file_pomona_v1_read_proto_init()
 	file_pomona_v1_round_proto_init()

@@ -1,4 +1,4 @@
-// Package receipt keeps a caller's own copy of each withdrawal of consent and each declaration of prior spend that the
+// Package receipt keeps a caller's own copy of each withdrawal of consent, merge and declaration of prior spend that the
 // ledger has acknowledged. No worst case can replace these, so a restore replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
@@ -36,7 +36,9 @@ type Receipt struct {
 	Time          time.Time `json:"time"`
 	// Digests are the patients' token digests, concatenated.
 	Digests []byte `json:"token_digests"`
-	// IsWithdrawal is false for a declaration of prior spend, which the next three fields describe.
+	// IsMerge is set for a merge, whose Digests are those of the kept token and of the duplicate.
+	IsMerge bool `json:"merge,omitempty"`
+	// IsWithdrawal is false for a merge, and for a declaration of prior spend, which the next three fields describe.
 	IsWithdrawal    bool     `json:"withdrawal,omitempty"`
 	Hospital        string   `json:"hospital,omitempty"`
 	Policy          string   `json:"policy,omitempty"`
@@ -125,6 +127,9 @@ func parseReceipt(encoded []byte) (receipt Receipt, err error) {
 	expectedCount := len(receipt.PriorSpendUnits)
 	if receipt.IsWithdrawal {
 		expectedCount = receipt.GetPatientCount()
+	}
+	if receipt.IsMerge {
+		expectedCount = 2
 	}
 	if expectedBytes := expectedCount * patient.DigestSize; len(receipt.Digests) != expectedBytes {
 		return receipt, fmt.Errorf("token_digests has %d bytes, expected %d", len(receipt.Digests), expectedBytes)

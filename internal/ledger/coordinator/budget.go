@@ -33,23 +33,39 @@ func (coordinator *Coordinator) ReadBudget(
 
 // ReadBalance reads a patient's balance from its shard, and asks the decision
 // groups what became of its holds. A hold that stays unresolved counts as
-// reserved, which can only lower the remaining allowance.
+// reserved, which can only lower the remaining allowance. For a duplicate, it reads the kept token.
 func (protocol *Protocol) ReadBalance(
 	ctx context.Context, shard uint32, query *statev1.GetBalance,
 ) (*pomonav1.GetBudgetResponse, error) {
+	for isDuplicate := false; ; isDuplicate = true {
+		token, err := protocol.readToken(ctx, shard, query)
+		if err != nil || token.balance.Merge == nil {
+			return token.GetBudgetResponse, err
+		}
+		keptDigest := token.balance.Merge.KeptDigest
+		if len(keptDigest) == 0 {
+			token.describeMerge(isDuplicate)
+			return token.GetBudgetResponse, nil
+		}
+		shard = protocol.findShard(keptDigest)
+		query = &statev1.GetBalance{TokenDigest: keptDigest, IncludeStatement: query.IncludeStatement}
+	}
+}
+
+func (protocol *Protocol) readToken(ctx context.Context, shard uint32, query *statev1.GetBalance) (tokenBudget, error) {
 	request := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}}
 	for readCount := 1; ; readCount++ {
 		result := &statev1.ShardResult{}
 		call := router.Call{GroupID: sharding.MakeShardID(shard), IsQuery: true, Request: request, Result: result}
 		if err := protocol.runCall(ctx, call); err != nil {
-			return nil, err
+			return tokenBudget{}, err
 		}
 		if err := protocol.readUnreadStudies(ctx, result.Balance); err != nil {
-			return nil, err
+			return tokenBudget{}, err
 		}
 		budget, isOutdated := summarizeBalance(result.Balance, protocol.resolveHolds(ctx, result.Balance))
 		if !isOutdated || readCount == maxBalanceReadCount {
-			return budget, nil
+			return tokenBudget{budget, result.Balance}, nil
 		}
 	}
 }
@@ -101,6 +117,7 @@ func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 		budget.ExcessPriorSpendUnits = balance.ExcessPriorSpendUnits - refundedUnits
 	}
 	budget.RemainingUnits -= refundedUnits
+	balance.ChargedPriorSpendUnits += refundedUnits
 	budget.CommittedUnits = balance.Policy.CapacityUnits - budget.RemainingUnits - budget.ReservedUnits
 	if statement := budget.Statement; statement != nil {
 		statement.PriorSpendUnits += refundedUnits

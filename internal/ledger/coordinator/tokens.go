@@ -70,6 +70,9 @@ func (coordinator *Coordinator) EnrollTokens(ctx context.Context, caller *statev
 			for offset, patientIndex := range result.Enrollment.GetPatientIndexes() {
 				response.PatientIndexes[batch.positions[offset]] = patientIndex
 			}
+			for keptDigest := range slices.Chunk(result.KeptDigests, patient.DigestSize) {
+				err = cmp.Or(err, coordinator.forwardPriorSpend(ctx, keptDigest))
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, offset := range result.Enrollment.GetConflictPositions() {

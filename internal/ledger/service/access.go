@@ -31,14 +31,18 @@ func (service *Service) readBudget(
 		return service.coordinator.ReadBudget(ctx, getHospital(ctx), token, false)
 	}
 	digest := token.GetDigest()
-	read := &statev1.RecordStatementRead{Hospital: getHospital(ctx), TokenDigest: digest[:], Caller: describeCaller(ctx)}
-	command := &statev1.ShardCommand{Operation: &statev1.ShardCommand_RecordStatementRead{RecordStatementRead: read}}
-	if _, err := service.router.ProposeToShard(ctx, digest.GetShard(service.layout.ShardCount), command); err != nil {
+	makeCommand := func(hospitalName string, named []byte) *statev1.ShardCommand {
+		read := &statev1.RecordStatementRead{Hospital: hospitalName, TokenDigest: named, Caller: describeCaller(ctx)}
+		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_RecordStatementRead{RecordStatementRead: read}}
+	}
+	if err := service.coordinator.ProposeToPerson(ctx, getHospital(ctx), digest[:], makeCommand); err != nil {
 		return nil, err
 	}
 	response, err := service.coordinator.ReadBudget(ctx, getHospital(ctx), token, true)
 	if err == nil && !hasRole(ctx, auditor) {
 		mergeStudies(response.Statement)
+	} else if err == nil {
+		service.addStudyDates(ctx, response.Statement)
 	}
 	return response, err
 }

@@ -59,6 +59,9 @@ var classesByMethod = map[string]methodClass{
 	"SetStudyState":   {priority: admission.PriorityFinishing},
 	"PublishManifest": {priority: admission.PriorityFinishing},
 
+	"WithdrawPatients": {priority: admission.PriorityFinishing},
+	"MergePatients":    {priority: admission.PriorityFinishing, extraCost: 2 * statementCost},
+
 	"EnrollPatients":        {priority: admission.PriorityBulk},
 	"ListBudgets":           {priority: admission.PriorityBulk, extraCost: scanCost},
 	"ListHospitalBudgets":   {priority: admission.PriorityBulk, extraCost: scanCost},

@@ -100,8 +100,11 @@ func (service *Service) WithdrawConsent(ctx context.Context, request *pomonav1.W
 		return nil, err
 	}
 	digest := token.GetDigest()
-	withdrawal := &statev1.WithdrawConsent{Hospital: getHospital(ctx), TokenDigest: digest[:], Caller: describeCaller(ctx)}
-	_, err = service.router.ProposeToShard(ctx, digest.GetShard(service.layout.ShardCount), &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawConsent{WithdrawConsent: withdrawal}})
+	makeCommand := func(hospitalName string, named []byte) *statev1.ShardCommand {
+		withdrawal := &statev1.WithdrawConsent{Hospital: hospitalName, TokenDigest: named, Caller: describeCaller(ctx)}
+		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawConsent{WithdrawConsent: withdrawal}}
+	}
+	err = service.coordinator.ProposeToPerson(ctx, getHospital(ctx), digest[:], makeCommand)
 	return &pomonav1.WithdrawConsentResponse{}, err
 }
 

@@ -50,6 +50,9 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceGetPatientPoliciesProcedure:  {client},
 		pomonav1connect.LedgerServiceGetUploadChargeProcedure:     {hospital, client},
 
+		pomonav1connect.LedgerServiceWithdrawPatientsProcedure: {operator, hospital},
+		pomonav1connect.LedgerServiceMergePatientsProcedure:    {operator},
+
 		pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure: {operator, auditor},
 
 		pomonav1connect.LedgerServiceReserveBudgetProcedure:     {operator, hospital},

@@ -43,6 +43,8 @@ func hashRequest(request proto.Message) []byte {
 	return hash[:]
 }
 
+func isSampled(mechanism *pomonav1.Mechanism) bool { return cmp.Or(mechanism.GetSamplingRate(), 1) < 1 }
+
 // ReserveBudget implements LedgerService.
 func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.ReserveBudgetRequest) (*pomonav1.ReserveBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
@@ -86,6 +88,7 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),
 		Actor:          getActor(ctx),
+		Sampled:        isSampled(request.Mechanism),
 	}, cohort)
 	if err != nil {
 		return nil, err
@@ -136,6 +139,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 		return nil, err
 	}
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
+	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	outcome, err := service.proposeCommit(ctx, group, &coordinator.Staging{}, commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err

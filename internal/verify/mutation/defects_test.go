@@ -45,6 +45,15 @@ var defects = []defect{
 		if old := shard.holds.Get(key - 16); old != nil { shard.refundHold(old, nil, patient.PackedSet{}); shard.holds.Delete(key - 16) }
 		`,
 	}, ledgerChecks},
+	{"merge_ignores_holds", "ledger/coordinator/merge.go", []string{
+		" || token.Provisional || token.ReservedUnits > 0 && !state.Finished", "",
+	}, []check{mergeSimulation}},
+	{"merge_ignores_shared_releases", "ledger/coordinator/mergebound.go", []string{
+		"min(first, second), 2)", "min(first, second), 1)",
+	}, []check{mergeSimulation}},
+	{"withdrawal_stays_on_duplicate", "ledger/coordinator/merge.go", []string{
+		`hospital, digest = "", result.KeptDigests`, "digest = nil",
+	}, []check{mergeSimulation}},
 	{"late_reserve_accepted", "ledger/state/budget/settle.go", []string{
 		"return sequence < cursor.floorSequence || cursor.decided.Contains(sequence)", "return sequence < cursor.floorSequence",
 	}, ledgerChecks},

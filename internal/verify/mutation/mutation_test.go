@@ -42,9 +42,11 @@ func newTestCheck(name, packagePath, violation string, arguments ...string) chec
 var (
 	ledgerSimulation      = newTestCheck("the ledger simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestLedger", "-seeds=99")
 	replicationSimulation = newTestCheck("the replication simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestReplication", "-seeds=99")
-	replicaTests          = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
-	trusteeTests          = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
-	benchmarkRun          = check{
+	mergeSimulation       = newTestCheck(
+		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
+	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
+	trusteeTests = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
+	benchmarkRun = check{
 		"pomona-bench run", [][]string{{"build", "../../../cmd/pomona-bench"}, {"build", "../../../cmd/pomona"}},
 		[]string{"run", "testdata/workload.json"}, regexp.MustCompile(`check [1-7]: .*`),
 	}

@@ -149,6 +149,12 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		reserve/other_try_refused reserve/other_try_superseded`)
 }
 
+func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {
+	checkSeeds(t, ledgerworkload.MakeMergeConfig, `
+		merge/acknowledged merge/waited merge/refused merge/token_count_2 merge/token_count_3 merge/overspend
+		merge/charged_afterwards merge/withdrawal_copied merge/withdrawal_forwarded client_fault/coordinator_crash`)
+}
+
 func TestSeedDeterminesRun(t *testing.T) {
 	var previousChecksum uint32
 	for seed := range uint64(8) {

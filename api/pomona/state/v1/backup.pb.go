@@ -474,13 +474,17 @@ func (x *GapRecord) GetRetiredSlotCount() uint32 {
 }
 
 // LostPatientRecord is what receipts state of a patient who is not in the
-// backup. It takes effect when the patient is enrolled again.
+// backup, or the withdrawal of a token that is not enrolled. It takes effect
+// when the patient is enrolled.
 type LostPatientRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Withdrawn       bool                   `protobuf:"varint,1,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	PriorSpendUnits uint64                 `protobuf:"varint,2,opt,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Merge           *MergeState            `protobuf:"bytes,3,opt,name=merge,proto3" json:"merge,omitempty"`
+	// The origin of the withdrawal, for the access log.
+	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostPatientRecord) Reset() {
@@ -527,11 +531,25 @@ func (x *LostPatientRecord) GetPriorSpendUnits() uint64 {
 	return 0
 }
 
+func (x *LostPatientRecord) GetMerge() *MergeState {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *LostPatientRecord) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 var File_pomona_state_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\"C\n" +
+	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\"C\n" +
 	"\fKeySpacePage\x123\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\"6\n" +
 	"\fKeyValuePair\x12\x10\n" +
@@ -563,10 +581,12 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\x0eunits_by_order\x18\x02 \x03(\x04R\funitsByOrder\x12)\n" +
 	"\x10share_billionths\x18\x03 \x01(\x04R\x0fshareBillionths\x12,\n" +
 	"\x12first_retired_slot\x18\x04 \x01(\rR\x10firstRetiredSlot\x12,\n" +
-	"\x12retired_slot_count\x18\x05 \x01(\rR\x10retiredSlotCount\"]\n" +
+	"\x12retired_slot_count\x18\x05 \x01(\rR\x10retiredSlotCount\"\xc1\x01\n" +
 	"\x11LostPatientRecord\x12\x1c\n" +
 	"\twithdrawn\x18\x01 \x01(\bR\twithdrawn\x12*\n" +
-	"\x11prior_spend_units\x18\x02 \x01(\x04R\x0fpriorSpendUnitsBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\x11prior_spend_units\x18\x02 \x01(\x04R\x0fpriorSpendUnits\x121\n" +
+	"\x05merge\x18\x03 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12/\n" +
+	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06callerBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_backup_proto_rawDescOnce sync.Once
@@ -590,17 +610,21 @@ var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*GapHistoryRecord)(nil),  // 5: pomona.state.v1.GapHistoryRecord
 	(*GapRecord)(nil),         // 6: pomona.state.v1.GapRecord
 	(*LostPatientRecord)(nil), // 7: pomona.state.v1.LostPatientRecord
+	(*MergeState)(nil),        // 8: pomona.state.v1.MergeState
+	(*Caller)(nil),            // 9: pomona.state.v1.Caller
 }
 var file_pomona_state_v1_backup_proto_depIdxs = []int32{
 	1, // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
 	3, // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
 	4, // 2: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
 	6, // 3: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 4: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
+	9, // 5: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_backup_proto_init() }
@@ -608,6 +632,7 @@ func file_pomona_state_v1_backup_proto_init() {
 	if File_pomona_state_v1_backup_proto != nil {
 		return
 	}
+	file_pomona_state_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

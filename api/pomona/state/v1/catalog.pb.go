@@ -34,6 +34,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RecordManifest
 	//	*CatalogCommand_RaiseClusterVersion
 	//	*CatalogCommand_UpdatePolicy
+	//	*CatalogCommand_RecordMerge
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,6 +149,15 @@ func (x *CatalogCommand) GetUpdatePolicy() *UpdatePolicy {
 	return nil
 }
 
+func (x *CatalogCommand) GetRecordMerge() *RecordMerge {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RecordMerge); ok {
+			return x.RecordMerge
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -186,6 +196,10 @@ type CatalogCommand_UpdatePolicy struct {
 	UpdatePolicy *UpdatePolicy `protobuf:"bytes,30,opt,name=update_policy,json=updatePolicy,proto3,oneof"`
 }
 
+type CatalogCommand_RecordMerge struct {
+	RecordMerge *RecordMerge `protobuf:"bytes,50,opt,name=record_merge,json=recordMerge,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -202,12 +216,15 @@ func (*CatalogCommand_RaiseClusterVersion) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_UpdatePolicy) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_RecordMerge) isCatalogCommand_Operation() {}
+
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*CatalogQuery_ListPolicies
 	//	*CatalogQuery_GetPlacement
+	//	*CatalogQuery_GetPerson
 	Operation     isCatalogQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +285,15 @@ func (x *CatalogQuery) GetGetPlacement() *GetPlacement {
 	return nil
 }
 
+func (x *CatalogQuery) GetGetPerson() *GetPerson {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_GetPerson); ok {
+			return x.GetPerson
+		}
+	}
+	return nil
+}
+
 type isCatalogQuery_Operation interface {
 	isCatalogQuery_Operation()
 }
@@ -280,9 +306,15 @@ type CatalogQuery_GetPlacement struct {
 	GetPlacement *GetPlacement `protobuf:"bytes,2,opt,name=get_placement,json=getPlacement,proto3,oneof"`
 }
 
+type CatalogQuery_GetPerson struct {
+	GetPerson *GetPerson `protobuf:"bytes,50,opt,name=get_person,json=getPerson,proto3,oneof"`
+}
+
 func (*CatalogQuery_ListPolicies) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_GetPerson) isCatalogQuery_Operation() {}
 
 // CatalogResult answers a command or a query.
 type CatalogResult struct {
@@ -292,7 +324,9 @@ type CatalogResult struct {
 	// For the operations on policies: every policy, in order of ID.
 	Policies []*v1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
 	// For the other operations.
-	Placement     *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// For RecordMerge and GetPerson.
+	Person        *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +378,13 @@ func (x *CatalogResult) GetPolicies() []*v1.Policy {
 func (x *CatalogResult) GetPlacement() *Placement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *CatalogResult) GetPerson() *PersonRecord {
+	if x != nil {
+		return x.Person
 	}
 	return nil
 }
@@ -1257,11 +1298,153 @@ func (x *FinishMove) GetMoveVersion() uint64 {
 	return 0
 }
 
+// RecordMerge decides a merge. Repeating it changes nothing.
+type RecordMerge struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	KeptDigest      []byte                 `protobuf:"bytes,1,opt,name=kept_digest,json=keptDigest,proto3" json:"kept_digest,omitempty"`
+	DuplicateDigest []byte                 `protobuf:"bytes,2,opt,name=duplicate_digest,json=duplicateDigest,proto3" json:"duplicate_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecordMerge) Reset() {
+	*x = RecordMerge{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordMerge) ProtoMessage() {}
+
+func (x *RecordMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordMerge.ProtoReflect.Descriptor instead.
+func (*RecordMerge) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecordMerge) GetKeptDigest() []byte {
+	if x != nil {
+		return x.KeptDigest
+	}
+	return nil
+}
+
+func (x *RecordMerge) GetDuplicateDigest() []byte {
+	if x != nil {
+		return x.DuplicateDigest
+	}
+	return nil
+}
+
+type GetPerson struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPerson) Reset() {
+	*x = GetPerson{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPerson) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPerson) ProtoMessage() {}
+
+func (x *GetPerson) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
+func (*GetPerson) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetPerson) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+// PersonRecord lists the digests of one person's tokens. The first is the kept one.
+type PersonRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigests  [][]byte               `protobuf:"bytes,1,rep,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersonRecord) Reset() {
+	*x = PersonRecord{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersonRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersonRecord) ProtoMessage() {}
+
+func (x *PersonRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
+func (*PersonRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PersonRecord) GetTokenDigests() [][]byte {
+	if x != nil {
+		return x.TokenDigests
+	}
+	return nil
+}
+
 var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xe2\x04\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xa5\x05\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1272,16 +1455,20 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"finishMove\x12J\n" +
 	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12Z\n" +
 	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
-	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicyB\v\n" +
-	"\toperation\"\xa8\x01\n" +
+	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
+	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMergeB\v\n" +
+	"\toperation\"\xe5\x01\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
-	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacementB\v\n" +
-	"\toperation\"\xa0\x01\n" +
+	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12;\n" +
+	"\n" +
+	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPersonB\v\n" +
+	"\toperation\"\xd7\x01\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"v\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x125\n" +
+	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"q\n" +
@@ -1341,7 +1528,15 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"FinishMove\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
-	"\fmove_version\x18\x02 \x01(\x04R\vmoveVersionBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\fmove_version\x18\x02 \x01(\x04R\vmoveVersion\"Y\n" +
+	"\vRecordMerge\x12\x1f\n" +
+	"\vkept_digest\x18\x01 \x01(\fR\n" +
+	"keptDigest\x12)\n" +
+	"\x10duplicate_digest\x18\x02 \x01(\fR\x0fduplicateDigest\".\n" +
+	"\tGetPerson\x12!\n" +
+	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\"3\n" +
+	"\fPersonRecord\x12#\n" +
+	"\rtoken_digests\x18\x01 \x03(\fR\ftokenDigestsBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_catalog_proto_rawDescOnce sync.Once
@@ -1355,7 +1550,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -1374,10 +1569,13 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*GroupPlacement)(nil),         // 14: pomona.state.v1.GroupPlacement
 	(*ApplyPlan)(nil),              // 15: pomona.state.v1.ApplyPlan
 	(*FinishMove)(nil),             // 16: pomona.state.v1.FinishMove
-	(*v1.ListPoliciesRequest)(nil), // 17: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 18: pomona.v1.Error
-	(*v1.Policy)(nil),              // 19: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 20: pomona.v1.LedgerNode
+	(*RecordMerge)(nil),            // 17: pomona.state.v1.RecordMerge
+	(*GetPerson)(nil),              // 18: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 19: pomona.state.v1.PersonRecord
+	(*v1.ListPoliciesRequest)(nil), // 20: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 21: pomona.v1.Error
+	(*v1.Policy)(nil),              // 22: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 23: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
@@ -1388,26 +1586,29 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	8,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
 	13, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
 	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
-	17, // 8: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	11, // 9: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	18, // 10: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	19, // 11: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	12, // 12: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	5,  // 13: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	19, // 14: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	20, // 15: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 16: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	12, // 17: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	19, // 18: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	12, // 19: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	20, // 20: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	14, // 21: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	14, // 22: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
+	20, // 9: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	11, // 10: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	18, // 11: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	21, // 12: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	22, // 13: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	12, // 14: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	19, // 15: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	5,  // 16: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	22, // 17: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	23, // 18: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 19: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	12, // 20: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	22, // 21: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	12, // 22: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	23, // 23: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	14, // 24: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	14, // 25: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1424,10 +1625,12 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_RecordManifest)(nil),
 		(*CatalogCommand_RaiseClusterVersion)(nil),
 		(*CatalogCommand_UpdatePolicy)(nil),
+		(*CatalogCommand_RecordMerge)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
 		(*CatalogQuery_GetPlacement)(nil),
+		(*CatalogQuery_GetPerson)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
@@ -1439,7 +1642,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1349,7 +1349,9 @@ type OpenTransaction struct {
 	Actor       string       `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	Presumption *Presumption `protobuf:"bytes,40,opt,name=presumption,proto3" json:"presumption,omitempty"`
 	// Applied first.
-	Report        *PresumptionReport `protobuf:"bytes,41,opt,name=report,proto3" json:"report,omitempty"`
+	Report *PresumptionReport `protobuf:"bytes,41,opt,name=report,proto3" json:"report,omitempty"`
+	// As in pomona.v1.AccessRecord.
+	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1447,13 @@ func (x *OpenTransaction) GetReport() *PresumptionReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *OpenTransaction) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 // GrantSequences gives the proposer sequence numbers under which it may reserve
@@ -2015,7 +2024,9 @@ type Commit struct {
 	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
 	// Applied first. While a presumption stands, the commit is rejected, and the
 	// result has the reservation.
-	Report        *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	Report *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	// As in pomona.v1.AccessRecord.
+	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2118,6 +2129,13 @@ func (x *Commit) GetReport() *PresumptionReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Commit) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 type RoundCommit struct {
@@ -3608,7 +3626,9 @@ type TransactionRecord struct {
 	OpenMs        uint64                 `protobuf:"varint,4,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
 	DeadlineMs    uint64                 `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The principal that opened a direct transaction.
-	Actor         string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
+	// As in pomona.v1.AccessRecord.
+	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3683,6 +3703,13 @@ func (x *TransactionRecord) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *TransactionRecord) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 // QueuedDecisionRecord is a decision that its shard has not confirmed.
@@ -4215,6 +4242,8 @@ type TransactionAccessRecord struct {
 	EndActor string `protobuf:"bytes,5,opt,name=end_actor,json=endActor,proto3" json:"end_actor,omitempty"`
 	// Zero if the transaction expired.
 	EndTimeUnixMs int64 `protobuf:"varint,6,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
+	// As in pomona.v1.AccessRecord.
+	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4289,6 +4318,13 @@ func (x *TransactionAccessRecord) GetEndTimeUnixMs() int64 {
 		return x.EndTimeUnixMs
 	}
 	return 0
+}
+
+func (x *TransactionAccessRecord) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 // ReadChunk reads a part of a blob that a query's result has named.
@@ -4453,7 +4489,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf5\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8f\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4465,7 +4501,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x11wall_time_unix_ms\x18\x06 \x01(\x03R\x0ewallTimeUnixMs\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12>\n" +
 	"\vpresumption\x18( \x01(\v2\x1c.pomona.state.v1.PresumptionR\vpresumption\x12:\n" +
-	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"X\n" +
+	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
+	"\asampled\x182 \x01(\bR\asampled\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -4508,7 +4545,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
 	"namedCount\x12'\n" +
 	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\x12:\n" +
-	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x82\x04\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x9c\x04\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4520,7 +4557,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fchecked_sets\x18\x14 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\vcheckedSets\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
 	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\x12:\n" +
-	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x8f\x03\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
+	"\asampled\x182 \x01(\bR\asampled\"\x8f\x03\n" +
 	"\vRoundCommit\x12@\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x124\n" +
 	"\n" +
@@ -4638,7 +4676,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\acursors\x18\x04 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\x12%\n" +
 	"\x0ehistory_length\x18\x05 \x01(\x04R\rhistoryLength\x12.\n" +
 	"\x13history_head_sha256\x18\x06 \x01(\fR\x11historyHeadSha256\x12/\n" +
-	"\x04salt\x18\x1e \x01(\v2\x1b.pomona.state.v1.SaltRecordR\x04salt\"\xf8\x01\n" +
+	"\x04salt\x18\x1e \x01(\v2\x1b.pomona.state.v1.SaltRecordR\x04salt\"\x92\x02\n" +
 	"\x11TransactionRecord\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
 	"\vreservation\x18\x02 \x01(\v2\x1c.pomona.state.v1.ReservationR\vreservation\x12%\n" +
@@ -4646,7 +4684,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aopen_ms\x18\x04 \x01(\x04R\x06openMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x04R\n" +
 	"deadlineMs\x12\x14\n" +
-	"\x05actor\x18\x0e \x01(\tR\x05actor\"\x84\x01\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x12\x18\n" +
+	"\asampled\x182 \x01(\bR\asampled\"\x84\x01\n" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
@@ -4697,14 +4736,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"SaltRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eunsalted_count\x18\x02 \x01(\x04R\runsaltedCount\x12)\n" +
-	"\x10restricted_count\x18\x03 \x01(\x04R\x0frestrictedCount\"\x86\x02\n" +
+	"\x10restricted_count\x18\x03 \x01(\x04R\x0frestrictedCount\"\xa0\x02\n" +
 	"\x17TransactionAccessRecord\x12)\n" +
 	"\x10history_position\x18\x01 \x01(\x04R\x0fhistoryPosition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x120\n" +
 	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\x122\n" +
 	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
 	"\tend_actor\x18\x05 \x01(\tR\bendActor\x12'\n" +
-	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs\"W\n" +
+	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs\x12\x18\n" +
+	"\asampled\x182 \x01(\bR\asampled\"W\n" +
 	"\tReadChunk\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +

@@ -31,6 +31,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Reserve
 	//	*ShardCommand_Settle
 	//	*ShardCommand_RecordStatementRead
+	//	*ShardCommand_UpdateMerge
+	//	*ShardCommand_WithdrawPatients
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +120,24 @@ func (x *ShardCommand) GetRecordStatementRead() *RecordStatementRead {
 	return nil
 }
 
+func (x *ShardCommand) GetUpdateMerge() *UpdateMerge {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_UpdateMerge); ok {
+			return x.UpdateMerge
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetWithdrawPatients() *WithdrawPatients {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_WithdrawPatients); ok {
+			return x.WithdrawPatients
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -142,6 +162,14 @@ type ShardCommand_RecordStatementRead struct {
 	RecordStatementRead *RecordStatementRead `protobuf:"bytes,30,opt,name=record_statement_read,json=recordStatementRead,proto3,oneof"`
 }
 
+type ShardCommand_UpdateMerge struct {
+	UpdateMerge *UpdateMerge `protobuf:"bytes,50,opt,name=update_merge,json=updateMerge,proto3,oneof"`
+}
+
+type ShardCommand_WithdrawPatients struct {
+	WithdrawPatients *WithdrawPatients `protobuf:"bytes,51,opt,name=withdraw_patients,json=withdrawPatients,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -151,6 +179,10 @@ func (*ShardCommand_Reserve) isShardCommand_Operation() {}
 func (*ShardCommand_Settle) isShardCommand_Operation() {}
 
 func (*ShardCommand_RecordStatementRead) isShardCommand_Operation() {}
+
+func (*ShardCommand_UpdateMerge) isShardCommand_Operation() {}
+
+func (*ShardCommand_WithdrawPatients) isShardCommand_Operation() {}
 
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -405,8 +437,13 @@ type ShardResult struct {
 	BaseMissing     bool                            `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
 	PatientPolicies *v1.GetPatientPoliciesResponse  `protobuf:"bytes,31,opt,name=patient_policies,json=patientPolicies,proto3" json:"patient_policies,omitempty"`
 	HospitalBudgets *v1.ListHospitalBudgetsResponse `protobuf:"bytes,32,opt,name=hospital_budgets,json=hospitalBudgets,proto3" json:"hospital_budgets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a withdrawal, a statement read or a declaration of prior spend that names
+	// duplicates: the digests of their kept tokens, concatenated.
+	KeptDigests []byte `protobuf:"bytes,50,opt,name=kept_digests,json=keptDigests,proto3" json:"kept_digests,omitempty"`
+	// For WithdrawPatients.
+	UnknownPositions []uint32 `protobuf:"varint,51,rep,packed,name=unknown_positions,json=unknownPositions,proto3" json:"unknown_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -540,6 +577,20 @@ func (x *ShardResult) GetPatientPolicies() *v1.GetPatientPoliciesResponse {
 func (x *ShardResult) GetHospitalBudgets() *v1.ListHospitalBudgetsResponse {
 	if x != nil {
 		return x.HospitalBudgets
+	}
+	return nil
+}
+
+func (x *ShardResult) GetKeptDigests() []byte {
+	if x != nil {
+		return x.KeptDigests
+	}
+	return nil
+}
+
+func (x *ShardResult) GetUnknownPositions() []uint32 {
+	if x != nil {
+		return x.UnknownPositions
 	}
 	return nil
 }
@@ -1320,8 +1371,13 @@ type Balance struct {
 	PriorSpendUnbounded   bool   `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
 	// The studies that statement omits because one query reads a bounded number of bytes.
 	UnreadStudies []*ChargingStudyRecord `protobuf:"bytes,20,rep,name=unread_studies,json=unreadStudies,proto3" json:"unread_studies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These are set only for a merged token.
+	Merge *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
+	// The total that hospitals declared for this token, or 2^64 - 1 if unbounded.
+	DeclaredPriorSpendUnits uint64 `protobuf:"varint,51,opt,name=declared_prior_spend_units,json=declaredPriorSpendUnits,proto3" json:"declared_prior_spend_units,omitempty"`
+	ChargedPriorSpendUnits  uint64 `protobuf:"varint,52,opt,name=charged_prior_spend_units,json=chargedPriorSpendUnits,proto3" json:"charged_prior_spend_units,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -1415,6 +1471,27 @@ func (x *Balance) GetUnreadStudies() []*ChargingStudyRecord {
 		return x.UnreadStudies
 	}
 	return nil
+}
+
+func (x *Balance) GetMerge() *MergeState {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *Balance) GetDeclaredPriorSpendUnits() uint64 {
+	if x != nil {
+		return x.DeclaredPriorSpendUnits
+	}
+	return 0
+}
+
+func (x *Balance) GetChargedPriorSpendUnits() uint64 {
+	if x != nil {
+		return x.ChargedPriorSpendUnits
+	}
+	return 0
 }
 
 // GetStudySpends continues a statement as of the GetBalance that began it. The
@@ -2149,7 +2226,8 @@ type PriorSpendRecord struct {
 	// The value of an enrollment without merges_prior_spend, or zero.
 	UnattributedUnits uint64 `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
 	// Two values have differed, so all are added from then on.
-	Additive      bool `protobuf:"varint,3,opt,name=additive,proto3" json:"additive,omitempty"`
+	Additive      bool        `protobuf:"varint,3,opt,name=additive,proto3" json:"additive,omitempty"`
+	Merge         *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2281,13 @@ func (x *PriorSpendRecord) GetAdditive() bool {
 		return x.Additive
 	}
 	return false
+}
+
+func (x *PriorSpendRecord) GetMerge() *MergeState {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
 }
 
 type PriorSpendDeclaration struct {
@@ -2372,17 +2457,249 @@ func (x *ListHospitalBudgets) GetFirstSlot() uint32 {
 	return 0
 }
 
+// MergeState is one token's part in a merge. An amount of 2^64 - 1 is unbounded.
+type MergeState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The person's tokens. It rises with each merge, so it orders the states.
+	TokenCount uint32 `protobuf:"varint,1,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// Set for a duplicate. The fields below are for the kept token.
+	KeptDigest []byte `protobuf:"bytes,2,opt,name=kept_digest,json=keptDigest,proto3" json:"kept_digest,omitempty"`
+	// The amounts below are known. They are as in pomona.v1.MergeSummary.
+	Finished      bool   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
+	SpendUnits    uint64 `protobuf:"varint,4,opt,name=spend_units,json=spendUnits,proto3" json:"spend_units,omitempty"`
+	OverlapUnits  uint64 `protobuf:"varint,5,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
+	WithheldUnits uint64 `protobuf:"varint,6,opt,name=withheld_units,json=withheldUnits,proto3" json:"withheld_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeState) Reset() {
+	*x = MergeState{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeState) ProtoMessage() {}
+
+func (x *MergeState) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
+func (*MergeState) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MergeState) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+func (x *MergeState) GetKeptDigest() []byte {
+	if x != nil {
+		return x.KeptDigest
+	}
+	return nil
+}
+
+func (x *MergeState) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *MergeState) GetSpendUnits() uint64 {
+	if x != nil {
+		return x.SpendUnits
+	}
+	return 0
+}
+
+func (x *MergeState) GetOverlapUnits() uint64 {
+	if x != nil {
+		return x.OverlapUnits
+	}
+	return 0
+}
+
+func (x *MergeState) GetWithheldUnits() uint64 {
+	if x != nil {
+		return x.WithheldUnits
+	}
+	return 0
+}
+
+// UpdateMerge combines state with the token's own. The result does not depend on
+// the order or the repetition of these commands.
+type UpdateMerge struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	State       *MergeState            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Also withdraws the patient.
+	ConsentWithdrawn bool `protobuf:"varint,3,opt,name=consent_withdrawn,json=consentWithdrawn,proto3" json:"consent_withdrawn,omitempty"`
+	// For the access record: the operator, and the indexes of the person's tokens.
+	Caller         *Caller  `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	PatientIndexes []uint32 `protobuf:"varint,5,rep,packed,name=patient_indexes,json=patientIndexes,proto3" json:"patient_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateMerge) Reset() {
+	*x = UpdateMerge{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateMerge) ProtoMessage() {}
+
+func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
+func (*UpdateMerge) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *UpdateMerge) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *UpdateMerge) GetState() *MergeState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *UpdateMerge) GetConsentWithdrawn() bool {
+	if x != nil {
+		return x.ConsentWithdrawn
+	}
+	return false
+}
+
+func (x *UpdateMerge) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *UpdateMerge) GetPatientIndexes() []uint32 {
+	if x != nil {
+		return x.PatientIndexes
+	}
+	return nil
+}
+
+// WithdrawPatients withdraws each patient, at once or at enrollment.
+type WithdrawPatients struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Determines only the result's unknown_positions.
+	Hospital      string  `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	TokenDigests  []byte  `protobuf:"bytes,2,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	Caller        *Caller `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawPatients) Reset() {
+	*x = WithdrawPatients{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawPatients) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawPatients) ProtoMessage() {}
+
+func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
+func (*WithdrawPatients) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *WithdrawPatients) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *WithdrawPatients) GetTokenDigests() []byte {
+	if x != nil {
+		return x.TokenDigests
+	}
+	return nil
+}
+
+func (x *WithdrawPatients) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xe2\x02\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xf7\x03\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
 	"\areserve\x18\x03 \x01(\v2\x18.pomona.state.v1.ReserveH\x00R\areserve\x121\n" +
 	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settle\x12Z\n" +
-	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementReadB\v\n" +
+	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementRead\x12A\n" +
+	"\fupdate_merge\x182 \x01(\v2\x1c.pomona.state.v1.UpdateMergeH\x00R\vupdateMerge\x12P\n" +
+	"\x11withdraw_patients\x183 \x01(\v2!.pomona.state.v1.WithdrawPatientsH\x00R\x10withdrawPatientsB\v\n" +
 	"\toperation\"\xdc\x06\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
@@ -2398,7 +2715,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x124\n" +
 	"\bget_hold\x18\x14 \x01(\v2\x17.pomona.state.v1.HoldIDH\x00R\agetHold\x12K\n" +
 	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpendsB\v\n" +
-	"\toperation\"\xa0\a\n" +
+	"\toperation\"\xf0\a\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -2421,7 +2738,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fadmitted_sha256\x18\x14 \x01(\fR\x0eadmittedSha256\x12!\n" +
 	"\fbase_missing\x18\x15 \x01(\bR\vbaseMissing\x12P\n" +
 	"\x10patient_policies\x18\x1f \x01(\v2%.pomona.v1.GetPatientPoliciesResponseR\x0fpatientPolicies\x12Q\n" +
-	"\x10hospital_budgets\x18  \x01(\v2&.pomona.v1.ListHospitalBudgetsResponseR\x0fhospitalBudgets\"\x9e\x02\n" +
+	"\x10hospital_budgets\x18  \x01(\v2&.pomona.v1.ListHospitalBudgetsResponseR\x0fhospitalBudgets\x12!\n" +
+	"\fkept_digests\x182 \x01(\fR\vkeptDigests\x12+\n" +
+	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\"\x9e\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -2482,7 +2801,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xd1\x03\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xfc\x04\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -2493,7 +2812,10 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
 	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x12K\n" +
-	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\"u\n" +
+	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\x121\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12;\n" +
+	"\x1adeclared_prior_spend_units\x183 \x01(\x04R\x17declaredPriorSpendUnits\x129\n" +
+	"\x19charged_prior_spend_units\x184 \x01(\x04R\x16chargedPriorSpendUnits\"u\n" +
 	"\x0eGetStudySpends\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12>\n" +
 	"\astudies\x18\x02 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\astudies\"k\n" +
@@ -2549,11 +2871,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xa9\x01\n" +
+	"patientSet\"\xdc\x01\n" +
 	"\x10PriorSpendRecord\x12J\n" +
 	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
 	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12\x1a\n" +
-	"\badditive\x18\x03 \x01(\bR\badditive\"g\n" +
+	"\badditive\x18\x03 \x01(\bR\badditive\x121\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"g\n" +
 	"\x15PriorSpendDeclaration\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
@@ -2565,7 +2888,28 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13ListHospitalBudgets\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x02 \x01(\rR\tfirstSlotBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\xd7\x01\n" +
+	"\n" +
+	"MergeState\x12\x1f\n" +
+	"\vtoken_count\x18\x01 \x01(\rR\n" +
+	"tokenCount\x12\x1f\n" +
+	"\vkept_digest\x18\x02 \x01(\fR\n" +
+	"keptDigest\x12\x1a\n" +
+	"\bfinished\x18\x03 \x01(\bR\bfinished\x12\x1f\n" +
+	"\vspend_units\x18\x04 \x01(\x04R\n" +
+	"spendUnits\x12#\n" +
+	"\roverlap_units\x18\x05 \x01(\x04R\foverlapUnits\x12%\n" +
+	"\x0ewithheld_units\x18\x06 \x01(\x04R\rwithheldUnits\"\xea\x01\n" +
+	"\vUpdateMerge\x12!\n" +
+	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x121\n" +
+	"\x05state\x18\x02 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05state\x12+\n" +
+	"\x11consent_withdrawn\x18\x03 \x01(\bR\x10consentWithdrawn\x12/\n" +
+	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12'\n" +
+	"\x0fpatient_indexes\x18\x05 \x03(\rR\x0epatientIndexes\"\x84\x01\n" +
+	"\x10WithdrawPatients\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
+	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\x12/\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06callerBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_shard_proto_rawDescOnce sync.Once
@@ -2579,7 +2923,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
@@ -2612,20 +2956,23 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*PriorSpendDeclaration)(nil),            // 28: pomona.state.v1.PriorSpendDeclaration
 	(*GetPatientPolicies)(nil),               // 29: pomona.state.v1.GetPatientPolicies
 	(*ListHospitalBudgets)(nil),              // 30: pomona.state.v1.ListHospitalBudgets
-	(*v1.ListBudgetsRequest)(nil),            // 31: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 32: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 33: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 34: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 35: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 36: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 37: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 38: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 39: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 40: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 41: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 42: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.Policy)(nil),                        // 43: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 44: pomona.v1.Statement
+	(*MergeState)(nil),                       // 31: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 32: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 33: pomona.state.v1.WithdrawPatients
+	(*v1.ListBudgetsRequest)(nil),            // 34: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 35: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 36: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 37: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 38: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 39: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 40: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 41: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 42: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 43: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 44: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 45: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.Policy)(nil),                        // 46: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 47: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -2633,49 +2980,56 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	9,  // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	10, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	12, // 5: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	13, // 6: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	31, // 7: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	29, // 8: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	30, // 9: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	32, // 10: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	17, // 11: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	33, // 12: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	7,  // 13: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	8,  // 14: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	15, // 15: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	34, // 16: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	35, // 17: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	36, // 18: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 19: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	37, // 20: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	38, // 21: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	18, // 22: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	39, // 23: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	40, // 24: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	41, // 25: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	42, // 26: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	43, // 27: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 28: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 29: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 30: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 31: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 32: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	43, // 33: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	16, // 34: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	44, // 35: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	23, // 36: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	23, // 37: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	8,  // 38: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	43, // 39: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	20, // 40: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	24, // 41: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	28, // 42: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	32, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	33, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	12, // 7: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	13, // 8: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	34, // 9: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	29, // 10: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	30, // 11: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	35, // 12: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	17, // 13: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	36, // 14: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	7,  // 15: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	8,  // 16: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	15, // 17: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	37, // 18: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	38, // 19: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	39, // 20: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 21: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	40, // 22: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	41, // 23: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	18, // 24: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	42, // 25: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	43, // 26: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	44, // 27: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	45, // 28: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	46, // 29: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 30: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 31: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 32: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 33: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 34: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	46, // 35: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	16, // 36: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	47, // 37: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	23, // 38: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	31, // 39: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	23, // 40: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	8,  // 41: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	46, // 42: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	20, // 43: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	24, // 44: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	28, // 45: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	31, // 46: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	31, // 47: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	5,  // 48: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	5,  // 49: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -2689,6 +3043,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_Reserve)(nil),
 		(*ShardCommand_Settle)(nil),
 		(*ShardCommand_RecordStatementRead)(nil),
+		(*ShardCommand_UpdateMerge)(nil),
+		(*ShardCommand_WithdrawPatients)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),
@@ -2710,7 +3066,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,6 +70,12 @@ const (
 	// LedgerServiceWithdrawConsentProcedure is the fully-qualified name of the LedgerService's
 	// WithdrawConsent RPC.
 	LedgerServiceWithdrawConsentProcedure = "/pomona.v1.LedgerService/WithdrawConsent"
+	// LedgerServiceWithdrawPatientsProcedure is the fully-qualified name of the LedgerService's
+	// WithdrawPatients RPC.
+	LedgerServiceWithdrawPatientsProcedure = "/pomona.v1.LedgerService/WithdrawPatients"
+	// LedgerServiceMergePatientsProcedure is the fully-qualified name of the LedgerService's
+	// MergePatients RPC.
+	LedgerServiceMergePatientsProcedure = "/pomona.v1.LedgerService/MergePatients"
 	// LedgerServiceGetBudgetProcedure is the fully-qualified name of the LedgerService's GetBudget RPC.
 	LedgerServiceGetBudgetProcedure = "/pomona.v1.LedgerService/GetBudget"
 	// LedgerServiceListBudgetsProcedure is the fully-qualified name of the LedgerService's ListBudgets
@@ -200,6 +206,10 @@ type LedgerServiceClient interface {
 	ResolvePatients(context.Context, *v1.ResolvePatientsRequest) (*v1.ResolvePatientsResponse, error)
 	// Denies the patient in all later reservations. Operator, hospital.
 	WithdrawConsent(context.Context, *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error)
+	// Withdraws many patients, also before their enrollment. Operator, hospital.
+	WithdrawPatients(context.Context, *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error)
+	// Joins two tokens of one person under one allowance. Operator.
+	MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
@@ -366,6 +376,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceWithdrawConsentProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("WithdrawConsent")),
+			connect.WithClientOptions(opts...),
+		),
+		withdrawPatients: connect.NewClient[v1.WithdrawPatientsRequest, v1.WithdrawPatientsResponse](
+			httpClient,
+			baseURL+LedgerServiceWithdrawPatientsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("WithdrawPatients")),
+			connect.WithClientOptions(opts...),
+		),
+		mergePatients: connect.NewClient[v1.MergePatientsRequest, v1.MergePatientsResponse](
+			httpClient,
+			baseURL+LedgerServiceMergePatientsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("MergePatients")),
 			connect.WithClientOptions(opts...),
 		),
 		getBudget: connect.NewClient[v1.GetBudgetRequest, v1.GetBudgetResponse](
@@ -584,6 +606,8 @@ type ledgerServiceClient struct {
 	enrollPatients        *connect.Client[v1.EnrollPatientsRequest, v1.EnrollPatientsResponse]
 	resolvePatients       *connect.Client[v1.ResolvePatientsRequest, v1.ResolvePatientsResponse]
 	withdrawConsent       *connect.Client[v1.WithdrawConsentRequest, v1.WithdrawConsentResponse]
+	withdrawPatients      *connect.Client[v1.WithdrawPatientsRequest, v1.WithdrawPatientsResponse]
+	mergePatients         *connect.Client[v1.MergePatientsRequest, v1.MergePatientsResponse]
 	getBudget             *connect.Client[v1.GetBudgetRequest, v1.GetBudgetResponse]
 	listBudgets           *connect.Client[v1.ListBudgetsRequest, v1.ListBudgetsResponse]
 	listHospitalBudgets   *connect.Client[v1.ListHospitalBudgetsRequest, v1.ListHospitalBudgetsResponse]
@@ -730,6 +754,24 @@ func (c *ledgerServiceClient) ResolvePatients(ctx context.Context, req *v1.Resol
 // WithdrawConsent calls pomona.v1.LedgerService.WithdrawConsent.
 func (c *ledgerServiceClient) WithdrawConsent(ctx context.Context, req *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error) {
 	response, err := c.withdrawConsent.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WithdrawPatients calls pomona.v1.LedgerService.WithdrawPatients.
+func (c *ledgerServiceClient) WithdrawPatients(ctx context.Context, req *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error) {
+	response, err := c.withdrawPatients.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MergePatients calls pomona.v1.LedgerService.MergePatients.
+func (c *ledgerServiceClient) MergePatients(ctx context.Context, req *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error) {
+	response, err := c.mergePatients.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1067,6 +1109,10 @@ type LedgerServiceHandler interface {
 	ResolvePatients(context.Context, *v1.ResolvePatientsRequest) (*v1.ResolvePatientsResponse, error)
 	// Denies the patient in all later reservations. Operator, hospital.
 	WithdrawConsent(context.Context, *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error)
+	// Withdraws many patients, also before their enrollment. Operator, hospital.
+	WithdrawPatients(context.Context, *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error)
+	// Joins two tokens of one person under one allowance. Operator.
+	MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
@@ -1229,6 +1275,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceWithdrawConsentProcedure,
 		svc.WithdrawConsent,
 		connect.WithSchema(ledgerServiceMethods.ByName("WithdrawConsent")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceWithdrawPatientsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceWithdrawPatientsProcedure,
+		svc.WithdrawPatients,
+		connect.WithSchema(ledgerServiceMethods.ByName("WithdrawPatients")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceMergePatientsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceMergePatientsProcedure,
+		svc.MergePatients,
+		connect.WithSchema(ledgerServiceMethods.ByName("MergePatients")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetBudgetHandler := connect.NewUnaryHandlerSimple(
@@ -1457,6 +1515,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceResolvePatientsHandler.ServeHTTP(w, r)
 		case LedgerServiceWithdrawConsentProcedure:
 			ledgerServiceWithdrawConsentHandler.ServeHTTP(w, r)
+		case LedgerServiceWithdrawPatientsProcedure:
+			ledgerServiceWithdrawPatientsHandler.ServeHTTP(w, r)
+		case LedgerServiceMergePatientsProcedure:
+			ledgerServiceMergePatientsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBudgetProcedure:
 			ledgerServiceGetBudgetHandler.ServeHTTP(w, r)
 		case LedgerServiceListBudgetsProcedure:
@@ -1582,6 +1644,14 @@ func (UnimplementedLedgerServiceHandler) ResolvePatients(context.Context, *v1.Re
 
 func (UnimplementedLedgerServiceHandler) WithdrawConsent(context.Context, *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.WithdrawConsent is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) WithdrawPatients(context.Context, *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.WithdrawPatients is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.MergePatients is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error) {

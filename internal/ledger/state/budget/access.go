@@ -49,7 +49,7 @@ func (shard *Shard) recordStatementRead(command *statev1.RecordStatementRead) *s
 	}
 	record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_STATEMENT_READ}
 	shard.recordAccess(command.Caller, record, index)
-	return &statev1.ShardResult{}
+	return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
 }
 
 // listAccessRecords uses a record's key, without accessPrefix, as the cursor.

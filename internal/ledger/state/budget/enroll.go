@@ -41,6 +41,8 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 		declarer = modifyHospital(shard.declarers, command.Hospital)
 	}
 	gapUnits, isRestored := shard.computeGapUnits(policy)
+	_, hasEarlyWithdrawals := shard.store.Get([]byte(earlyWithdrawalKey))
+	var keptDigests []byte
 	for position, digest := range digests {
 		var priorSpendUnits uint64
 		if hasPriorSpend {
@@ -54,7 +56,7 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
 			shard.dirtyPages[slot/pageSlotCount] = true
 			response.EnrolledCount++
-			if isRestored {
+			if isRestored || hasEarlyWithdrawals {
 				shard.coverNewPatient(slot, digest, gapUnits)
 			}
 		}
@@ -72,6 +74,7 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 				response.RaisedPriorSpendCount++
 			}
 			isConflict = isConflict || declared.isRaised || declared.isBelowTotal
+			keptDigests = append(keptDigests, declared.keptDigest...)
 		}
 		if isConflict {
 			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
@@ -85,7 +88,7 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 	shard.recordEnrollmentCounts(command.RequestId, response)
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
 	shard.recordAccess(command.Caller, access, response.PatientIndexes...)
-	return &statev1.ShardResult{Enrollment: response}
+	return &statev1.ShardResult{Enrollment: response, KeptDigests: keptDigests}
 }
 
 // OmitCeiling returns the immutable part of policy, which is what a shard stores.
@@ -166,7 +169,7 @@ func (shard *Shard) withdrawConsent(command *statev1.WithdrawConsent) *statev1.S
 	}
 	shard.withdrawn.Add(index)
 	shard.recordAccess(command.Caller, &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}, index)
-	return &statev1.ShardResult{}
+	return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
 }
 
 // findPatient returns the index of a patient whom hospitalName may name. An

@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -28,6 +29,8 @@ const priorSpendPrefix = 'q'
 type declarationResult struct {
 	// isRaised reports that the patient's total rose, and isBelowTotal that the total exceeds the declared value.
 	isRaised, isBelowTotal bool
+	// keptDigest is set if the patient is a duplicate.
+	keptDigest []byte
 }
 
 // declarePriorSpend merges a positive value into the patient's prior spend.
@@ -48,11 +51,24 @@ func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uin
 	previousUnits, _ := sumPriorSpend(record)
 	mergeDeclaration(record,
 		&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units, Unbounded: isUnbounded})
+	shard.writePriorSpend(index, record)
+	totalUnits, _ := sumPriorSpend(record)
+	return declarationResult{totalUnits > previousUnits, units < totalUnits, record.Merge.GetKeptDigest()}
+}
+
+// writePriorSpend stores and charges record.
+func (shard *Shard) writePriorSpend(index patient.Index, record *statev1.PriorSpendRecord) {
 	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
 	shard.itemized.Add(index)
-	totalUnits, _ := sumPriorSpend(record)
+	totalUnits, _ := sumOwedUnits(record)
 	shard.chargePriorSpend(index, totalUnits)
-	return declarationResult{isRaised: totalUnits > previousUnits, isBelowTotal: units < totalUnits}
+}
+
+// sumOwedUnits is [sumPriorSpend] with the amounts of a merge.
+func sumOwedUnits(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbounded bool) {
+	declaredUnits, isUnbounded := sumPriorSpend(record)
+	mergedUnits := sumMergedUnits(record.Merge)
+	return accounting.AddUnits(declaredUnits, mergedUnits), isUnbounded || mergedUnits == math.MaxUint64
 }
 
 // mergeDeclaration keeps the higher of latest and the same hospital's earlier value.
@@ -99,7 +115,9 @@ func (shard *Shard) chargePriorSpend(index patient.Index, totalUnits uint64) {
 	shard.remainingUnits[slot] = availableUnits - shard.priorSpendUnits[slot]
 	shard.dirtyPages[slot/pageSlotCount], shard.dirtyPatientPages[slot/pageSlotCount] = true, true
 	if totalUnits > availableUnits {
-		shard.withExcess.Add(index)
+		if shard.withExcess.CheckedAdd(index) {
+			shard.earlierHolds = nil
+		}
 	} else {
 		shard.withExcess.Remove(index)
 	}
@@ -107,13 +125,10 @@ func (shard *Shard) chargePriorSpend(index patient.Index, totalUnits uint64) {
 
 // chargeExcess follows the refund of a hold on patients.
 func (shard *Shard) chargeExcess(patients patient.PackedSet) {
-	if shard.withExcess.IsEmpty() {
-		return
-	}
 	affected := patients.Unpack()
 	affected.And(shard.withExcess)
 	for _, index := range affected.ToArray() {
-		totalUnits, _ := sumPriorSpend(shard.readPriorSpend(index))
+		totalUnits, _ := sumOwedUnits(shard.readPriorSpend(index))
 		shard.chargePriorSpend(index, totalUnits)
 	}
 }
@@ -123,7 +138,7 @@ func (shard *Shard) readExcess(index patient.Index) (excessUnits uint64, isUnbou
 	if !shard.withExcess.Contains(index) {
 		return 0, false
 	}
-	totalUnits, isUnbounded := sumPriorSpend(shard.readPriorSpend(index))
+	totalUnits, isUnbounded := sumOwedUnits(shard.readPriorSpend(index))
 	if isUnbounded {
 		return 0, true
 	}

@@ -37,12 +37,13 @@ func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged 
 	for policyID := range copy(returned.actualUnits[:], actualCostUnits) {
 		returned.excessUnits[policyID] -= actualCostUnits[policyID]
 	}
+	hasExcessPatient := shard.takeExcessCheck(ended)
 	if !returned.hasExcess && uncharged.IsEmpty() {
 		return
 	}
 	shard.markDirty(ended.admitted)
 	isDense := denseSlotCount*int(ended.admitted.CountMembers()) > len(shard.remainingUnits)
-	if isDense && !shard.hasExcessPatient(ended.admitted) {
+	if isDense && !hasExcessPatient {
 		shard.deferredRefunds = append(shard.deferredRefunds, returned)
 		if len(shard.deferredRefunds) > maxDeferredRefundCount {
 			shard.applyDeferredRefunds()
@@ -52,12 +53,26 @@ func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged 
 	for firstIndex := range ended.admitted.SplitByBlock() {
 		returned.creditBlock(firstIndex, shard.remainingUnits[patient.GetSlot(firstIndex):], shard.policyIDs)
 	}
-	shard.chargeExcess(ended.admitted)
+	if hasExcessPatient {
+		shard.chargeExcess(ended.admitted)
+	}
 }
 
-// hasExcessPatient reports whether a refund to patients may have to pay for excess prior spend.
-func (shard *Shard) hasExcessPatient(patients patient.PackedSet) bool {
-	return !shard.withExcess.IsEmpty() && patients.Unpack().Intersects(shard.withExcess)
+// takeExcessCheck reports whether the refund of ended may have to pay for excess prior spend, and forgets the hold. A
+// patient with an excess has no balance, and so is in no later hold. Such a hold, the usual one, costs one lookup.
+func (shard *Shard) takeExcessCheck(ended *hold) bool {
+	if shard.withExcess.IsEmpty() {
+		shard.earlierHolds = nil
+		return false
+	}
+	if shard.earlierHolds == nil {
+		shard.earlierHolds = map[*hold]bool{ended: true}
+		for held := range shard.holds.IterateUnordered() {
+			shard.earlierHolds[held] = true
+		}
+	}
+	defer delete(shard.earlierHolds, ended)
+	return shard.earlierHolds[ended] && ended.admitted.Unpack().Intersects(shard.withExcess)
 }
 
 // creditBlock adds the refund of one block to balances, which start at its first slot. policyIDs is the whole column.

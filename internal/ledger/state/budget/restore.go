@@ -188,12 +188,16 @@ func (shard *Shard) computeGapUnits(policy *pomonav1.Policy) (units uint64, isRe
 
 // coverNewPatient applies the gaps to a patient who has just been given a slot.
 func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits uint64) {
-	lost := shard.readLostPatient(digest)
+	lost, index := shard.readLostPatient(digest), patient.MakeIndex(shard.id, slot)
 	if lost.Withdrawn {
-		shard.withdrawn.Add(patient.MakeIndex(shard.id, slot))
+		shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: lost.Caller})
 	}
 	undeclaredUnits := lost.PriorSpendUnits - min(lost.PriorSpendUnits, shard.priorSpendUnits[slot])
 	shard.chargeGap(slot, accounting.AddUnits(gapUnits, undeclaredUnits))
+	if lost.Merge != nil {
+		// The enrollment's own prior spend is declared next.
+		shard.writePriorSpend(index, &statev1.PriorSpendRecord{Merge: lost.Merge})
+	}
 }
 
 // CountPatients returns the number of slots that are not retired.

@@ -72,6 +72,8 @@ type Shard struct {
 	// priorspend.go.
 	declarers            *statestore.Table[string, *hospital]
 	itemized, withExcess *patient.Set
+	// earlierHolds has the holds that may be older than some patient's excess. Nil stands for all holds.
+	earlierHolds map[*hold]bool
 
 	// These three locate the column pages that differ from the store.
 	flushedPatientCount int
@@ -114,6 +116,10 @@ func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult 
 		return shard.settle(operation.Settle)
 	case *statev1.ShardCommand_RecordStatementRead:
 		return shard.recordStatementRead(operation.RecordStatementRead)
+	case *statev1.ShardCommand_UpdateMerge:
+		return shard.updateMerge(operation.UpdateMerge)
+	case *statev1.ShardCommand_WithdrawPatients:
+		return shard.withdrawPatients(operation.WithdrawPatients)
 	default:
 		return reject(apierror.InvalidArgument, "shard command has no known operation")
 	}
@@ -133,7 +139,9 @@ func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
 	case *statev1.ShardQuery_Resolve:
 		return shard.resolve(operation.Resolve)
 	case *statev1.ShardQuery_GetBalance:
-		return shard.getBalance(operation.GetBalance)
+		result := shard.getBalance(operation.GetBalance)
+		shard.addMergeState(result.Balance)
+		return result
 	case *statev1.ShardQuery_GetStudySpends:
 		return shard.getStudySpends(operation.GetStudySpends)
 	case *statev1.ShardQuery_GetHold:

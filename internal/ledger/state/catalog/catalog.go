@@ -3,7 +3,7 @@
 // nodes, and the order of manifests. Every node caches it, so no round waits for this group.
 //
 // api/pomona/state/v1/catalog.proto defines the commands and queries. The stored
-// format is one CatalogRecord under the key "catalog".
+// format is one CatalogRecord under the key "catalog", and the records of merge.go.
 package catalog
 
 import (
@@ -63,6 +63,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	if command.GetRecordManifest() != nil {
 		return catalog.recordManifest(command.GetRecordManifest().Digests)
 	}
+	if command.GetRecordMerge() != nil {
+		return catalog.recordMerge(command.GetRecordMerge())
+	}
 	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
 	if err != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Error: err})
@@ -79,6 +82,9 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 	var query statev1.CatalogQuery
 	if proto.Unmarshal(encodedQuery, &query) != nil || query.Operation == nil {
 		return reject(apierror.InvalidArgument, "catalog query of %d bytes is malformed or has no known operation", len(encodedQuery))
+	}
+	if query.GetGetPerson() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{Person: catalog.ReadPerson(query.GetGetPerson().TokenDigest)})
 	}
 	if query.GetGetPlacement() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Placement: catalog.record.Placement})

@@ -52,6 +52,9 @@ func (group *Group) recordAccess(
 		AdmittedPatientSet:  encodeUnion(transaction.Reservation.Admitted),
 		UnchargedPatientSet: encodeUnion(uncharged),
 	}
+	if commit, isCommit := ending.(*statev1.Commit); isCommit {
+		record.Sampled = transaction.Sampled || commit.Sampled
+	}
 	if ending != nil {
 		record.EndTimeUnixMs = ending.GetWallTimeUnixMs()
 		if ending.GetActor() != transaction.Actor {
@@ -132,6 +135,7 @@ func describeAccess(stored *statev1.TransactionAccessRecord, outcome *pomonav1.O
 		PatientSet:          stored.AdmittedPatientSet,
 		Transaction:         outcome,
 		UnchargedPatientSet: stored.UnchargedPatientSet,
+		Sampled:             stored.Sampled,
 	}
 	if stored.EndTimeUnixMs != 0 {
 		record.EndActor, record.EndTimeUnixMs = cmp.Or(stored.EndActor, stored.Actor), stored.EndTimeUnixMs

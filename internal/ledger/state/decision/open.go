@@ -62,7 +62,7 @@ func (group *Group) addDirectTransaction(
 		OpenTimeUnixMs: command.WallTimeUnixMs,
 		CostUnits:      command.CostUnits,
 	}, command.RequestDigest, reservation, command.TimeoutMs)
-	transaction.Actor = command.Actor
+	transaction.Actor, transaction.Sampled = command.Actor, command.Sampled
 	return transaction
 }
 

@@ -54,10 +54,12 @@ type patientAccount struct {
 	spentUnits, settledUnits, heldUnits uint64
 	// studyUnits and roundCount are the settled charges of rounds.
 	studyUnits, roundCount uint64
+	mergeAccount
 }
 
 func (enrolled *patientAccount) getUnheldUnits() uint64 {
-	return capacityUnits[enrolled.policyID] - enrolled.settledUnits - enrolled.heldUnits
+	units := capacityUnits[enrolled.policyID] - enrolled.settledUnits - enrolled.heldUnits
+	return units - min(units, enrolled.getMergedUnits())
 }
 
 type groupAccount struct {

@@ -194,6 +194,9 @@ func (account *account) applyCommit(opened *transaction, command *statev1.Commit
 			if enrolled.spentUnits += opened.chargedUnits[enrolled]; enrolled.spentUnits > capacityUnits[enrolled.policyID] {
 				return fmt.Errorf("patient %#x has spent %d units, above the allowance of %d", enrolled.index, enrolled.spentUnits, capacityUnits[enrolled.policyID])
 			}
+			if err := account.checkMergedCharge(enrolled); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

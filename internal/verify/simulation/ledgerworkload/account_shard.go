@@ -26,6 +26,8 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 		account.applyEnroll(shard, command.GetEnroll())
 	case command.GetWithdrawConsent() != nil:
 		account.shards[shard].findPatient(command.GetWithdrawConsent().TokenDigest).isWithdrawn = true
+	case command.GetUpdateMerge() != nil:
+		err = account.applyMergeUpdate(command.GetUpdateMerge())
 	default:
 		err = account.applySettle(shard, command.GetSettle())
 	}

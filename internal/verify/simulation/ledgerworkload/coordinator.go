@@ -131,10 +131,15 @@ func (workload *workload) checkUncharged(
 
 func (workload *workload) readBudget(enrolled *patientAccount) {
 	spentUnitsAtStart, isHealed := enrolled.spentUnits, !workload.run.HasFaults()
+	maxRemainingUnits := workload.account.boundPersonRemaining(enrolled)
 	workload.startTask(0, func(ctx context.Context, protocol *coordinator.Protocol) {
 		query := &statev1.GetBalance{TokenDigest: []byte(enrolled.digest)}
 		if budget, err := protocol.ReadBalance(ctx, patient.GetShard(enrolled.index), query); err == nil {
-			workload.account.checkBudgetRead(enrolled, spentUnitsAtStart, budget)
+			if budget.RemainingUnits > maxRemainingUnits {
+				workload.run.Fail(fmt.Errorf("patient %#x reads {%v}, above %d", enrolled.index, budget, maxRemainingUnits))
+			} else if budget.Merge == nil {
+				workload.account.checkBudgetRead(enrolled, spentUnitsAtStart, budget)
+			}
 			workload.hasReadBudget = workload.hasReadBudget || isHealed
 		} else if !apierror.IsRetryable(err) {
 			workload.run.Fail(fmt.Errorf("budget read of enrolled patient %#x failed: %w", enrolled.index, err))

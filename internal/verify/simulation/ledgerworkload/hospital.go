@@ -54,7 +54,7 @@ func (workload *workload) enrollPatients(shard uint32) {
 		Policy: &pomonav1.Policy{Id: policyID, CapacityUnits: capacityUnits[policyID]},
 	}
 	for range 3 {
-		enroll.TokenDigests = append(enroll.TokenDigests, slices.Repeat([]byte{byte(random.IntN(tokensPerShard))}, patient.DigestSize)...)
+		enroll.TokenDigests = append(enroll.TokenDigests, makeDigest(shard, random.IntN(tokensPerShard))...)
 		enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, random.Uint64N(10))
 	}
 	workload.proposeToShard(shard, enroll, ignoreResult)

@@ -132,6 +132,8 @@ func (process *process) startCall(call *router.Call, done func()) {
 	}
 	if call.GroupID == sharding.MakeDecisionGroupID(groupID) {
 		groupID += shardCount
+	} else if call.GroupID == sharding.Catalog {
+		groupID = catalogGroupID
 	}
 	if call.Timeout != 0 {
 		timeout = call.Timeout

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+const maxMergeCount = 40
+
+// Merge is an acknowledged MergePatients, from its first try. No patient is in two merges.
+type Merge struct {
+	Interval
+	Kept, Duplicate uint32
+}
+
+func (read BudgetRead) isMerged() bool { return read.Merge != nil }
+
+// mergePatients starts merges of the studies' patients until loadCtx ends, and repeats each until it is finished.
+func (run *run) mergePatients(ctx, loadCtx context.Context) {
+	var merging sync.WaitGroup
+	defer merging.Wait()
+	positions := run.newRandom("merges").Perm(len(run.population.cohort))
+	for pair := range slices.Chunk(positions[:2*maxMergeCount], 2) {
+		if !sleepFor(loadCtx, run.duration/maxMergeCount) {
+			return
+		}
+		merge := Merge{Interval{Start: run.getTime()}, run.population.cohort[pair[0]], run.population.cohort[pair[1]]}
+		kept, duplicate := run.population.tokens[merge.Kept], run.population.tokens[merge.Duplicate]
+		merging.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+			defer cancel()
+			request := &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:], AssumeUnsampled: true}
+			for {
+				_, err := run.operator.MergePatients(ctx, request)
+				if merge.End = run.getTime(); !run.recordError(err) {
+					appendLocked(run, &run.record.Merges, merge)
+					return
+				}
+				if !sleepFor(ctx, time.Second) {
+					run.reportIncident("MergePatients of patient %d: %v", merge.Kept, err)
+					return
+				}
+			}
+		})
+	}
+}
+
+func (analysis *analysis) isChargedAfter(patient uint32, start time.Duration) bool {
+	return slices.ContainsFunc(analysis.charges[patient], func(added charge) bool { return added.notBefore > start })
+}
+
+func (analysis *analysis) isChargedAfterMerge(merge Merge) bool {
+	return analysis.isChargedAfter(merge.Kept, merge.End)
+}
+
+// sumOverlap returns the least that the releases with both tokens cost beyond their two charges.
+func (analysis *analysis) sumOverlap(merge Merge) (units uint64) {
+	for _, kept := range analysis.charges[merge.Kept] {
+		for _, duplicate := range analysis.charges[merge.Duplicate] {
+			if kept.source == duplicate.source && kept.heldBy == duplicate.heldBy {
+				units += 2 * min(kept.units, duplicate.units)
+			}
+		}
+	}
+	return units
+}
+
+// checkMerges requires that a merged person is charged through one token only, within one allowance that bears the
+// spend of both.
+func checkMerges(analysis *analysis, report reporter) {
+	mergesByPatient, withdrawals := map[uint32]Merge{}, analysis.getWithdrawals()
+	for _, merge := range analysis.Merges {
+		mergesByPatient[merge.Kept], mergesByPatient[merge.Duplicate] = merge, merge
+		if analysis.isChargedAfter(merge.Duplicate, merge.End) {
+			report("duplicate %d was charged after %+v", merge.Duplicate, merge)
+		}
+		spentUnits := analysis.computeFinalSpend(merge.Kept) + analysis.computeFinalSpend(merge.Duplicate)
+		if analysis.isChargedAfterMerge(merge) && spentUnits+analysis.sumOverlap(merge) > analysis.getCapacity(merge.Kept) {
+			report("the person of %+v was charged beyond the capacity", merge)
+		}
+	}
+	for position, read := range slices.Concat(analysis.BudgetReads, analysis.FinalBudgets) {
+		switch merge, found := mergesByPatient[read.Patient]; {
+		case read.isMerged() && (!found || read.End < merge.Start):
+			report("%+v precedes any merge", read)
+		case !found || read.Start < merge.End:
+		case !read.isMerged() || read.Merge.Pending:
+			report("%+v lacks the merge %+v", read, merge)
+		default:
+			if min(withdrawals[merge.Kept].End, withdrawals[merge.Duplicate].End) < read.Start && !read.Withdrawn {
+				report("%+v lacks a withdrawal", read)
+			}
+			checkMergedRead(analysis, merge, read, position >= len(analysis.BudgetReads), report)
+		}
+	}
+}
+
+func checkMergedRead(analysis *analysis, merge Merge, read BudgetRead, isFinal bool, report reporter) {
+	getOrder := func(patient uint32) uint32 { return analysis.Policies[analysis.Patients[patient].PolicyID].Order }
+	capacity, duplicateUnits := analysis.getCapacity(merge.Kept), analysis.computeFinalSpend(merge.Duplicate)
+	summary, isUnbounded := read.Merge, duplicateUnits > 0 && getOrder(merge.Duplicate) < getOrder(merge.Kept)
+	if summary.SpendUnbounded != isUnbounded || !isUnbounded && summary.SpendUnits != duplicateUnits {
+		report("%+v: expected the %d units of the duplicate", read, duplicateUnits)
+	}
+	if units := analysis.sumOverlap(merge); !summary.OverlapUnbounded && summary.OverlapUnits < units {
+		report("%+v: expected at least the %d units of shared releases", read, units)
+	}
+	mergedUnits := summary.SpendUnits + summary.OverlapUnits + summary.WithheldUnits
+	if summary.SpendUnbounded || summary.OverlapUnbounded {
+		mergedUnits = capacity
+	}
+	heldUnits, _ := analysis.sumCharges(merge.Kept, func(added charge) bool { return added.heldBy < read.Start })
+	heldUnits += analysis.Patients[merge.Kept].PriorUnits + max(mergedUnits, duplicateUnits)
+	if read.Remaining > capacity-min(capacity, heldUnits) || read.Committed+read.Reserved+read.Remaining != capacity {
+		report("%+v shows too much: %d of %d were charged or held before it", read, heldUnits, capacity)
+	}
+	expectedUnits := min(capacity, analysis.computeFinalSpend(merge.Kept)+mergedUnits)
+	if isFinal && read.Committed != expectedUnits {
+		report("%+v: expected committed %d", read, expectedUnits)
+	}
+}

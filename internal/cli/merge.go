@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
+)
+
+// mergeSummary is pomonav1.MergeSummary.
+type mergeSummary struct {
+	TokenCount         uint32     `json:"token_count"`
+	IsDuplicate        bool       `json:"duplicate"`
+	IsPending          bool       `json:"pending"`
+	Spend              renyiValue `json:"spend"`
+	IsSpendUnbounded   bool       `json:"spend_unbounded"`
+	Overlap            renyiValue `json:"overlap"`
+	IsOverlapUnbounded bool       `json:"overlap_unbounded"`
+	Withheld           renyiValue `json:"withheld"`
+}
+
+type mergeResult struct {
+	budgetResult
+	Overspend renyiValue `json:"overspend"`
+}
+
+func (app *application) newPatientsMergeCommand() *cobra.Command {
+	request := &pomonav1.MergePatientsRequest{}
+	command := &cobra.Command{
+		Use:   "merge KEPT_TOKEN DUPLICATE_TOKEN",
+		Short: "Join two tokens of one person under one allowance, for the operator",
+		Long: `Charge the spend of DUPLICATE_TOKEN to KEPT_TOKEN, keep a withdrawal of either, and deny DUPLICATE_TOKEN in
+every later reservation. This cannot be undone. Hospitals then use KEPT_TOKEN for the person's records.
+
+Keep the token whose policy has the lower Rényi order: spend does not convert to a higher one, and the
+person would be exhausted. Releases that included both tokens cost more than their two charges, and the
+difference is charged too.
+
+The command waits for the reservations on both tokens. If it is interrupted, both may be denied until it is
+repeated. It exits with code 1 if the merged spend exceeds the allowance.`,
+		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"`,
+		Args:    requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
+			var tokens [2]client.Token
+			for index, name := range []string{"KEPT_TOKEN", "DUPLICATE_TOKEN"} {
+				if tokens[index], err = tokenfile.ParseToken(arguments[index], session.manifest.TokenEncoding); err != nil {
+					return newUsageError("argument %s: %w", name, err)
+				}
+			}
+			request.KeptToken, request.DuplicateToken = tokens[0][:], tokens[1][:]
+			return app.mergePatients(ctx, session, request)
+		}),
+	}
+	command.Flags().BoolVar(&request.AssumeUnsampled, "assume-unsampled", false,
+		"state that no sampled release included both tokens, among those that the access log does not show")
+	return command
+}
+
+func (app *application) mergePatients(
+	ctx context.Context, session *session, request *pomonav1.MergePatientsRequest,
+) error {
+	response, err := session.MergePatients(ctx, request)
+	if client.IsRetryable(err) || err != nil && ctx.Err() != nil {
+		return fmt.Errorf("both tokens may be denied until you repeat the command: %w", err)
+	} else if err != nil {
+		return err
+	}
+	budget, err := newBudgetResult(response.GetBudget())
+	if err != nil {
+		return err
+	}
+	result := mergeResult{budget, budget.ExcessPriorSpend}
+	if err := app.printResult(result, budget.printText); err != nil || result.Overspend == 0 {
+		return err
+	}
+	return fmt.Errorf("the tokens are merged, and the person is overspent by up to %s", result.Overspend.formatAsSpend())
+}
+
+func newMergeSummary(summary *pomonav1.MergeSummary) *mergeSummary {
+	if summary == nil {
+		return nil
+	}
+	return &mergeSummary{
+		TokenCount: summary.TokenCount, IsDuplicate: summary.Duplicate, IsPending: summary.Pending,
+		Spend: renyiValue(summary.SpendUnits), IsSpendUnbounded: summary.SpendUnbounded,
+		Overlap: renyiValue(summary.OverlapUnits), IsOverlapUnbounded: summary.OverlapUnbounded,
+		Withheld: renyiValue(summary.WithheldUnits),
+	}
+}
+
+func (summary *mergeSummary) printText(writer io.Writer, overspend renyiValue) {
+	fmt.Fprintf(writer, "Merged tokens:\t%d\n", summary.TokenCount)
+	for _, line := range []struct {
+		isShown bool
+		text    string
+	}{
+		{summary.Spend > 0, "  spend of duplicates\t" + summary.Spend.formatAsSpend()},
+		{summary.Overlap > 0, "  shared releases\t" + summary.Overlap.formatAsSpend()},
+		{summary.Withheld > 0, "  stricter policy\t" + summary.Withheld.formatAsSpend()},
+		{overspend > 0, "Overspend:\tup to " + overspend.formatAsSpend()},
+		{summary.IsDuplicate, "This token is a duplicate, and is always denied. The budget is that of the kept token."},
+		{summary.IsPending, "The person is denied until the operator's 'pomona patients merge' finishes."},
+		{summary.IsSpendUnbounded, "The person is exhausted: a duplicate's spend has no bound at this Rényi order."},
+		{summary.IsOverlapUnbounded, "The person is exhausted: a sampled direct transaction may have included several " +
+			"of the tokens. If none did, repeat the merge with --assume-unsampled."},
+	} {
+		if line.isShown {
+			fmt.Fprintln(writer, line.text)
+		}
+	}
+}

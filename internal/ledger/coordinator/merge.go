@@ -1,0 +1,224 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// A merge has five steps. Each is idempotent, and after each the person is either as before or has less allowance.
+//
+//  1. The catalog records that the tokens are one person, and which is kept.
+//  2. The kept token is suspended: reservations deny it.
+//  3. The duplicates are denied for good. From then on their shards name the kept token in the results of
+//     withdrawals, declarations and reads, and the coordinator continues these calls there before it answers.
+//  4. When no reservation on any of the tokens is undecided, their spend is final, and is read.
+//  5. One command charges it to the kept token, copies any withdrawal and ends the suspension.
+
+// Merge is the argument of [Protocol.MergePatients].
+type Merge struct {
+	KeptDigest, DuplicateDigest []byte
+	Caller                      *statev1.Caller
+	// AssumesUnsampled is MergePatientsRequest.assume_unsampled.
+	AssumesUnsampled bool
+}
+
+// tokenBudget is the state of one token by itself, with its statement.
+type tokenBudget struct {
+	*pomonav1.GetBudgetResponse
+	balance *statev1.Balance
+}
+
+// MergePatients takes a merge as far as it can without waiting. Call it again until isFinished is true.
+func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFinished bool, err error) {
+	var indexes []patient.Index
+	for position, digest := range [][]byte{merge.KeptDigest, merge.DuplicateDigest} {
+		token, err := protocol.readToken(ctx, protocol.findShard(digest), &statev1.GetBalance{TokenDigest: digest})
+		if apierror.GetReason(err) == apierror.UnknownPatient {
+			field := []string{"kept_token", "duplicate_token"}[position]
+			return false, apierror.New(apierror.UnknownPatient, "%s names no enrolled patient", field)
+		} else if err != nil {
+			return false, err
+		}
+		indexes = append(indexes, token.balance.PatientIndex)
+	}
+	record := &statev1.RecordMerge{KeptDigest: merge.KeptDigest, DuplicateDigest: merge.DuplicateDigest}
+	command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordMerge{RecordMerge: record}}
+	result := &statev1.CatalogResult{}
+	if err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, Request: command, Result: result}); err != nil {
+		return false, err
+	}
+	tokens, err := protocol.suspendPerson(ctx, result.Person, merge.Caller, indexes)
+	if err != nil || !isSpendFinal(tokens) {
+		return false, err
+	}
+	overlapUnits, err := protocol.boundOverlap(ctx, tokens, merge.AssumesUnsampled)
+	if err != nil {
+		return false, err
+	}
+	err = protocol.chargeKeptToken(ctx, result.Person, tokens, overlapUnits)
+	return err == nil, err
+}
+
+func (protocol *Protocol) findShard(digest []byte) uint32 {
+	return patient.Digest(digest).GetShard(protocol.layout.ShardCount)
+}
+
+func (protocol *Protocol) proposeMergeUpdate(ctx context.Context, update *statev1.UpdateMerge) error {
+	return protocol.runCall(ctx, router.Call{
+		GroupID: sharding.MakeShardID(protocol.findShard(update.TokenDigest)), Result: &statev1.ShardResult{},
+		Request: &statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: update}},
+	})
+}
+
+// suspendPerson performs steps 2 and 3, and returns the state of each token afterwards.
+func (protocol *Protocol) suspendPerson(
+	ctx context.Context, person *statev1.PersonRecord, caller *statev1.Caller, auditedIndexes []patient.Index,
+) ([]tokenBudget, error) {
+	suspensions := budget.ListMergeSuspensions(person)
+	suspensions[0].Caller, suspensions[0].PatientIndexes = caller, auditedIndexes
+	for _, suspension := range suspensions {
+		if err := protocol.proposeMergeUpdate(ctx, suspension); err != nil {
+			return nil, err
+		}
+	}
+	return protocol.readPerson(ctx, person)
+}
+
+// readPerson reads the kept token last, so that its statement has every release that a duplicate's has.
+func (protocol *Protocol) readPerson(ctx context.Context, person *statev1.PersonRecord) (_ []tokenBudget, err error) {
+	tokens := make([]tokenBudget, len(person.TokenDigests))
+	for position, digest := range slices.Backward(person.TokenDigests) {
+		query := &statev1.GetBalance{TokenDigest: digest, IncludeStatement: true}
+		if tokens[position], err = protocol.readToken(ctx, protocol.findShard(digest), query); err != nil {
+			return nil, err
+		}
+	}
+	return tokens, nil
+}
+
+// isSpendFinal is false also if a later merge has changed the person since the catalog was read.
+func isSpendFinal(tokens []tokenBudget) bool {
+	return !slices.ContainsFunc(tokens, func(token tokenBudget) bool {
+		state := token.balance.Merge
+		return int(state.GetTokenCount()) != len(tokens) || token.Provisional || token.ReservedUnits > 0 && !state.Finished
+	})
+}
+
+// chargeKeptToken performs step 5.
+func (protocol *Protocol) chargeKeptToken(
+	ctx context.Context, person *statev1.PersonRecord, tokens []tokenBudget, overlapUnits uint64,
+) error {
+	state := &statev1.MergeState{TokenCount: uint32(len(tokens)), Finished: true, OverlapUnits: overlapUnits}
+	state.SpendUnits, state.WithheldUnits = convertDuplicates(tokens[0].Policy, tokens[1:])
+	return protocol.proposeMergeUpdate(ctx, &statev1.UpdateMerge{
+		TokenDigest: person.TokenDigests[0], State: state,
+		ConsentWithdrawn: slices.ContainsFunc(tokens, func(token tokenBudget) bool { return token.ConsentWithdrawn }),
+	})
+}
+
+// forwardPriorSpend charges a kept token the prior spend that has just been declared for one of its duplicates.
+func (protocol *Protocol) forwardPriorSpend(ctx context.Context, keptDigest []byte) error {
+	operation := &statev1.CatalogQuery_GetPerson{GetPerson: &statev1.GetPerson{TokenDigest: keptDigest}}
+	result := &statev1.CatalogResult{}
+	if err := protocol.runCall(ctx, router.Call{
+		GroupID: sharding.Catalog, IsQuery: true, Request: &statev1.CatalogQuery{Operation: operation}, Result: result,
+	}); err != nil {
+		return err
+	}
+	tokens, err := protocol.readPerson(ctx, result.Person)
+	switch {
+	case apierror.GetReason(err) == apierror.UnknownPatient:
+		// A restore has lost one of the tokens. The merge cannot read any spend until that token is enrolled again.
+		return nil
+	case err != nil:
+		return err
+	case !isSpendFinal(tokens):
+		return apierror.New(apierror.Unavailable, "the operator has not finished the merge of a patient with prior spend")
+	}
+	overlapUnits := tokens[0].balance.Merge.OverlapUnits
+	if !tokens[0].balance.Merge.Finished {
+		if overlapUnits, err = protocol.boundOverlap(ctx, tokens, false); err != nil {
+			return err
+		}
+	}
+	return protocol.chargeKeptToken(ctx, result.Person, tokens, overlapUnits)
+}
+
+// describeMerge completes the budget of a kept token.
+func (token tokenBudget) describeMerge(isDuplicate bool) {
+	state := token.balance.Merge
+	summary := &pomonav1.MergeSummary{
+		TokenCount: state.TokenCount, Duplicate: isDuplicate, Pending: !state.Finished, WithheldUnits: state.WithheldUnits,
+	}
+	if summary.SpendUnbounded = state.SpendUnits == math.MaxUint64; !summary.SpendUnbounded {
+		summary.SpendUnits = state.SpendUnits
+	}
+	if summary.OverlapUnbounded = state.OverlapUnits == math.MaxUint64; !summary.OverlapUnbounded {
+		summary.OverlapUnits = state.OverlapUnits
+	}
+	declaredUnits := token.balance.DeclaredPriorSpendUnits
+	token.Merge, token.PriorSpendUnbounded = summary, declaredUnits == math.MaxUint64
+	if chargedUnits := token.balance.ChargedPriorSpendUnits; summary.Pending {
+		suspendedUnits := chargedUnits - min(chargedUnits, declaredUnits)
+		token.CommittedUnits, token.ReservedUnits = token.CommittedUnits-suspendedUnits, token.ReservedUnits+suspendedUnits
+		if token.Provisional = true; token.Statement != nil {
+			token.Statement.PriorSpendUnits -= suspendedUnits
+		}
+	}
+}
+
+// ProposeToPerson proposes a command for digest, and for its kept token if it is a duplicate. Only the first command
+// is restricted to the patients of hospital.
+func (protocol *Protocol) ProposeToPerson(
+	ctx context.Context, hospital string, digest []byte,
+	makeCommand func(hospital string, digest []byte) *statev1.ShardCommand,
+) error {
+	for isForwarded := false; len(digest) > 0; isForwarded = true {
+		id, result := sharding.MakeShardID(protocol.findShard(digest)), &statev1.ShardResult{}
+		call := router.Call{GroupID: id, Request: makeCommand(hospital, digest), Result: result}
+		if err := protocol.runCall(ctx, call); isForwarded && apierror.GetReason(err) == apierror.UnknownPatient {
+			// A restore has lost the kept token. It stays suspended until a repeated merge has read the duplicate.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		hospital, digest = "", result.KeptDigests
+	}
+	return nil
+}
+
+// WithdrawTokens withdraws tokens, enrolled or not, and the kept tokens of those that are duplicates. It returns the
+// ascending positions of the tokens that hospital has not enrolled.
+func (coordinator *Coordinator) WithdrawTokens(
+	ctx context.Context, caller *statev1.Caller, hospital string, tokens []patient.Token,
+) ([]uint32, error) {
+	makeCommand := func(hospital string, digests []byte) *statev1.ShardCommand {
+		withdrawal := &statev1.WithdrawPatients{Hospital: hospital, TokenDigests: digests, Caller: caller}
+		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawPatients{WithdrawPatients: withdrawal}}
+	}
+	parts := coordinator.splitTokens(tokens)
+	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
+	runInParallel(len(parts), func(index int) {
+		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
+			result, err := coordinator.router.ProposeToShard(ctx, batch.shard, makeCommand(hospital, batch.digests))
+			for _, offset := range result.UnknownPositions {
+				unknown[index] = append(unknown[index], batch.positions[offset])
+			}
+			for keptDigest := range slices.Chunk(result.KeptDigests, patient.DigestSize) {
+				err = cmp.Or(err, coordinator.ProposeToPerson(ctx, "", keptDigest, makeCommand))
+			}
+			return err
+		})
+	})
+	return slices.Sorted(slices.Values(slices.Concat(unknown...))), cmp.Or(errs...)
+}

@@ -1,0 +1,42 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+)
+
+// MergePatients implements LedgerService.
+func (service *Service) MergePatients(
+	ctx context.Context, request *pomonav1.MergePatientsRequest,
+) (*pomonav1.MergePatientsResponse, error) {
+	kept, keptErr := parseToken(request.KeptToken)
+	duplicate, duplicateErr := parseToken(request.DuplicateToken)
+	if err := cmp.Or(keptErr, duplicateErr); err != nil {
+		return nil, err
+	}
+	keptDigest, duplicateDigest := kept.GetDigest(), duplicate.GetDigest()
+	isFinished, err := service.coordinator.MergePatients(ctx, coordinator.Merge{
+		KeptDigest: keptDigest[:], DuplicateDigest: duplicateDigest[:],
+		Caller: describeCaller(ctx), AssumesUnsampled: request.AssumeUnsampled,
+	})
+	if !isFinished {
+		return &pomonav1.MergePatientsResponse{}, err
+	}
+	budget, err := service.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: request.KeptToken, IncludeStatement: true})
+	return &pomonav1.MergePatientsResponse{Finished: !budget.GetMerge().GetPending(), Budget: budget}, err
+}
+
+// WithdrawPatients implements LedgerService.
+func (service *Service) WithdrawPatients(
+	ctx context.Context, request *pomonav1.WithdrawPatientsRequest,
+) (*pomonav1.WithdrawPatientsResponse, error) {
+	tokens, err := parseTokens("tokens", request.Tokens)
+	if err != nil {
+		return nil, err
+	}
+	unknownPositions, err := service.coordinator.WithdrawTokens(ctx, describeCaller(ctx), getHospital(ctx), tokens)
+	return &pomonav1.WithdrawPatientsResponse{UnknownPositions: unknownPositions}, err
+}

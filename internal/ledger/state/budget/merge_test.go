@@ -1,0 +1,65 @@
+package budget
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+)
+
+func makeMergeUpdate(number int, state *statev1.MergeState) *statev1.ShardCommand {
+	update := &statev1.UpdateMerge{TokenDigest: makeDigests([]int{number}), State: state}
+	return &statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: update}}
+}
+
+func TestMergeDependsOnNeitherOrderNorCheckpoints(t *testing.T) {
+	commands := []*statev1.ShardCommand{
+		makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2}),
+		makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: 200}),
+		makeMergeUpdate(0, &statev1.MergeState{TokenCount: 3}),
+		makeMergeUpdate(0, &statev1.MergeState{TokenCount: 3, Finished: true, SpendUnits: 10, OverlapUnits: 4}),
+		makeMergeUpdate(0, &statev1.MergeState{TokenCount: 3, Finished: true, SpendUnits: 20, OverlapUnits: 8}),
+		makeMergeUpdate(1, &statev1.MergeState{TokenCount: 2, KeptDigest: makeDigests([]int{0})}),
+		makeSettle(0, 1, makeCharge(0, 30, nil)),
+	}
+	var first *testShard
+	for seed := range uint64(100) {
+		shard, random := newTestShard(t, 3), rand.New(rand.NewPCG(seed, 0))
+		shard.mustApply(makeReserve(0, 90, makeSet(0, 1, 2)))
+		for _, position := range random.Perm(2 * len(commands)) {
+			if shard.mustApply(commands[position/2]); random.IntN(3) == 0 {
+				shard.restart()
+			}
+		}
+		shard.restart()
+		shard.expectRemaining(100-30-20-4, 0, 70)
+		if first == nil {
+			first = shard
+		} else if !reflect.DeepEqual(shard.store, first.store) {
+			t.Fatalf("seed %d stores other bytes than seed 0", seed)
+		}
+	}
+}
+
+// BenchmarkRoundBesideDuplicates applies rounds that name none of the shard's duplicates.
+func BenchmarkRoundBesideDuplicates(b *testing.B) {
+	const slotCount, cohortSize = 875_000, 187_500
+	order := rand.New(rand.NewPCG(1, 2)).Perm(slotCount)
+	var slots []uint32
+	for _, slot := range order[:cohortSize] {
+		slots = append(slots, uint32(slot))
+	}
+	for name, duplicateCount := range map[string]int{"none": 0, "10000": 10_000} {
+		b.Run(name, func(b *testing.B) {
+			shard, cohort := newTestShard(b, slotCount), makeSet(slots...)
+			for _, number := range order[cohortSize:][:duplicateCount] {
+				shard.mustApply(makeMergeUpdate(number, &statev1.MergeState{TokenCount: 2, KeptDigest: makeDigests(order[:1])}))
+			}
+			for sequence := uint64(0); b.Loop(); sequence++ {
+				shard.mustApply(makeReserve(sequence, 1, cohort))
+				shard.mustApply(makeSettle(sequence, sequence+1, &statev1.ShardDecision{Sequence: sequence}))
+			}
+		})
+	}
+}

@@ -25,11 +25,17 @@ var singleGroupTopology = localcluster.Topology{LedgerNodeCount: 1, ShardCount: 
 func TestOnlyAuditorsReadTheStudiesOfAStatement(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleGroupTopology)
+	var spends []*pomonav1.StudySpend
 	for _, study := range []string{"hiv", "sepsis"} {
 		defer f.startStudy(newStudyRequest(study, 10))()
 		attempt := f.openAttempt(study, 1)
 		f.reserveAttempt(attempt, f.indexes...)
 		testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 10)))
+		round := testutil.Must(f.operator.ListAttempts(f.ctx, &pomonav1.ListAttemptsRequest{Study: study})).Attempts[0]
+		spends = append(spends, &pomonav1.StudySpend{
+			Study: study, CommittedUnits: costUnits, RoundCount: 1,
+			FirstTimeUnixMs: round.OpenTimeUnixMs, LatestTimeUnixMs: round.OpenTimeUnixMs,
+		})
 	}
 	enrollment := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: f.tokens[0][:]}
 	testutil.Must(f.NewClient("hospital/hospital-1/admin").EnrollPatients(f.ctx, enrollment))
@@ -42,10 +48,7 @@ func TestOnlyAuditorsReadTheStudiesOfAStatement(t *testing.T) {
 		"hospital/hospital-0/admin": total,
 		"hospital/hospital-1/admin": total,
 		"operator/admin":            total,
-		"auditor/carol": {
-			{Study: "hiv", CommittedUnits: costUnits, RoundCount: 1},
-			{Study: "sepsis", CommittedUnits: costUnits, RoundCount: 1},
-		},
+		"auditor/carol":             spends,
 	} {
 		client, expected := f.NewClient(principal), &pomonav1.Statement{Studies: expectedStudies}
 		checkEqual(t, principal+"'s statement", testutil.Must(client.GetBudget(f.ctx, request)).Statement, expected)

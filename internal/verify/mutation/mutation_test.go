@@ -122,7 +122,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 	t.Run("no_defect", func(t *testing.T) {
 		t.Parallel()
 		for _, check := range []check{
-			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation,
+			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation, mergeSimulation,
 		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)

@@ -1,5 +1,5 @@
-// Package receipt keeps a caller's own copy of each withdrawal of consent, merge and declaration of prior spend that the
-// ledger has acknowledged. No worst case can replace these, so a restore replays them.
+// Package receipt keeps a caller's own copy of each withdrawal of consent, merge and declaration of prior spend that
+// the ledger has acknowledged. No worst case can replace these, so a restore replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
 // name or [OperatorParty].

@@ -105,7 +105,9 @@ func (session *session) findAccountFiles(directories []string) (paths []string, 
 }
 
 func summarizeBalances(balances []account.Balance, accountCount int) *reconcileResult {
-	result := &reconcileResult{PatientCount: len(balances), AccountCount: accountCount, Mismatches: map[account.Status]int{}}
+	result := &reconcileResult{
+		PatientCount: len(balances), AccountCount: accountCount, Mismatches: map[account.Status]int{},
+	}
 	for _, balance := range balances {
 		if balance.AccountCount > 0 {
 			result.ContributingCount++

@@ -38,7 +38,8 @@ func (service *Service) GetPatientPolicies(
 		return nil, err
 	}
 	const bytesPerPatient = 5
-	if err := acquireResponseBytes(ctx, int(min(patients.CountMembers()*bytesPerPatient, budgetListBytes))); err != nil {
+	responseBytes := int(min(patients.CountMembers()*bytesPerPatient, budgetListBytes))
+	if err := acquireResponseBytes(ctx, responseBytes); err != nil {
 		return nil, err
 	}
 	operation := &statev1.ShardQuery_GetPatientPolicies{
@@ -87,7 +88,9 @@ func (service *Service) GetUploadCharge(
 func (service *Service) findSurvivor(
 	ctx context.Context, study *studyDefinition, id *pomonav1.AttemptID, clientName string,
 ) (pomonav1.ChargeState, error) {
-	request := &pomonav1.GetModelRequest{Study: id.Study, Version: &id.Round, MetadataOnly: true, IncludeSurvivors: true}
+	request := &pomonav1.GetModelRequest{
+		Study: id.Study, Version: &id.Round, MetadataOnly: true, IncludeSurvivors: true,
+	}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetModel{GetModel: request}}
 	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), study.group, query)
 	switch {

@@ -105,8 +105,8 @@ func (account *Account) dividePatients(state *state, attempt Attempt, patients [
 		return selection{}, err
 	}
 	result := selection{allowed: make([]patient.Index, 0, len(patients)), costUnits: costUnits}
-	for _, index := range patients {
-		stored := state.entries.findEntry(index)
+	for position, stored := range state.entries.findEntries(patients) {
+		index := patients[position]
 		if stored == nil {
 			result.unknown = append(result.unknown, index)
 			continue

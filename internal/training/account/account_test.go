@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -89,8 +91,8 @@ func TestAccountAgreesWithHonestLedger(t *testing.T) {
 			commit := makeCommit(id.Round, costUnits)
 			commit.Attempt = id.Attempt
 			*next = makeAttempt(id.Study, id.Round+1, 1, commit)
-			event := rapid.SampledFrom([]string{"commit", "abort", "dropout", "takeover", "restart"}).Draw(property, "event")
-			switch event {
+			events := rapid.SampledFrom([]string{"commit", "abort", "dropout", "takeover", "restart"})
+			switch events.Draw(property, "event") {
 			case "abort":
 				*next = makeAttempt(id.Study, id.Round, id.Attempt+1, attempt.LastCommit)
 				continue
@@ -190,7 +192,8 @@ func TestRepeatedAttemptIDKeepsTheEarlierCharge(t *testing.T) {
 
 func TestPatientsWithoutPolicyAreLeftOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		account, attempt := openAccount(t, makeOptions(t, newMockLedger(worstCaseUnits))), makeAttempt("study", 1, 1, nil)
+		account := openAccount(t, makeOptions(t, newMockLedger(worstCaseUnits)))
+		attempt := makeAttempt("study", 1, 1, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		selected, err := account.SelectPatients(ctx, attempt, []patient.Index{1, patient.MakeIndex(silentShard, 0)})
@@ -220,7 +223,8 @@ func TestReconciliationReportsEachMismatch(t *testing.T) {
 		HeldUnits:      []uint64{0, worstCaseUnits, 0, 0, 0, 0},
 	}
 	listStatuses := func() (statuses []Status) {
-		for _, balance := range testutil.Must(ReconcileAccounts(t.Context(), ledger, []string{first.Path, second.Path})) {
+		paths := []string{first.Path, second.Path}
+		for _, balance := range testutil.Must(ReconcileAccounts(t.Context(), ledger, paths)) {
 			statuses = append(statuses, balance.Status)
 		}
 		return statuses
@@ -238,17 +242,23 @@ func TestReconciliationReportsEachMismatch(t *testing.T) {
 	}
 }
 
-// makePatients returns ascending indexes that are spread over 16 shards.
+// makePatients returns ascending indexes that are spread over 14M patients in 16 shards.
 func makePatients(count int) []patient.Index {
 	patients := make([]patient.Index, count)
 	for position := range uint32(count) {
-		patients[position] = patient.MakeIndex(position%16, position/16*200)
+		patients[position] = patient.MakeIndex(position%16, position/16*uint32(14_000_000/count))
 	}
 	slices.Sort(patients)
 	return patients
 }
 
-// BenchmarkRound measures a round of 2,000 patients. It does not wait for the sync, which training overlaps.
+func getThreadCPUTime(b *testing.B) time.Duration {
+	var value unix.Timespec
+	testutil.RequireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value))
+	return time.Duration(value.Nano())
+}
+
+// BenchmarkRound measures a round of 2,000 patients. join-cpu-ns/op excludes the sync, which training overlaps.
 func BenchmarkRound(b *testing.B) {
 	const cohortSize = 2000
 	for _, patientCount := range []int{cohortSize, 1_000_000} {
@@ -259,12 +269,19 @@ func BenchmarkRound(b *testing.B) {
 			for position, index := range patients {
 				cohorts[position%len(cohorts)] = append(cohorts[position%len(cohorts)], index)
 			}
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			var cpuTime time.Duration
 			for round := uint64(0); b.Loop(); round++ {
 				attempt := makeAttempt("study", round+1, 1, makeCommit(round, bestCaseUnits))
-				if len(joinAttempt(b, account, attempt, cohorts[int(round)%len(cohorts)]...).Patients) != cohortSize {
-					b.Fatalf("round %d left patients out", round+1)
+				startTime := getThreadCPUTime(b)
+				hold := joinAttempt(b, account, attempt, cohorts[int(round)%len(cohorts)]...)
+				cpuTime += getThreadCPUTime(b) - startTime
+				if err := hold.WaitUntilDurable(); err != nil || len(hold.Patients) != cohortSize {
+					b.Fatalf("held %d patients with error %v, expected %d", len(hold.Patients), err, cohortSize)
 				}
 			}
+			b.ReportMetric(float64(cpuTime)/float64(b.N), "join-cpu-ns/op")
 		})
 	}
 }

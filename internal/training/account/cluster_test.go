@@ -45,7 +45,8 @@ func startConsortium(t testing.TB) *consortium {
 	if !*usesSiblingBinary {
 		started.binaryPath = clustertest.BuildBinary(t)
 	}
-	started.Cluster = clustertest.Start(t, localcluster.Options{Directory: started.directory, BinaryPath: started.binaryPath})
+	started.Cluster = clustertest.Start(t,
+		localcluster.Options{Directory: started.directory, BinaryPath: started.binaryPath})
 	started.operator = openLedger(t, testutil.Must(client.LoadConfig(started.GetConfigPath("admin"))))
 	for name, capacityUnits := range capacityUnitsByPolicy {
 		testutil.Must(started.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
@@ -73,7 +74,8 @@ func (consortium *consortium) runCommand(t testing.TB, hospital string, argument
 
 // waitForSettlement waits until the shards have returned the unused part of every hold.
 func (consortium *consortium) waitForSettlement(t *testing.T) {
-	for shard := range testutil.Must(consortium.operator.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{})).ShardCount {
+	layout := testutil.Must(consortium.operator.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{}))
+	for shard := range layout.ShardCount {
 		request := &pomonav1.ListBudgetsRequest{Shard: shard}
 		testutil.WaitUntil(t, "the shard has no hold", func() bool {
 			return testutil.Must(consortium.operator.ListBudgets(t.Context(), request)).HoldCount == 0
@@ -90,7 +92,8 @@ type hospital struct {
 
 func (consortium *consortium) addHospital(t testing.TB, name string, countPerPolicy int, policies ...string) hospital {
 	added := hospital{name: name, directory: filepath.Join(t.TempDir(), "agent")}
-	consortium.runCommand(t, name, "agent", "init", "agent", "--dir", added.directory, "--ca-key", "keys/"+name+"-ca.key")
+	consortium.runCommand(t, name, "agent", "init", "agent", "--dir", added.directory,
+		"--ca-key", "keys/"+name+"-ca.key")
 	added.config = testutil.Must(client.LoadConfig(filepath.Join(added.directory, "agent.toml")))
 	tokenFile := []byte("token\n")
 	for _, policy := range policies {
@@ -130,8 +133,9 @@ func TestAllowanceAndReconciliationOnCluster(t *testing.T) {
 	var patientCounts [hospitalCount][studyCount * roundCount]int
 	for studyNumber := range uint64(studyCount) {
 		approval := testutil.Must(consortium.operator.SubmitStudy(ctx, &pomonav1.StudySpec{
-			Name: fmt.Sprint("study-", studyNumber), RoundCount: roundCount, ClipNorm: 1, NoiseMultiplier: 10, SamplingRate: 1,
-			MaxAllowanceShare: 1, MaxCohortSize: 1200, ClientCount: hospitalCount, RetainedVersionCount: 10,
+			Name: fmt.Sprint("study-", studyNumber), RoundCount: roundCount, ClipNorm: 1, NoiseMultiplier: 10,
+			SamplingRate: 1, MaxAllowanceShare: 1,
+			MaxCohortSize: 1200, ClientCount: hospitalCount, RetainedVersionCount: 10,
 			JoinTimeout: durationpb.New(20 * time.Second), UploadTimeout: durationpb.New(30 * time.Second),
 			Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
 		}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{4}}}))))
@@ -207,7 +211,8 @@ func BenchmarkReconcileMillionPatients(b *testing.B) {
 			LastCommit: &pomonav1.CommitSummary{Round: round, Attempt: 2},
 		}
 		selected := testutil.Must(opened.SelectPatients(b.Context(), attempt, hospital.patients))
-		hold := testutil.Must(opened.HoldAllowance(attempt, account.Admission{Patients: selected, MaxNoiseMultiplier: 12}))
+		admission := account.Admission{Patients: selected, MaxNoiseMultiplier: 12}
+		hold := testutil.Must(opened.HoldAllowance(attempt, admission))
 		if len(hold.Patients) != len(hospital.patients) {
 			b.Fatalf("held %d patients, expected %d", len(hold.Patients), len(hospital.patients))
 		}

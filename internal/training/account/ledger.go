@@ -25,7 +25,9 @@ const (
 // Ledger is the part of the ledger's API that an Account uses. Each call retries until its context ends.
 type Ledger interface {
 	ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error)
-	GetPatientPolicies(context.Context, *pomonav1.GetPatientPoliciesRequest) (*pomonav1.GetPatientPoliciesResponse, error)
+	GetPatientPolicies(
+		context.Context, *pomonav1.GetPatientPoliciesRequest,
+	) (*pomonav1.GetPatientPoliciesResponse, error)
 	GetUploadCharge(context.Context, *pomonav1.GetUploadChargeRequest) (*pomonav1.GetUploadChargeResponse, error)
 }
 
@@ -97,7 +99,9 @@ func (account *Account) registerPatients(ctx context.Context, patients *patient.
 }
 
 func (account *Account) registerBatch(ctx context.Context, shard uint32, patients []patient.Index) error {
-	request := &pomonav1.GetPatientPoliciesRequest{Shard: shard, PatientSet: patient.EncodeSet(patient.NewSet(patients...))}
+	request := &pomonav1.GetPatientPoliciesRequest{
+		Shard: shard, PatientSet: patient.EncodeSet(patient.NewSet(patients...)),
+	}
 	response, err := account.options.Ledger.GetPatientPolicies(ctx, request)
 	// The only invalid argument that this call can have is a shard that does not exist.
 	if err != nil && apierror.GetReason(err) != apierror.InvalidArgument {
@@ -105,7 +109,8 @@ func (account *Account) registerBatch(ctx context.Context, shard uint32, patient
 	}
 	policyIDs := response.GetPolicyIds()
 	if !slices.Equal(response.GetPatientIndexes(), patients) || len(policyIDs) != len(patients) {
-		return apierror.New(apierror.UnknownPatient, "%d of %d patients of shard %d are not enrolled by the client's hospital",
+		return apierror.New(apierror.UnknownPatient,
+			"%d of %d patients of shard %d are not enrolled by the client's hospital",
 			len(patients)-len(policyIDs), len(patients), shard)
 	}
 	if err := account.registerPolicies(ctx, int(slices.Max(policyIDs))+1); err != nil {

@@ -154,7 +154,8 @@ func fetchShardPages(
 	ctx context.Context, ledger HospitalLedger, shard uint32,
 ) (pages []*pomonav1.ListHospitalBudgetsResponse, err error) {
 	for firstSlot := uint32(0); ; {
-		page, err := ledger.ListHospitalBudgets(ctx, &pomonav1.ListHospitalBudgetsRequest{Shard: shard, FirstSlot: firstSlot})
+		request := &pomonav1.ListHospitalBudgetsRequest{Shard: shard, FirstSlot: firstSlot}
+		page, err := ledger.ListHospitalBudgets(ctx, request)
 		if err != nil {
 			return nil, fmt.Errorf("list the balances of shard %d: %w", shard, err)
 		}
@@ -175,9 +176,11 @@ func appendBalances(
 	for position, index := range page.PatientIndexes {
 		policyID, heldUnits := int(page.PolicyIds[position]), page.HeldUnits[position]
 		if policyID >= len(policies) {
-			return nil, fmt.Errorf("patient index %d has policy ID %d, expected less than %d", index, policyID, len(policies))
+			return nil, fmt.Errorf("patient index %d has policy ID %d, expected less than %d",
+				index, policyID, len(policies))
 		}
-		capacityUnits, unspentUnits := policies[policyID].CapacityUnits, addUnits(page.RemainingUnits[position], heldUnits)
+		capacityUnits := policies[policyID].CapacityUnits
+		unspentUnits := addUnits(page.RemainingUnits[position], heldUnits)
 		balance := Balance{Index: index, Policy: policies[policyID], HeldUnits: heldUnits, Status: StatusUndercharged}
 		if unspentUnits <= capacityUnits {
 			balance.CommittedUnits, balance.Status = capacityUnits-unspentUnits, StatusConsistent

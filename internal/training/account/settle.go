@@ -28,7 +28,9 @@ const (
 
 // buildSettlement charges an upload the reported cost, within the bounds that the agent derived itself. A missing
 // cost is the worst case.
-func buildSettlement(upload *statev1.PendingUpload, reportedUnits []uint64, isConfirmed bool) *statev1.UploadSettlement {
+func buildSettlement(
+	upload *statev1.PendingUpload, reportedUnits []uint64, isConfirmed bool,
+) *statev1.UploadSettlement {
 	costUnits := slices.Clone(upload.WorstCaseUnits)
 	for id := range min(len(costUnits), len(reportedUnits), len(upload.BestCaseUnits)) {
 		minUnits := max(1, uint64(float64(upload.BestCaseUnits[id])*(1-roundingTolerance)))
@@ -112,8 +114,8 @@ func (state *state) scheduleQueries(
 	for _, upload := range state.uploads {
 		id := upload.Attempt
 		hasEnded := id.GetStudy() == joined.GetStudy() && compareAttempts(id, joined) < 0
-		isOverdue := now.Sub(time.UnixMilli(upload.TimeUnixMs)) > maxPendingAge ||
-			hasEnded && (id.GetRound() < joined.GetRound() || joined.GetAttempt()-id.GetAttempt() > maxPendingAttemptCount)
+		isRecent := id.GetRound() == joined.GetRound() && joined.GetAttempt()-id.GetAttempt() <= maxPendingAttemptCount
+		isOverdue := hasEnded && !isRecent || now.Sub(time.UnixMilli(upload.TimeUnixMs)) > maxPendingAge
 		isBlocking := slices.ContainsFunc(blocked, upload.hasPatient)
 		if isBlocking && (hasEnded || upload.blockingQueries.allowQuery(now)) ||
 			isOverdue && upload.overdueQueries.allowQuery(now) {

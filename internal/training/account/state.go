@@ -125,7 +125,8 @@ func (state *state) addPatients(record *statev1.AccountRecord) error {
 		added := &entries[position]
 		added.index, added.policyID = index, record.PolicyIds[position]
 		if state.entries.findEntry(index) != nil || int(added.policyID) >= len(state.policies) {
-			return fmt.Errorf("patient_indexes[%d] is repeated, or its policy ID %d is unknown", position, added.policyID)
+			return fmt.Errorf("patient_indexes[%d] is repeated, or its policy ID %d is unknown",
+				position, added.policyID)
 		}
 		if spendCount != 0 {
 			added.settled = Spend{record.MinUnits[position], record.MaxUnits[position], record.WorstCaseUnits[position]}
@@ -143,14 +144,12 @@ func (state *state) addUpload(upload *statev1.PendingUpload) error {
 	if err != nil {
 		return err
 	}
-	costs, entries := makeCostTable(upload.WorstCaseUnits), make([]*entry, len(patients))
-	for position, index := range patients {
-		held := state.entries.findEntry(index)
+	costs, entries := makeCostTable(upload.WorstCaseUnits), state.entries.findEntries(patients)
+	for position, held := range entries {
 		if held == nil {
 			return fmt.Errorf("patient_list has an unknown patient at position %d", position)
 		}
 		held.heldUnits += costs[held.policyID]
-		entries[position] = held
 	}
 	state.uploads[upload.Id] = &pendingUpload{PendingUpload: upload, entries: entries}
 	return nil

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -131,8 +131,9 @@ func readState(path string) (*state, error) {
 type store struct {
 	path string
 
-	mutex    sync.Mutex // guards the fields below
-	fileLock *flock.Flock
+	mutex sync.Mutex // guards the fields below
+	// lockFile stays open, which saves two system calls in each transaction.
+	lockFile *os.File
 	// file is nil if the next transaction must load the account again.
 	file     *os.File
 	fileInfo fs.FileInfo
@@ -146,23 +147,39 @@ func openStore(path string) (*store, error) {
 	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	store := &store{path: path, fileLock: flock.New(path + ".lock"), replay: replay{state: newState()}}
-	if err := store.fileLock.Lock(); err != nil {
+	lockFile, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
 		return nil, err
 	}
-	defer store.fileLock.Close()
-	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = store.writeSnapshot()
-	} else {
-		err = store.readChanges()
-	}
-	if err != nil {
-		store.closeFile()
+	store := &store{path: path, lockFile: lockFile, replay: replay{state: newState()}}
+	if err := store.loadOrCreateFile(); err != nil {
+		store.closeStore()
 		return nil, err
 	}
 	return store, nil
 }
+
+func (store *store) loadOrCreateFile() error {
+	if err := store.acquireFileLock(); err != nil {
+		return err
+	}
+	defer store.releaseFileLock()
+	if _, err := os.Stat(store.path); errors.Is(err, fs.ErrNotExist) {
+		return store.writeSnapshot()
+	}
+	return store.readChanges()
+}
+
+func (store *store) acquireFileLock() error {
+	for {
+		if err := unix.Flock(int(store.lockFile.Fd()), unix.LOCK_EX); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("flock", err)
+		}
+	}
+}
+
+// releaseFileLock cannot fail while lockFile is open.
+func (store *store) releaseFileLock() { _ = unix.Flock(int(store.lockFile.Fd()), unix.LOCK_UN) }
 
 // runTransaction appends and applies the record that buildRecord returns, unless it is nil. The record is
 // durable after a later syncFile.
@@ -172,10 +189,10 @@ func (store *store) runTransaction(buildRecord func(*state) (*statev1.AccountRec
 	if store.failure != nil {
 		return store.failure
 	}
-	if err := store.fileLock.Lock(); err != nil {
+	if err := store.acquireFileLock(); err != nil {
 		return err
 	}
-	defer store.fileLock.Close()
+	defer store.releaseFileLock()
 	err := store.readChanges()
 	if err == nil {
 		record, buildErr := buildRecord(store.replay.state)
@@ -289,5 +306,6 @@ func (store *store) closeStore() {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.closeFile()
+	_ = store.lockFile.Close()
 	store.failure = fmt.Errorf("account %s: %w", store.path, os.ErrClosed)
 }

@@ -32,7 +32,8 @@ func TestTornWriteLosesOnlyItsOwnRecord(t *testing.T) {
 		account := openAccount(t, options)
 		joinAttempt(t, account, makeAttempt("c", 1, 1, nil), 1)
 		account.Close()
-		if heldUnits := testutil.Must(readState(options.Path)).entries.findEntry(1).heldUnits; heldUnits != 2*worstCaseUnits {
+		heldUnits := testutil.Must(readState(options.Path)).entries.findEntry(1).heldUnits
+		if heldUnits != 2*worstCaseUnits {
 			t.Errorf("length %d: heldUnits is %d, expected %d", length, heldUnits, 2*worstCaseUnits)
 		}
 	}

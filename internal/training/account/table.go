@@ -11,10 +11,12 @@ const (
 	slotsPerGroup = 64
 	groupsPerPage = 64
 	slotsPerPage  = slotsPerGroup * groupsPerPage
+
+	lookupBatchLength = 64
 )
 
-// entryTable maps a patient index to its entry. It is a radix table, because the processor overlaps the cache
-// misses of consecutive lookups in it, which it does not in a hash map.
+// entryTable maps a patient index to its entry. It is a radix table, because a batch of lookups can overlap
+// its cache misses, which it cannot in a Go map.
 type entryTable [patient.MaxShardCount][]*[groupsPerPage]entryGroup
 
 // entryGroup has one element of entries for each set bit of slotMask, in order.
@@ -23,13 +25,37 @@ type entryGroup struct {
 	entries  []*entry
 }
 
+// findEntries returns the entry of each of indexes, or nil where the table has none. Each pass over a batch reads
+// one level of the table, so that its cache misses overlap.
+func (table *entryTable) findEntries(indexes []patient.Index) []*entry {
+	entries := make([]*entry, 0, len(indexes))
+	var groups [lookupBatchLength]entryGroup
+	for batch := range slices.Chunk(indexes, lookupBatchLength) {
+		for position, index := range batch {
+			groups[position] = table.getGroup(index)
+		}
+		for position, index := range batch {
+			entries = append(entries, groups[position].findEntry(index))
+		}
+	}
+	return entries
+}
+
 // findEntry returns nil if the table lacks index.
 func (table *entryTable) findEntry(index patient.Index) *entry {
+	return table.getGroup(index).findEntry(index)
+}
+
+func (table *entryTable) getGroup(index patient.Index) entryGroup {
 	pages, slot := table[patient.GetShard(index)], patient.GetSlot(index)
 	if int(slot/slotsPerPage) >= len(pages) || pages[slot/slotsPerPage] == nil {
-		return nil
+		return entryGroup{}
 	}
-	group, bit := &pages[slot/slotsPerPage][slot/slotsPerGroup%groupsPerPage], uint64(1)<<(slot%slotsPerGroup)
+	return pages[slot/slotsPerPage][slot/slotsPerGroup%groupsPerPage]
+}
+
+func (group entryGroup) findEntry(index patient.Index) *entry {
+	bit := uint64(1) << (index % slotsPerGroup)
 	if group.slotMask&bit == 0 {
 		return nil
 	}

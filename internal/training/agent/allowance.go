@@ -17,9 +17,9 @@ func (agent *Agent) openAccount(options Options) (err error) {
 	if options.AccountDirectory == "" {
 		return nil
 	}
-	principal := agent.identity.GetPrincipal()
+	principal, manifest := agent.identity.GetPrincipal(), agent.identity.GetManifest()
 	agent.account, err = account.Open(account.Options{
-		Path:   account.BuildPath(options.AccountDirectory, agent.identity.GetManifest().DeploymentID, principal.Hospital),
+		Path:   account.BuildPath(options.AccountDirectory, manifest.DeploymentID, principal.Hospital),
 		Client: principal.Name, IsStrict: options.IsAccountStrict, Ledger: agent.site.ledger, Logger: agent.logger,
 	})
 	return err

@@ -14,7 +14,9 @@ import (
 // study reserves 1 for a round, which costs at least 2/3.
 type policyLedger struct{}
 
-func (policyLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
+func (policyLedger) ListPolicies(
+	context.Context, *pomonav1.ListPoliciesRequest,
+) (*pomonav1.ListPoliciesResponse, error) {
 	policy := &pomonav1.Policy{Epsilon: 20, Delta: 1e-5, Order: 2, CapacityUnits: 1.8e15}
 	return &pomonav1.ListPoliciesResponse{Policies: []*pomonav1.Policy{policy}}, nil
 }

@@ -123,7 +123,9 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	costUnits := study.waitForRelease(firstJoins)
 
 	second := study.awaitAttempt(first.GetAttempt())
-	summary := &pomonav1.CommitSummary{Round: 1, Attempt: 1, CostUnits: []uint64{costUnits}, SurvivorMask: []byte{0b111}}
+	summary := &pomonav1.CommitSummary{
+		Round: 1, Attempt: 1, CostUnits: []uint64{costUnits}, SurvivorMask: []byte{0b111},
+	}
 	if !proto.Equal(second.GetLastCommit(), summary) {
 		t.Errorf("last_commit is %v, expected %v", second.GetLastCommit(), summary)
 	}

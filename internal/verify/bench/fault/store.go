@@ -64,7 +64,10 @@ func (copier *storeCopier) copyLogs() error {
 // copyValues follows finishCopy, and may run while the store is written. It returns a
 // [valuestore.ErrCorrupt] if the process has overwritten a value that the copy refers to.
 func (copier *storeCopier) copyValues() error {
-	if err := copier.copyFile(valuestore.FileName); err != nil {
+	if err := copier.copyFile(valuestore.FileName); errors.Is(err, fs.ErrNotExist) {
+		// Format version 1 has no value store, and opening its copy would migrate that.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	disk, err := pebbledisk.Open(vfs.Default, copier.destination, slog.Default(), func(err error) { panic(err) })

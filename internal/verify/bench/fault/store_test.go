@@ -39,3 +39,11 @@ func TestStoreCopyIsTheStateAtItsFinish(t *testing.T) {
 		t.Errorf("the copy holds %q, expected %q", actual, expected)
 	}
 }
+
+func TestCopyOfFormatVersion1NeedsNoValueStore(t *testing.T) {
+	copier := storeCopier{source: t.TempDir(), destination: t.TempDir()}
+	testutil.RequireNoError(t, copier.copyValues())
+	if entries := testutil.Must(os.ReadDir(copier.destination)); len(entries) > 0 {
+		t.Errorf("destination has the files %v, expected none", entries)
+	}
+}

@@ -104,6 +104,19 @@ calls, and "warm" 1.6 MB. The gains are differences of medians, in µs, out of 1
 We first discarded the rotation in place on the warm figure. Only the number of distinct bytes mattered with cold caches: a
 second pass over memory that has just been read is nearly free, so no fusion paid for its code.
 
+## The first release
+
+One client in one steady round: 100,000 parameters, 1,500 patients, 2,000 clients at 60 hospitals, 16 neighbors, training
+excluded. The CPU time includes HTTP, TLS and system time. The figures are ranges of three runs, or two in the second row, on an AMD EPYC (Zen 5)
+virtual machine, with Go 1.26 and `avx512-vaes`.
+
+    GOEXPERIMENT=simd go test ./client -run '^$' -bench ClientRound -benchtime 5x -cpu 4
+
+| | CPU | Sent | Received |
+| --- | --- | --- | --- |
+| A hospital's clients run in one process and share the model's download | 1.66–1.74 ms | 403.8 kB, 1.009 times the float32 size | 13.7 kB |
+| Each client downloads, hashes and decodes the model itself | 3.5–3.9 ms | 404.5 kB, 1.011 times | 402.9 kB |
+
 ## At 1M parameters
 
 The targets are 10 ms for a client's round, and 3 ms for a relay's handling of that upload. Each limit below is the fastest of

@@ -89,6 +89,39 @@ Neither miss was run again. Their histories were compared with the nodes' logs a
 
 [tail-latency.md](tail-latency.md) has the causes that we found later.
 
+## Every workload at commit 012515b
+
+Commit 012515b ran each row once, alone on an 8-core AMD EPYC virtual machine on a shared host. No run had a violation.
+**One failed its limit of 250 ms for `direct_p99_ms`.** Steal is the share of the run's CPU time that the host withheld.
+
+| Workload | Seed | Passed | `direct_p99_ms` | Lowest `fault_on_time_fractions` | `fault_p99_overhead_s` | `max_orphan_reservation_s` | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults_random.json`, 41 faults in 30 minutes | 22, fault seed 2994493486 | Yes | 140 | 0.57 | 5.3 | 35.6 | 1.1% |
+| `faults_replicas.json` | 18 | Yes | 66 | 1.00 | 1.7 | 31.8 | 2.8% |
+| | 118 | Yes | 66 | 1.00 | 1.8 | 32.0 | 1.3% |
+| | 218 | Yes | 66 | 1.00 | 1.9 | 32.0 | 0.2% |
+| `faults_groups.json` | 19 | Yes | 102 | 0.57 | 6.4 | 35.6 | 0.4% |
+| | 119 | **No** | **273** | 0.55 | 2.7 | 35.6 | 5.0% |
+| | 219 | Yes | 130 | 0.57 | 6.4 | 35.4 | 2.9% |
+| `faults_aggregators.json` | 20 | Yes | 47 | 1.00 | 6.4 | 30.5 | 0.3% |
+| | 120 | Yes | 60 | 1.00 | 6.3 | 30.5 | 6.9% |
+| | 220 | Yes | 47 | 1.00 | 7.0 | 30.5 | 1.3% |
+| `faults_relays.json --relays` | 27 | Yes | 57 | 1.00 | 7.8 | 30.5 | 3.2% |
+| `soak.json --soak`, 3,000 rounds | 21 | **No** | 58 | | | 30.5 | 2.5% |
+| `smoke.json` | 11 | Yes | 58 | | | 0.1 | 1.5% |
+| `smoke.json --relays` | 11 | Yes | 114 | | | 0.1 | 1.3% |
+
+`faults_groups.json` puts 7 ledger nodes, the generator and the proxy on the 8 cores. Only 95 s of it lie outside fault windows,
+so one slow second sets its p99. The failed run had 9 to 13% steal in the first 20 of those seconds, which is the likely cause.
+
+In all runs, every required round outside the fault windows was on time.
+
+- With a shard cut off for 75 s, every round that started meanwhile was on time.
+- With one of two decision groups cut off for 70 s, 55 to 57% were.
+- A killed aggregator's attempts expired after about 5 s. A round that it had committed was released by the other aggregator.
+- In the soak run the thirds used 2,554, 3,064 and 3,250 MiB of memory, and 573, 775 and 861 MiB of disk. Its memory
+  grew by 6% in the last third, so it fails the soak criterion.
+
 ## The miss of commit 012515b
 
 On the same kind of machine, seeds 19, 119 and 219 of `faults_groups.json` gave 102, 273 and 130 ms, with 0.4, 5.0 and 2.9% steal. The miss was not run again.

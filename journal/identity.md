@@ -74,3 +74,17 @@ A killed server must come back on its port, while other clusters start on the sa
 | Bind port 0, close, and pass on the number | Rejected: another socket can take the port, at first and during each restart. |
 | Pass a listening socket to the child | Rejected: connections to a killed server would be accepted and hang, unlike in a real crash. |
 | Keep a socket bound with `SO_REUSEADDR`, never listening | Chosen. Linux assigns the port to nobody else, the server can still listen on it, and connections are refused while it is down. |
+
+## Costs in the first release
+
+On a shared AMD EPYC virtual machine with Go 1.26, from
+`go test -run '^$' -bench . ./internal/identity ./internal/net/transport`:
+
+| Operation | Cost |
+| --- | --- |
+| Issue a credential | 172 µs |
+| Verify a certificate | 89 µs |
+| Verify a client key: the first time; again; by key ID | 236 µs; 0.5 µs; 30 ns |
+| Verify a chain of 100 manifests with 60 hospitals and 7 trustees (876 kB) | 136 ms |
+| Connect and make a first request, both ends | 2.4–2.9 ms |
+| Memory of an idle connection, both ends: HTTP/2; HTTP/1.1 | 61–73 kB; 38–39 kB |

@@ -131,7 +131,8 @@ The later runs have the Python clients and renewal, at a load average of up to 1
 
 Seeds 41 to 43 ran side by side, each with all 18 scenarios, except that seed 43 skipped `shard-outage`.
 
-The last three are the final check, with the batched reads, each alone on an 8-core machine. Each drew all 18 scenarios. Seed 676190975 skipped `shard-outage`, and its
+The last three are the final check, with the batched reads, each alone on an 8-core machine with 9.1, 6.0 and 3.6% steal.
+Of their reads, 76,419, 73,520 and 78,325 were batched. Each drew all 18 scenarios. Seed 676190975 skipped `shard-outage`, and its
 `aggregator-at-commit` saw no round between commit and release. Seed 949217717 first failed in setup: the kernel gave one of the check's proxies the port of a ledger
 node that had not started yet. The proxies now have fixed ports, and the row is the same seed's second start.
 

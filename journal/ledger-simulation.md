@@ -37,7 +37,7 @@ drew more than one further jump. Aimed faults are now limited to 1,000 a run, an
 seeds 1 to 150 and 4351 to 4400 were run again after that change.
 
 The simulation found no defect in the product. That alone proves little, which is why the
-seeded defects of `internal/mutation` exist. [The guarantees](../docs/guarantees.md) list which check reports each.
+seeded defects of `internal/verify/mutation` exist. [Testing](../docs/contributor/testing.md#seeded-defects) lists which check reports each.
 
 Rare paths in those 200 seeds: 69 lease expiries, 17 rounds released by a successor, 14 failed rounds, 3,925 late reserves
 refused. No command referred to an expired blob. That path, and blobs of several chunks, have only their own tests.

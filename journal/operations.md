@@ -48,3 +48,17 @@ keep as tests: 200 million lines took 26 s under a limit of 512 MiB, and a pipe 
 
 In 5 s of fuzzing, four targets ran fewer than 10 inputs: the time went to minimizing new inputs, for which Go allows a
 minute each. `make fuzz` bounds that to 100 runs.
+
+## The dashboard's speed in the first release
+
+With 150 studies, 14 million patients on 4 shards, and 5 rounds a second, on a 32-core AMD EPYC machine at load 46. The
+cluster was `pomona-bench run` of `workloads/ceiling.json`, cut to 60 clients, 2,000 parameters and cohorts of 1M.
+The figures leave out the cohort counts and the probe of aggregators and trustees, which takes up to 3 s while one is silent.
+
+| | Measured |
+| --- | --- |
+| From opening the URL to the first drawing, in Chromium | 0.7 to 1.0 s for a new process |
+| A refresh of 36 kB: median; slowest after the first | 31 ms; 206 ms |
+| Redrawing 150 studies: median; slowest | 58 ms; 100 ms |
+| The command's memory | 34 MiB |
+| A shard's scan, during which it applies no command | 3.5 ms for each million patients |

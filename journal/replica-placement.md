@@ -61,3 +61,26 @@ Run side by side, the two versions used 8.4% (before) and 7.6% (after) at 6 node
 Most of the old sockets came from one-off calls, such as a status from every node at start, whose connections then exchanged
 pings every 0.75 s for 5 minutes. At 48 nodes, 4 s after the start, closing a survey's connections, asking 7 nodes for the status
 and bounding the leases took the mean from 114 sockets to 77. The 40 s idle timeout accounts for the rest of the change.
+
+## Figures of the first release
+
+Single runs on one 32-core AMD EPYC virtual machine, which other work kept at a load average of 15 to 115.
+
+Idle clusters from `pomona dev up`, with three replicas and as many shards as nodes, 50 s after the start:
+
+| Ledger nodes, decision groups, aggregators | CPU of a ledger node | Its sockets: mean, highest | Leases |
+| --- | --- | --- | --- |
+| 6, 2, 4 | 9% of a core | 14, 17 | 8 |
+| 24, 8, 16 | 11% | 19, 32 | 64 |
+| 72, 24, 48 | 9% | 30, 70 | 192 |
+
+`pomona-bench run` on `workloads/smoke.json`, changed to 20 clients and 2,000 parameters in each study. The checker found no violation.
+
+| Flags | Load | Result |
+| --- | --- | --- |
+| `--ledger-nodes 5 --replicas 5 --shards 16 --decision-groups 4 --add-ledger-nodes 5` | 8 studies, 2M patients | Rebalanced in 2.8 s; 48 of 48 rounds on time |
+| `--aggregators 3 --rolling-restart`, two runs | 12 studies | 10 processes in 36 and 38 s; 156 of 156 rounds on time in each |
+| `--aggregators 12 --decision-groups 6` | 24 studies | Each aggregator used 1.5 to 1.9 s of CPU |
+
+`pomona init` takes 1.9 s for 1,000 machines. One plan for 1,000 nodes and 1,281 groups takes 1.1 s
+(`go test -bench . ./internal/ledger/placement`).

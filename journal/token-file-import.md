@@ -35,3 +35,13 @@ The danger is a file that parses to something else than it means.
 Of 103 rewritten forms of two sample files, none was misread. The first version refused the two with CR line ends,
 because `encoding/csv` knows only LF and CRLF; they are now converted. The 27 that
 remain refused have an invalid token, an invalid number or no rows.
+
+## Figures of the first release
+
+| Command | Time | Peak memory |
+| --- | --- | --- |
+| `patients import` of 14 million new patients (1.0 GB) | 21 s | 243 MiB |
+| `patients import --dry-run` of the same rows with `prior_spend` | 15 s | 652 MiB |
+| `budget reserve --admitted` of 3 million patients | 5.9 s | 531 MiB |
+
+Each is one run against `pomona dev up`, on a 32-core AMD EPYC machine that other work kept fully loaded.

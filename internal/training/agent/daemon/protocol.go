@@ -16,7 +16,7 @@ import (
 //	header    a JSON object
 //	payload   arrays of fixed-size values
 //
-// All numbers outside the header are little-endian. docs/hospital/agent.md lists the requests.
+// All numbers outside the header are little-endian. docs/reference/agent-socket.md lists the requests.
 const (
 	// protocolVersion 1 is the first.
 	protocolVersion = 1

@@ -1,0 +1,111 @@
+# Journal
+
+Each entry is one design decision: the problem, the options with their measurements, what failed, and the choice. An entry
+describes the code of its time. The [manual](../docs/README.md) describes the present.
+
+## Starting points
+
+- [The initial design](initial-design.md)
+- [The baseline](baseline.md)
+- [Why the first release could not carry 4 MB rounds](data-path-diagnosis.md)
+
+## Privacy
+
+- [One Rényi order per policy, in integer units](privacy-accounting.md)
+- [Encoding gradients in 32 bits](integer-encoding.md)
+- [An exact discrete Gaussian in a nanosecond](noise-sampler.md)
+- [A ceiling on one study or transaction](allowance-ceiling.md)
+- [Prior spend in later enrollments](later-prior-spend.md)
+- [Assigning each patient to one client](patient-assignment.md)
+- [Evaluation rounds](evaluation-rounds.md)
+- [Rounds of nearly pure noise](noisy-rounds.md)
+- [Review of the privacy and cryptographic code](privacy-review.md)
+
+## Secure aggregation
+
+- [What the trustees sign and keep](trustee-protocol.md)
+- [The masking graph and its check](masking-graph.md)
+- [The field of the Shamir shares](shamir-field.md)
+- [Pairwise masks or replicated seeds](pairwise-or-replicated-seeds.md)
+- [Key-homomorphic masks](key-homomorphic-masks.md)
+
+## The ledger
+
+- [The escrow protocol](escrow-protocol.md)
+- [Direct transactions in two commits](two-commit-transactions.md)
+- [Patient set deltas](patient-set-deltas.md)
+- [Reaching a leader while nodes fail](ledger-routing.md)
+- [What a ledger node keeps outside Raft](ledger-node-state.md)
+- [The ledger's speed](ledger-speed.md)
+- [The ledger's batches and codecs](ledger-batches.md)
+- [What a round costs the ledger](ledger-round-cost.md)
+- [The ledger's small calls](small-calls.md)
+- [The tail latency of direct transactions](tail-latency.md)
+
+## Replication and storage
+
+- [Replication: a deterministic core, an in-memory log, and snapshots outside Raft](replication-core.md)
+- [Recovery on every start](replica-recovery.md)
+- [Moving replicas between nodes](replica-placement.md)
+- [Comparing replicas](replica-comparison.md)
+- [Cluster versions](cluster-versions.md)
+- [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)
+- [Review of storage and replication](storage-review.md)
+- [Backup and restore](backup-and-restore.md)
+
+## Overload and networks
+
+- [Overload at the ledger](overload.md)
+- [Retries while a group is down](retry-throttle.md)
+- [Bounding connections, memory and warnings at every server](server-limits.md)
+- [Noticing a connection that the network has dropped](silent-connections.md)
+
+## Rounds
+
+- [Scheduling rounds, and moving them between aggregators](round-scheduling.md)
+- [Leases for many aggregators and many decision groups](aggregator-leases.md)
+- [The cost of a round at the ceiling](aggregator-speed.md)
+- [The 4 MB values of a round](round-data-path.md)
+- [Receiving uploads](upload-buffers.md)
+- [The cost of a client's two requests](request-cost.md)
+- [Relays](relays.md)
+- [Driving and checking a cluster from many machines](scale-out.md)
+
+## Agents
+
+- [The agent and its library](agent-library.md)
+- [The daemon's socket and approvals](agent-daemon.md)
+- [What a separate agent costs the service](separate-agents.md)
+- [A client's CPU time in one round](client-cpu.md)
+- [Vector kernels](vector-kernels.md)
+- [Importing token files](token-file-import.md)
+
+## Python
+
+- [Making the Python trainer fast without coupling patients](python-trainer.md)
+- [Deciding before joining, without reading one patient](python-preflight.md)
+- [Where Python's gradients are clipped](python-clipping.md)
+- [Clipping a linear layer without its per-patient gradients](python-linear-gradients.md)
+- [The overhead of convolutions and of padding](python-convolutions-and-padding.md)
+
+## Audit and operations
+
+- [The audit log](audit-log.md)
+- [The access log, and salted digests](access-log-and-salts.md)
+- [Patient statements](patient-statements.md)
+- [Identity and transport](identity.md)
+- [Changing the manifest while rounds go on](identity-rotation.md)
+- [Watching a cluster without slowing it](operations.md)
+- [What "ready" means, and what the dashboard counts](readiness.md)
+- [Sizing the demo](demo-sizing.md)
+
+## Verification
+
+- [Simulating the ledger](ledger-simulation.md)
+- [An independent check of the promises](independent-check.md)
+- [Injecting faults from outside](fault-injection.md)
+- [What the benchmark records, and how it stays small](benchmark-history.md)
+- [Missing evidence in the benchmark](benchmark-evidence.md)
+- [The checker's speed](checker-speed.md)
+- [Why the generator collapsed at the ceiling](generator-overload.md)
+- [Measuring overload](overload-benchmark.md)

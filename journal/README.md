@@ -16,6 +16,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [An exact discrete Gaussian in a nanosecond](noise-sampler.md)
 - [A ceiling on one study or transaction](allowance-ceiling.md)
 - [Prior spend in later enrollments](later-prior-spend.md)
+- [Merging two tokens of one person](merging-patients.md)
+- [Hospitals' own accounts](hospital-accounts.md)
 - [Assigning each patient to one client](patient-assignment.md)
 - [Evaluation rounds](evaluation-rounds.md)
 - [Rounds of nearly pure noise](noisy-rounds.md)

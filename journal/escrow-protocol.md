@@ -17,7 +17,7 @@ because each writes one or two records for each patient.
 | Escrow over bitmaps, one decision record, cursors and a floor | Chosen. |
 
 Reserving and settling 750,000 of a shard's 3.5M patients takes 7.1 to 10.3 ms on one core of a loaded machine, or 9.5 to
-13.7 ns for each charge (`BenchmarkRound` in `internal/budget`, three runs). PostgreSQL spends about 11,800 ns.
+13.7 ns for each charge (`BenchmarkRound` in `internal/ledger/state/budget`, three runs). PostgreSQL spends about 11,800 ns.
 
 ## Choices within it
 

@@ -35,7 +35,7 @@ the decision were discarded in between, the read would have to start over, and a
 
 ## Enrollment
 
-Checking 4M indexes a round against Roaring bitmaps takes two binary searches each. `internal/enrollment` adds a flat bitset
+Checking 4M indexes a round against Roaring bitmaps takes two binary searches each. `internal/patient/enrollment` adds a flat bitset
 where that costs at most 32 bytes for each member (one slot in 256). Sorted lists of 2,000, on a heavily shared machine:
 
 | Set | Lookup | Time for each index |

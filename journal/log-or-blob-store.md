@@ -8,7 +8,7 @@ queue ahead of small commands. A blob store would write each once, and leave onl
 
 ## The store
 
-`make variant VARIANT=blobstore` builds the product with `experiments/blobstore`. Masked sums, unmasking records, prepared
+`experiments/blobstore.patch` builds the product with a blob store. Masked sums, unmasking records, prepared
 packages, survivor lists, weights and optimizer state go to the store, and the command holds their SHA-256. It has every
 advantage that we could find:
 

@@ -9,7 +9,7 @@ and return their sum. It promised cheaper clients, at the price of heavier trust
 
 ## The variant
 
-`experiments/replicatedseeds` has the logic, and `experiments/variant/replicatedseeds.go` substitutes it into the product.
+`experiments/replicatedseeds.patch` builds the product with that design.
 
     make build variant VARIANT=replicatedseeds
     bin/pomona-bench run workloads/ceiling.json --trustees 7

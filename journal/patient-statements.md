@@ -23,7 +23,7 @@ Direct transactions need no record at all, because they are what remains after p
 
 ## What it costs
 
-`BenchmarkRound` in `internal/budget`: one shard of 3.5M patients, 750,000 in each round, 256 rounds, an in-memory store,
+`BenchmarkRound` in `internal/ledger/state/budget`: one shard of 3.5M patients, 750,000 in each round, 256 rounds, an in-memory store,
 three runs on a machine at load average 22.
 
 | | Without | With |

@@ -52,7 +52,7 @@ An excused peer counts as a lost disk. All of its messages are ignored from then
 
 ## Evidence
 
-`internal/simulation` passed seeds 1 to 100,000 with a key-value state machine, at 60 ms of CPU each: two groups of three or five
+`internal/verify/simulation` passed seeds 1 to 100,000 with a key-value state machine, at 60 ms of CPU each: two groups of three or five
 voters, 20 s of faults, and then a check of progress.
 
 | Path | Times taken |

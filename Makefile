@@ -42,7 +42,7 @@ TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
 # A simulation runs in one goroutine, so the race detector would only slow it.
 test-go:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
-	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/(simulation|bench|bench/fleet)$$')
+	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
 	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
 	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/verify/simulation
 	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)

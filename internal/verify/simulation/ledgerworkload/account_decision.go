@@ -143,6 +143,12 @@ func (account *account) applyAdmit(opened *transaction, command *statev1.Admit, 
 		account.run.IncrementCounter("admit/partial")
 		return nil
 	}
+	// Whether a caller has seen the presumed set is unknown to the group, so the rule does not depend on that.
+	for _, part := range opened.presumed {
+		if !opened.isAdmitted[part.Shard] {
+			return fmt.Errorf("%v was admitted without shard %d of its presumption", opened, part.Shard)
+		}
+	}
 	opened.state = stateReserved
 	var isReported [shardCount]bool
 	for _, answer := range result.Reservation.Admitted {

@@ -313,7 +313,7 @@ func TestCloseAfterDoesNotWaitForCallerAfterStorageFailure(t *testing.T) {
 	}
 }
 
-// A record that followed the deletion of its group would make the log of every group unreadable.
+// A record that followed the deletion of its group would not continue the log, and so would stop the node.
 func TestDeleteReplicaWaitsForQueuedLogWrite(t *testing.T) {
 	t.Parallel()
 	const deletedGroup, stepDelay = testGroup + 1, 300 * time.Millisecond

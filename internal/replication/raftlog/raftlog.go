@@ -41,7 +41,7 @@ type Record struct {
 	Entries []*raftpb.Entry
 }
 
-// checkContinuity returns an error if the record relies on entries that old lacks. No restart could replay it.
+// checkContinuity returns an error if the record relies on entries that old lacks. Their segments may be reused.
 func (record Record) checkContinuity(old State) error {
 	previousIndex, keptLastIndex := record.State.Previous.Index, record.State.LastIndex-uint64(len(record.Entries))
 	if keptLastIndex == previousIndex ||

@@ -167,7 +167,8 @@ func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(mes
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
 	switch queue := &runner.queues[queueID]; {
 	case !queue.add(task{work: work, done: done}):
-	case queueID == replica.QueueApply:
+	case queueID == replica.QueueApply && runner.view.leadership.IsLeader:
+		// Callers wait for these, so they do not queue behind a follower's batch.
 		runner.host.applyWorkers.addQueue(queue)
 	default:
 		go queue.runTasks()

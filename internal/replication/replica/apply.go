@@ -118,9 +118,12 @@ func (applier *applier) findStoredCommands(entry *raftpb.Entry) (offsets []int64
 	return offsets
 }
 
-// submitApply applies the entries of a MsgStorageApply.
-func (replica *Replica) submitApply(message *raftpb.Message) {
-	entries := message.GetEntries()
+// submitApply applies the entries of consecutive MsgStorageApply messages.
+func (replica *Replica) submitApply(messages []*raftpb.Message) {
+	var entries []*raftpb.Entry
+	for _, message := range messages {
+		entries = append(entries, message.GetEntries()...)
+	}
 	outputs := make([]struct {
 		results  [][]byte
 		captured *capturedState
@@ -147,7 +150,9 @@ func (replica *Replica) submitApply(message *raftpb.Message) {
 		// A new RawNode starts only when no task is pending, so this is the one
 		// that committed the entries.
 		if replica.node != nil {
-			requireSuccess(replica.node.Step(message.GetResponses()[0]))
+			for _, message := range messages {
+				requireSuccess(replica.node.Step(message.GetResponses()[0]))
+			}
 			replica.processReady()
 		}
 	})

@@ -9,7 +9,8 @@ import (
 const (
 	// maxBusyTicks bounds the time to replay the log after a restart, which its
 	// size does not: a small command can take milliseconds.
-	maxBusyTicks = 2 * ticksPerSecond
+	// The ticks also include queries and waits for a core, so the replay is several times shorter.
+	maxBusyTicks = 6 * ticksPerSecond
 	// backlogFactor, a multiple of CheckpointBytes, bounds the committed log
 	// after the checkpoint when applying or checkpointing cannot keep up.
 	backlogFactor = 8

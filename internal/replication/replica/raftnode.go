@@ -76,7 +76,8 @@ func (replica *Replica) startRaft() {
 }
 
 func (replica *Replica) stopRaft() {
-	replica.node = nil
+	// The next RawNode delivers the deferred entries again.
+	replica.node, replica.deferredApply = nil, deferredApply{}
 	replica.setSoftState(raft.SoftState{})
 }
 
@@ -135,7 +136,7 @@ func (replica *Replica) processReady() {
 			case raftpb.MsgStorageAppend:
 				replica.pendingWrite.responses = append(replica.pendingWrite.responses, message.GetResponses()...)
 			case raftpb.MsgStorageApply:
-				replica.submitApply(message)
+				replica.queueApply(message)
 			case raftpb.MsgSnap:
 				position := message.GetSnapshot().GetMetadata()
 				replica.send(message.GetTo(), &raftpb.Message{

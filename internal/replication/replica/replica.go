@@ -64,16 +64,17 @@ type Replica struct {
 	// abortedTransferCount counts the timeouts since the last complete transfer.
 	abortedTransferCount int
 
-	softState    raft.SoftState
-	pendingWrite logWrite
-	election     electionTimer
-	handover     handoverState
-	checkpointer checkpointer
-	retention    retention
-	comparison   comparison
-	proposals    proposalQueue
-	reads        readQueue
-	changes      []*membershipChange
+	softState     raft.SoftState
+	pendingWrite  logWrite
+	election      electionTimer
+	handover      handoverState
+	checkpointer  checkpointer
+	retention     retention
+	comparison    comparison
+	proposals     proposalQueue
+	reads         readQueue
+	deferredApply deferredApply
+	changes       []*membershipChange
 }
 
 // peer is what a replica knows of another one in its group.
@@ -182,6 +183,8 @@ func (replica *Replica) Tick() {
 	replica.tickProposals()
 	replica.tickCheckpointer()
 	replica.tickComparison()
+	// The checkpointer must not count this task as one that has lasted a tick.
+	replica.submitDeferredApply()
 }
 
 // Step handles a message from a peer.

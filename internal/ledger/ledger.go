@@ -115,6 +115,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 // if the node's storage fails.
 func Run(ctx context.Context, configuration *config.Config) error {
 	defer runtime.KeepAlive(memory.TuneGarbageCollector(gcPercent, ballastBytes))
+	memory.UseHugePages(hugePageBytes)
 	memory.LimitHeapHeadroom(gcPercent)
 	timeslice.RequestShortSlices()
 	timeslice.SlowMonitorThread()

@@ -10,6 +10,8 @@ const (
 	// ballastBytes counts as live heap. Without it, a node with few patients and
 	// many transactions would collect many times a second.
 	ballastBytes = 192 << 20
+	// hugePageBytes covers the heap of a node that holds all of the consortium's patients.
+	hugePageBytes = 3 << 30
 )
 
 // moveColumnsToHugePages halves the cost of a sparse debit, most of which is otherwise TLB misses.

@@ -49,6 +49,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Replication: a deterministic core, an in-memory log, and snapshots outside Raft](replication-core.md)
 - [Recovery on every start](replica-recovery.md)
 - [Moving replicas between nodes](replica-placement.md)
+- [Writing each byte once](storage-engine.md)
+- [One loop for all of a node's groups](node-loop.md)
 - [Comparing replicas](replica-comparison.md)
 - [Cluster versions](cluster-versions.md)
 - [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)

@@ -1,0 +1,55 @@
+# One loop for all of a node's groups
+
+## Problem
+
+Each replica had six goroutines, and batches were formed by timers in the client and the router. A fifth of the ledger's CPU was
+scheduling, and twelve callers got 301 transactions a second at 40 ms each.
+
+One loop now steps all groups. A pass makes one log write, one send to each peer and one wake-up of the apply workers, and what arrives during a
+sync is the next batch. Appends that only carry a commit index are dropped, and small appends do not queue behind large ones.
+
+## Steps after the loop
+
+Single runs of 4 to 15 s on 8-core virtual machines, where a round trip through a pipe takes 75 µs. Transactions still took four commits.
+The last two columns are of 2,000 transactions a second with the consortium's reads, on five replicas, which nearly saturates the machine;
+the rows with a p99 above 100 ms failed that criterion. Two runs of the first row gave 626 and 799 transactions a second, so only large differences count.
+
+| | 12 callers | One caller | Transactions' p99 | Ledger CPU a second |
+| --- | --- | --- | --- | --- |
+| The loop, with small calls as RPCs | 799/s | 148/s | 118 ms | 8.6 s |
+| Small messages written by the loop itself, and segments filled with zeros beforehand | 899/s | 140/s | 101 ms | 7.8 s |
+| And 1 ms of timer slack for the runtime's monitor thread | 1,162/s | 151/s | 56 ms | 7.6 s |
+| And paced flushes (rejected) | 350/s | 54/s | 97 ms | 8.2 s |
+
+The last column divides a run's whole CPU time, its quiet end included, by its duration. The first release took 7.2 s for the whole
+service in a 30 s run, at a p99 of 211 ms. **So batching by load lowered the latency, and did not lower the CPU time.**
+
+The monitor thread was 16% of a lone caller's profile. After each blocking system call it polls every 20 µs, and a virtual machine
+takes about that long to set a timer.
+
+## Pacing
+
+Batching by load uses whatever CPU is free, so we expected a bound on the flush rate to save most of it. `experiments/flushpacer.patch` allows
+250 flushes a second, and one more for each 16 requests. Three alternating runs on a quiet 32-core machine, against commit 620634c.
+All runs of `consortium.json --duration 40` failed both latency criteria, and the first unpaced one was invalid for lag.
+
+| | Unpaced | Paced |
+| --- | --- | --- |
+| Ledger CPU a round | 2.45, 2.51, 2.51 s | 2.35, 2.31, 2.34 s |
+| Transactions' p99 | 701, 359, 502 ms | 562, 470, 728 ms |
+| Hot keys, 12 callers | 2,002, 2,096, 2,113/s | 1,302, 1,273, 1,322/s |
+
+It saves 7% and costs waiting callers 38%. The guess was wrong because a busy machine already has few passes; the cost is in the commands.
+
+## Followers that apply once a tick, and huge pages
+
+A transaction takes about 17 µs in the decision group's benchmark, and several times that between other work, with cold caches. No caller waits
+for a follower, so it applies every 50 ms. Measured together with huge pages for the heap and less frequent checkpoints, against commit 5951bd6,
+in the same way with `--duration 35`. All six runs failed both latency criteria, and five were invalid for lag.
+
+| | Before | After |
+| --- | --- | --- |
+| Ledger CPU a round | 2.45, 2.42, 2.34 s | 2.17, 2.28, 2.20 s |
+| Service memory | 14.1, 13.9, 14.1 GiB | 14.6, 14.6, 14.7 GiB |
+
+The three changes were not measured apart.

@@ -13,16 +13,21 @@ _MAX_PAYLOAD_BYTES = 1 << 30
 
 Header = dict[str, Any]
 
+
 class AgentError(Exception):
     """The agent refused a request."""
+
 
 class NotApprovedError(AgentError):
     """The hospital has not approved the study, or has revoked its approval."""
 
+
 class AgentUnavailableError(AgentError):
     """The agent is not running, or cannot reach the ledger."""
 
+
 _ERRORS_BY_CODE = {"not_approved": NotApprovedError, "unavailable": AgentUnavailableError}
+
 
 class Connection:
     """A connection to the agent, with at most one request in progress."""

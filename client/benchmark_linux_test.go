@@ -150,7 +150,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 func runBenchmarkRound(b *testing.B, studies []*client.Study, cohorts [][]client.PatientIndex) int {
 	var neighborCount atomic.Int64
 	// Training spreads real uploads over seconds, so few vectors are in memory at once.
-	uploadSlots := make(chan struct{}, 4*runtime.GOMAXPROCS(0))
+	uploadSemaphore := make(chan struct{}, 4*runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(b.Context())
 	for number, study := range studies {
 		group.Go(func() error {
@@ -167,9 +167,9 @@ func runBenchmarkRound(b *testing.B, studies []*client.Study, cohorts [][]client
 				return err
 			}
 			neighborCount.Add(int64(update.GetParameters().NeighborCount))
-			uploadSlots <- struct{}{}
+			uploadSemaphore <- struct{}{}
 			receipt, err := submitGradient(ctx, update, model.GetWeights())
-			<-uploadSlots
+			<-uploadSemaphore
 			if receipt == nil {
 				return err
 			}

@@ -49,7 +49,7 @@ type vectorTransport struct {
 
 // connQueue is where requests to one address wait for an idle connection, or for their turn to dial.
 type connQueue struct {
-	dialSlots, connsReleased chan struct{}
+	dialSemaphore, connsReleased chan struct{}
 	// generation increases when a connection has gone silent. Those that were idle then are not reused.
 	generation atomic.Uint64
 	probeDelay liveness.ProbeDelay
@@ -61,7 +61,7 @@ func (transport *vectorTransport) getQueue(address string) *connQueue {
 	queue, found := transport.queues.Load(address)
 	if !found {
 		queue, _ = transport.queues.LoadOrStore(address, &connQueue{
-			dialSlots: make(chan struct{}, maxDialCount), connsReleased: make(chan struct{}, maxIdleVectorConnections),
+			dialSemaphore: make(chan struct{}, maxDialCount), connsReleased: make(chan struct{}, maxIdleVectorConnections),
 		})
 	}
 	return queue.(*connQueue)
@@ -146,9 +146,9 @@ func (transport *vectorTransport) acquireConn(ctx context.Context, address strin
 		}
 		select {
 		case <-queue.connsReleased:
-		case queue.dialSlots <- struct{}{}:
+		case queue.dialSemaphore <- struct{}{}:
 			conn, err := transport.dialConn(ctx, address)
-			<-queue.dialSlots
+			<-queue.dialSemaphore
 			return conn, err
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -112,7 +112,7 @@ func TestVectorRequestTakesAReleasedConnectionWhileAnotherDials(t *testing.T) {
 	go sendRequest()
 	<-entered
 	// This stands for a handshake that never ends.
-	client.Transport.(roundTripper).pooledTransport.(*vectorTransport).getQueue(server.GetAddress()).dialSlots <- struct{}{}
+	client.Transport.(roundTripper).pooledTransport.(*vectorTransport).getQueue(server.GetAddress()).dialSemaphore <- struct{}{}
 	go sendRequest()
 	time.AfterFunc(100*time.Millisecond, func() { close(released) })
 	if first, second := <-addresses, <-addresses; first != second {

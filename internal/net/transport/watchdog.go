@@ -139,8 +139,8 @@ func (exchange *vectorExchange) readDuringWrite() {
 func (exchange *vectorExchange) probeServer(ctx context.Context, generation uint64) {
 	queue := exchange.conn.queue
 	select {
-	case queue.dialSlots <- struct{}{}:
-		defer func() { <-queue.dialSlots }()
+	case queue.dialSemaphore <- struct{}{}:
+		defer func() { <-queue.dialSemaphore }()
 	case <-ctx.Done():
 		return
 	}

@@ -196,12 +196,12 @@ func (collector *collector) updateHistories(ctx context.Context, studies []*pomo
 func callInParallel(ctx context.Context, count int, call func(ctx context.Context, index int) error) (errs []error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	results, slots := make(chan error, count), make(chan struct{}, maxParallelCallCount)
+	results, semaphore := make(chan error, count), make(chan struct{}, maxParallelCallCount)
 	for index := range count {
-		slots <- struct{}{}
+		semaphore <- struct{}{}
 		go func() {
 			results <- call(ctx, index)
-			<-slots
+			<-semaphore
 		}()
 	}
 	for range count {

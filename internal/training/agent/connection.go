@@ -33,8 +33,8 @@ type server struct {
 type connection struct {
 	*http.Client
 	closeIdle func()
-	// smallUploadSlots maps an address to a channel of capacity 1, which is full during a small upload.
-	smallUploadSlots sync.Map
+	// smallUploadLocks maps an address to a channel of capacity 1, which is full during a small upload.
+	smallUploadLocks sync.Map
 }
 
 func newConnection(client *http.Client, options Options) *connection {
@@ -48,20 +48,20 @@ func newConnection(client *http.Client, options Options) *connection {
 const (
 	// An upload of up to maxSmallUploadBytes costs less than the handshake of another connection.
 	maxSmallUploadBytes = 64 << 10
-	uploadSlotTimeout   = 500 * time.Millisecond
+	uploadLockTimeout   = 500 * time.Millisecond
 )
 
-// acquireSmallUploadSlot serializes the small uploads to address, so that overlapping studies share one
-// connection. So that a stalled upload costs no other study its round, the wait ends after uploadSlotTimeout,
+// acquireSmallUploadLock serializes the small uploads to address, so that overlapping studies share one
+// connection. So that a stalled upload costs no other study its round, the wait ends after uploadLockTimeout,
 // or after a tenth of the time until uploadDeadline.
-func (connection *connection) acquireSmallUploadSlot(
+func (connection *connection) acquireSmallUploadLock(
 	ctx context.Context, address string, uploadDeadline time.Time,
-) (releaseSlot func()) {
-	stored, _ := connection.smallUploadSlots.LoadOrStore(address, make(chan struct{}, 1))
-	slot, timeout := stored.(chan struct{}), min(uploadSlotTimeout, time.Until(uploadDeadline)/10)
+) (releaseLock func()) {
+	stored, _ := connection.smallUploadLocks.LoadOrStore(address, make(chan struct{}, 1))
+	lock, timeout := stored.(chan struct{}), min(uploadLockTimeout, time.Until(uploadDeadline)/10)
 	select {
-	case slot <- struct{}{}:
-		return func() { <-slot }
+	case lock <- struct{}{}:
+		return func() { <-lock }
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}

@@ -48,14 +48,14 @@ func (agent *Agent) Run(
 
 	// With a secret sample a late trainer outlives its attempt. The next join must not wait for
 	// it, so the next call of trainer does.
-	trainerSlot := semaphore.NewWeighted(1)
-	defer func() { _ = trainerSlot.Acquire(context.WithoutCancel(ctx), 1) }()
+	trainerLock := semaphore.NewWeighted(1)
+	defer func() { _ = trainerLock.Acquire(context.WithoutCancel(ctx), 1) }()
 	makeExclusive := func(trainer Trainer) Trainer {
 		return func(ctx context.Context, model *model.Model, update *Update) error {
-			if err := trainerSlot.Acquire(ctx, 1); err != nil {
+			if err := trainerLock.Acquire(ctx, 1); err != nil {
 				return err
 			}
-			defer trainerSlot.Release(1)
+			defer trainerLock.Release(1)
 			return trainer(ctx, model, update)
 		}
 	}

@@ -81,7 +81,7 @@ func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt,
 		return nil, err
 	}
 	if request.ContentLength <= maxSmallUploadBytes {
-		defer server.vectors.acquireSmallUploadSlot(ctx, server.address, upload.attempt.GetUploadDeadline())()
+		defer server.vectors.acquireSmallUploadLock(ctx, server.address, upload.attempt.GetUploadDeadline())()
 	}
 	defer guardBody(request).revokeAccess()
 	response, err := roundwire.SendUpload(server.vectors.Client, request)

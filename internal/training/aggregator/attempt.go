@@ -64,8 +64,8 @@ type member struct {
 	hasSignedKey bool
 	// patients belongs to the runner once the member is added, and is immutable after the admission.
 	patients *patientList
-	// uploadSlot holds a value while an upload of this client is being read.
-	uploadSlot chan struct{}
+	// uploadLock holds a value while an upload of this client is being read.
+	uploadLock chan struct{}
 }
 
 // joinFingerprint tells a repeated Join from a different one.
@@ -84,8 +84,8 @@ type admission struct {
 	uploadDeadline time.Time
 	// allUploaded is closed by the upload that completes the roster.
 	allUploaded chan struct{}
-	// relayUploadSlots maps a relay's principal to its equivalent of member.uploadSlot.
-	relayUploadSlots sync.Map
+	// relayUploadLocks maps a relay's principal to its equivalent of member.uploadLock.
+	relayUploadLocks sync.Map
 }
 
 // announceAttempt returns the attempt's announcement, or nil if joining has closed.

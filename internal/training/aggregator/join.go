@@ -116,7 +116,7 @@ func (aggregator *aggregator) addJoin(ctx context.Context, attempt *attempt, cli
 	if err != nil {
 		return false, err
 	}
-	return false, attempt.addMember(&member{join: join, key: key, hasSignedKey: len(request.GetSignedKey()) > 0, patients: patients, uploadSlot: make(chan struct{}, 1)})
+	return false, attempt.addMember(&member{join: join, key: key, hasSignedKey: len(request.GetSignedKey()) > 0, patients: patients, uploadLock: make(chan struct{}, 1)})
 }
 
 // answerJoin returns the response to a request that addJoin has accepted.

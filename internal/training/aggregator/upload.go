@@ -36,11 +36,11 @@ func (aggregator *aggregator) authorizeUpload(sender identity.Principal, header 
 		},
 	}
 	if sender.Role == identity.RoleClient {
-		target.Slot = admission.members[contributions[0].ClientIndex].uploadSlot
+		target.Lock = admission.members[contributions[0].ClientIndex].uploadLock
 	} else {
-		// A relay takes none of its clients' slots, so one that stalls does not delay their direct uploads.
-		slot, _ := admission.relayUploadSlots.LoadOrStore(sender, make(chan struct{}, 1))
-		target.Slot = slot.(chan struct{})
+		// A relay takes none of its clients' locks, so one that stalls does not delay their direct uploads.
+		lock, _ := admission.relayUploadLocks.LoadOrStore(sender, make(chan struct{}, 1))
+		target.Lock = lock.(chan struct{})
 	}
 	return target, nil
 }

@@ -36,7 +36,7 @@ type joinBatch struct {
 type member struct {
 	clientIndex                 uint32
 	wordCount, sealedSharesSize int
-	uploadSlot                  chan struct{}
+	uploadLock                  chan struct{}
 	// sum is nil until it holds the client's vector.
 	sum *sum
 }
@@ -127,7 +127,7 @@ func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, 
 			clientIndex:      assignment.ClientIndex,
 			wordCount:        assignment.Context.GetMaskedLength(),
 			sealedSharesSize: assignment.GetSealedSharesSize(),
-			uploadSlot:       make(chan struct{}, 1),
+			uploadLock:       make(chan struct{}, 1),
 		}
 		attempt.missingCount++
 	}

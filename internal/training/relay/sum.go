@@ -112,7 +112,7 @@ func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.
 	}
 	return &roundwire.UploadTarget{
 		WordCount: member.wordCount,
-		Slot:      member.uploadSlot,
+		Lock:      member.uploadLock,
 		AddVector: func(vector []uint32) (*pomonav1.UploadResponse, error) {
 			return attempt.addVector(member, contributor.GetSealedShares(), vector)
 		},

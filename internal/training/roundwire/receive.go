@@ -37,9 +37,9 @@ const (
 // UploadTarget is the sum that an authorized upload goes to.
 type UploadTarget struct {
 	WordCount int
-	// Slot has capacity 1, and holds a value while the vector is being read. With one for each sender
+	// Lock has capacity 1, and holds a value while the vector is being read. With one for each sender
 	// and attempt, a sender holds one buffer however many connections it opens.
-	Slot chan struct{}
+	Lock chan struct{}
 	// AddVector receives the complete vector, and must not retain it.
 	AddVector func(vector []uint32) (*pomonav1.UploadResponse, error)
 }
@@ -101,8 +101,8 @@ func receiveUpload(request *http.Request, body *uploadBody, buffers *BufferPool,
 
 	body.suspendDeadline()
 	select {
-	case target.Slot <- struct{}{}:
-		defer func() { <-target.Slot }()
+	case target.Lock <- struct{}{}:
+		defer func() { <-target.Lock }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -135,15 +135,15 @@ func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) 
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	slots := semaphore.NewWeighted(maxSessionCount)
-	for slots.Acquire(ctx, 1) == nil {
+	sessionSemaphore := semaphore.NewWeighted(maxSessionCount)
+	for sessionSemaphore.Acquire(ctx, 1) == nil {
 		conn, err := listener.Accept()
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
 		if err == nil {
 			daemon.goroutines.Go(func() {
-				defer slots.Release(1)
+				defer sessionSemaphore.Release(1)
 				daemon.serveSession(ctx, conn)
 			})
 		}

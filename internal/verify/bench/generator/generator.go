@@ -98,11 +98,11 @@ type Generator struct {
 	studiesByName map[string]*study
 	patients      *population.Patients
 	tokens        *population.Tokens
-	// uploadSlots keeps the clients from outrunning a service that shares their CPUs. Each further
+	// uploadSemaphore keeps the clients from outrunning a service that shares their CPUs. Each further
 	// upload would take a new connection and new memory, and so slow both.
-	uploadSlots chan struct{}
-	// sealSlots bounds the vectors being built, and leaves a quarter of the CPUs for requests.
-	sealSlots       chan struct{}
+	uploadSemaphore chan struct{}
+	// sealSemaphore bounds the vectors being built, and leaves a quarter of the CPUs for requests.
+	sealSemaphore   chan struct{}
 	unansweredBytes atomic.Int64
 
 	// These are set by SetUp.
@@ -144,15 +144,15 @@ func New(options Options) (_ *Generator, err error) {
 	}
 	cpuCount := runtime.GOMAXPROCS(0)
 	generator := &Generator{
-		Options:       options,
-		agents:        map[population.ClientID]*client.Agent{},
-		studiesByName: map[string]*study{},
-		patients:      population.NewPatients(options.Workload),
-		uploadSlots:   make(chan struct{}, uploadSlotsPerCPU*cpuCount),
-		sealSlots:     make(chan struct{}, cpuCount-cpuCount/4),
-		schedulingLag: history.NewHistogram(),
-		relayMeters:   map[string]*relayMeter{},
-		errorCounts:   map[string]int{},
+		Options:         options,
+		agents:          map[population.ClientID]*client.Agent{},
+		studiesByName:   map[string]*study{},
+		patients:        population.NewPatients(options.Workload),
+		uploadSemaphore: make(chan struct{}, uploadPermitsPerCPU*cpuCount),
+		sealSemaphore:   make(chan struct{}, cpuCount-cpuCount/4),
+		schedulingLag:   history.NewHistogram(),
+		relayMeters:     map[string]*relayMeter{},
+		errorCounts:     map[string]int{},
 	}
 	generator.tokens = population.NewTokens(generator.patients)
 	if generator.clientDeployment, err = client.ParseDeployment(options.Deployment.GetManifest().EncodeJSON()); err != nil {

@@ -57,7 +57,7 @@ func (transport *tracingTransport) scheduleReplay(trace *requestTrace, request *
 	round.scheduleTask(trace.replayCtx, &round.replays, replayTime, func() {
 		defer generator.replayBytes.Add(-keptBytes)
 		if round.isReplayed() {
-			defer generator.acquireUploadSlot()()
+			defer generator.acquireUploadPermit()()
 			transport.sendReplay(trace, replay)
 		}
 	})

@@ -48,8 +48,8 @@ type transaction struct {
 	generator *Generator
 	owner     *client.Ledger
 	key       string
-	// pollSlots is the semaphore of the key's decision group.
-	pollSlots chan struct{}
+	// pollSemaphore belongs to the key's decision group.
+	pollSemaphore chan struct{}
 	// requests holds each request sent so far, for a replay.
 	requests []func(context.Context) (*pomonav1.Outcome, error)
 }
@@ -57,9 +57,9 @@ type transaction struct {
 func (generator *Generator) runTransactions(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	pollSlotsByGroup := make([]chan struct{}, generator.decisionGroupCount)
-	for group := range pollSlotsByGroup {
-		pollSlotsByGroup[group] = make(chan struct{}, maxParallelPollCount)
+	pollSemaphoresByGroup := make([]chan struct{}, generator.decisionGroupCount)
+	for group := range pollSemaphoresByGroup {
+		pollSemaphoresByGroup[group] = make(chan struct{}, maxParallelPollCount)
 	}
 	index := 0
 	for plan := range population.PlanTransactions(generator.Workload) {
@@ -68,7 +68,7 @@ func (generator *Generator) runTransactions(ctx context.Context) {
 		}
 		started := &transaction{generator: generator, key: fmt.Sprintf("transaction-%d", index)}
 		started.owner = generator.transactionOwners[index%len(generator.transactionOwners)]
-		started.pollSlots = pollSlotsByGroup[studyspec.GetDecisionGroup(started.key, len(pollSlotsByGroup))]
+		started.pollSemaphore = pollSemaphoresByGroup[studyspec.GetDecisionGroup(started.key, len(pollSemaphoresByGroup))]
 		index++
 		running.Go(func() {
 			started.runTransaction(ctx, plan)
@@ -175,9 +175,9 @@ func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
 func (transaction *transaction) awaitDecision(ctx context.Context) {
 	for transaction.DecisionTime == 0 {
 		beginTime := transaction.generator.getTime()
-		transaction.pollSlots <- struct{}{}
+		transaction.pollSemaphore <- struct{}{}
 		response, err := callOnce(ctx, transaction.owner.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
-		<-transaction.pollSlots
+		<-transaction.pollSemaphore
 		transaction.recordOutcome(response.GetTransaction())
 		if isNotFound(err) {
 			transaction.DecisionTime = transaction.generator.getTime()

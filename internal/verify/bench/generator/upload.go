@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// uploadSlotTimeout is how long an upload without a reply keeps its slot. The wait for a slot counts as lag.
-	uploadSlotTimeout = 250 * time.Millisecond
-	// On a saturated machine a reply takes tens of milliseconds, so fewer slots would limit the upload rate.
-	uploadSlotsPerCPU = 12
-	// unansweredBytesPerSlot, times the number of seal slots, bounds the vectors of the uploads that await
+	// uploadPermitTimeout is how long an upload without a reply keeps its permit. The wait for a permit counts as lag.
+	uploadPermitTimeout = 250 * time.Millisecond
+	// On a saturated machine a reply takes tens of milliseconds, so fewer permits would limit the upload rate.
+	uploadPermitsPerCPU = 12
+	// unansweredBytesPerPermit, times the number of seal permits, bounds the vectors of the uploads that await
 	// a reply. Past it, an overloaded run lags, and so is invalid, instead of exhausting the memory.
-	unansweredBytesPerSlot = 1 << 30
-	unansweredPollInterval = 10 * time.Millisecond
+	unansweredBytesPerPermit = 1 << 30
+	unansweredPollInterval   = 10 * time.Millisecond
 )
 
 // plaintextPool holds the *[]uint32 in which a noised vector waits for its upload's reply.
@@ -39,10 +39,10 @@ type pendingUpload struct {
 // buildUpload returns nil if the client sends nothing.
 func (pending *pendingUpload) buildUpload(ctx context.Context, plaintext *[]uint32) *client.Upload {
 	round, generator, member := pending.round, pending.round.generator, pending.member
-	generator.sealSlots <- struct{}{}
-	defer func() { <-generator.sealSlots }()
+	generator.sealSemaphore <- struct{}{}
+	defer func() { <-generator.sealSemaphore }()
 	// A semaphore's mutex would be shared by all clients, and so slow them most when they are behind.
-	for generator.unansweredBytes.Load() > int64(cap(generator.sealSlots))*unansweredBytesPerSlot {
+	for generator.unansweredBytes.Load() > int64(cap(generator.sealSemaphore))*unansweredBytesPerPermit {
 		if transport.Sleep(ctx, unansweredPollInterval) != nil {
 			return nil
 		}
@@ -64,7 +64,7 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 	// A relay confirms an upload only after it has forwarded its sum, which can take until uploads close.
 	awaitsConfirmation := canRelayFail && len(generator.relayMeters) > 0
 	if !awaitsConfirmation {
-		defer generator.acquireUploadSlot()()
+		defer generator.acquireUploadPermit()()
 	}
 	memory.GrowStack()
 	plaintext := plaintextPool.Get().(*[]uint32)
@@ -124,16 +124,16 @@ func (pending *pendingUpload) recordReply(sendTime time.Duration, err error) {
 	}
 }
 
-// acquireUploadSlot waits for one of uploadSlots if replies are prompt, and returns its release.
-func (generator *Generator) acquireUploadSlot() (releaseSlot func()) {
+// acquireUploadPermit waits for a permit of uploadSemaphore if replies are prompt, and returns its release.
+func (generator *Generator) acquireUploadPermit() (releasePermit func()) {
 	if !generator.hasPromptReplies() {
 		return func() {}
 	}
-	generator.uploadSlots <- struct{}{}
-	timeout := time.AfterFunc(uploadSlotTimeout, func() { <-generator.uploadSlots })
+	generator.uploadSemaphore <- struct{}{}
+	timeout := time.AfterFunc(uploadPermitTimeout, func() { <-generator.uploadSemaphore })
 	return func() {
 		if timeout.Stop() {
-			<-generator.uploadSlots
+			<-generator.uploadSemaphore
 		}
 	}
 }

@@ -4,35 +4,35 @@ package kernel
 
 import "simd/archsimd"
 
-func drawSamplesSIMD(table *AliasTable, samples []uint32, edgeBitmap []uint64, slots, levels []uint8) int {
+func drawSamplesSIMD(table *AliasTable, samples []uint32, edgeBitmap []uint64, buckets, levels []uint8) int {
 	switch activeSet {
 	case portable:
 		return 0
 	case avx2VAES:
-		drawSamplesAVX2(table, viewArrays[[4][8]uint32](samples), viewArrays[[32]uint8](slots), viewArrays[[32]uint8](levels), edgeBitmap)
+		drawSamplesAVX2(table, viewArrays[[4][8]uint32](samples), viewArrays[[32]uint8](buckets), viewArrays[[32]uint8](levels), edgeBitmap)
 	case avx512VAES:
-		drawSamplesAVX512(table, viewArrays[[4][16]uint32](samples), viewArrays[[64]uint8](slots), viewArrays[[64]uint8](levels), edgeBitmap)
+		drawSamplesAVX512(table, viewArrays[[4][16]uint32](samples), viewArrays[[64]uint8](buckets), viewArrays[[64]uint8](levels), edgeBitmap)
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(samples)
 }
 
 //go:noinline
-func drawSamplesAVX512(table *AliasTable, samples [][4][16]uint32, slots, levels [][64]uint8, edgeBitmap []uint64) {
+func drawSamplesAVX512(table *AliasTable, samples [][4][16]uint32, buckets, levels [][64]uint8, edgeBitmap []uint64) {
 	// ShiftAllLeft and ShiftAllRight would load their counts with an SSE instruction in every iteration.
 	binShift, wordShift := archsimd.BroadcastUint32x16(uint32(table.BinBits)), archsimd.BroadcastInt32x16(31-int32(table.BinBits))
-	firstEdgeSlot, firstUpperSlot := archsimd.BroadcastUint8x64(table.FirstEdgeSlot), archsimd.BroadcastUint8x64(128)
+	firstEdgeBucket, firstUpperBucket := archsimd.BroadcastUint8x64(table.FirstEdgeBucket), archsimd.BroadcastUint8x64(128)
 	for index := range samples {
-		slot, group := archsimd.LoadUint8x64(&slots[index]), &samples[index]
-		isUpper := slot.GreaterEqual(firstUpperSlot)
-		threshold := lookUp128(table.Thresholds[128:], slot).Merge(lookUp128(table.Thresholds[:], slot), isUpper)
-		alias := lookUp128(table.Aliases[128:], slot).Merge(lookUp128(table.Aliases[:], slot), isUpper)
-		bins := slot.Merge(alias, archsimd.LoadUint8x64(&levels[index]).Less(threshold))
+		bucket, group := archsimd.LoadUint8x64(&buckets[index]), &samples[index]
+		isUpper := bucket.GreaterEqual(firstUpperBucket)
+		threshold := lookUp128(table.Thresholds[128:], bucket).Merge(lookUp128(table.Thresholds[:], bucket), isUpper)
+		alias := lookUp128(table.Aliases[128:], bucket).Merge(lookUp128(table.Aliases[:], bucket), isUpper)
+		bins := bucket.Merge(alias, archsimd.LoadUint8x64(&levels[index]).Less(threshold))
 		storeSamplesAVX512(&group[0], bins.GetLo().GetLo(), binShift, wordShift)
 		storeSamplesAVX512(&group[1], bins.GetLo().GetHi(), binShift, wordShift)
 		storeSamplesAVX512(&group[2], bins.GetHi().GetLo(), binShift, wordShift)
 		storeSamplesAVX512(&group[3], bins.GetHi().GetHi(), binShift, wordShift)
-		edgeBitmap[index] = slot.GreaterEqual(firstEdgeSlot).ToBits()
+		edgeBitmap[index] = bucket.GreaterEqual(firstEdgeBucket).ToBits()
 	}
 }
 
@@ -45,8 +45,8 @@ func storeSamplesAVX512(words *[16]uint32, bins archsimd.Uint8x16, binShift arch
 	archsimd.LoadUint32x16(words).AsInt32x16().ShiftRight(wordShift).AsUint32x16().Xor(bins.ExtendToUint32().ShiftLeft(binShift)).Store(words)
 }
 
-// drawSamplesAVX2 looks up each slot in all 16 parts of a table, because AVX2 shuffles only 16 bytes.
-func drawSamplesAVX2(table *AliasTable, samples [][4][8]uint32, slots, levels [][32]uint8, edgeBitmap []uint64) {
+// drawSamplesAVX2 looks up each bucket in all 16 parts of a table, because AVX2 shuffles only 16 bytes.
+func drawSamplesAVX2(table *AliasTable, samples [][4][8]uint32, buckets, levels [][32]uint8, edgeBitmap []uint64) {
 	var parts [16]struct{ thresholds, aliases [32]uint8 }
 	for half := range 2 * len(parts) {
 		copy(parts[half/2].thresholds[half%2*16:][:16], table.Thresholds[half/2*16:][:16])
@@ -54,24 +54,24 @@ func drawSamplesAVX2(table *AliasTable, samples [][4][8]uint32, slots, levels []
 	}
 	binShift, wordShift := archsimd.BroadcastUint32x8(uint32(table.BinBits)), archsimd.BroadcastInt32x8(31-int32(table.BinBits))
 	// Adding indexBias sets the top bit of an index from 16 up, for which the shuffle gives zero.
-	firstEdgeSlot, partLength, indexBias := archsimd.BroadcastUint8x32(table.FirstEdgeSlot), archsimd.BroadcastUint8x32(16), archsimd.BroadcastUint8x32(128-16)
+	firstEdgeBucket, partLength, indexBias := archsimd.BroadcastUint8x32(table.FirstEdgeBucket), archsimd.BroadcastUint8x32(16), archsimd.BroadcastUint8x32(128-16)
 	var recentBits uint64
 	for index := range samples {
-		slot, group := archsimd.LoadUint8x32(&slots[index]), &samples[index]
+		bucket, group := archsimd.LoadUint8x32(&buckets[index]), &samples[index]
 		var threshold, alias archsimd.Uint8x32
-		for part, relativeSlot := 0, slot; part < len(parts); part, relativeSlot = part+1, relativeSlot.Sub(partLength) {
-			indexes := relativeSlot.AddSaturated(indexBias).AsInt8x32()
+		for part, relativeBucket := 0, bucket; part < len(parts); part, relativeBucket = part+1, relativeBucket.Sub(partLength) {
+			indexes := relativeBucket.AddSaturated(indexBias).AsInt8x32()
 			threshold = threshold.Or(archsimd.LoadUint8x32(&parts[part].thresholds).PermuteOrZeroGrouped(indexes))
 			alias = alias.Or(archsimd.LoadUint8x32(&parts[part].aliases).PermuteOrZeroGrouped(indexes))
 		}
 		level := archsimd.LoadUint8x32(&levels[index])
-		bins := alias.Merge(slot, level.Max(threshold).Equal(level))
+		bins := alias.Merge(bucket, level.Max(threshold).Equal(level))
 		upperBins := bins.AsUint64x4().InterleaveHiGrouped(bins.AsUint64x4()).AsUint8x32()
 		storeSamplesAVX2(&group[0], bins.GetLo(), binShift, wordShift)
 		storeSamplesAVX2(&group[1], upperBins.GetLo(), binShift, wordShift)
 		storeSamplesAVX2(&group[2], bins.GetHi(), binShift, wordShift)
 		storeSamplesAVX2(&group[3], upperBins.GetHi(), binShift, wordShift)
-		recentBits = recentBits>>32 | uint64(slot.Max(firstEdgeSlot).Equal(slot).ToBits())<<32
+		recentBits = recentBits>>32 | uint64(bucket.Max(firstEdgeBucket).Equal(bucket).ToBits())<<32
 		edgeBitmap[uint(index)/2] = recentBits
 	}
 }

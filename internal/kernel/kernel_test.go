@@ -215,35 +215,35 @@ func TestTransformHadamardRoundsAsRadix2(t *testing.T) {
 	}
 }
 
-func drawAliasTable(random *rand.Rand, firstEdgeSlot, binBits uint8) *AliasTable {
+func drawAliasTable(random *rand.Rand, firstEdgeBucket, binBits uint8) *AliasTable {
 	drawByte := func() uint8 { return uint8(random.Uint32()) }
-	return &AliasTable{[256]uint8(drawSlice(256, drawByte)), [256]uint8(drawSlice(256, drawByte)), firstEdgeSlot, binBits}
+	return &AliasTable{[256]uint8(drawSlice(256, drawByte)), [256]uint8(drawSlice(256, drawByte)), firstEdgeBucket, binBits}
 }
 
-func TestDrawSamplesMatchesDefinitionForEverySlotAndLevel(t *testing.T) {
+func TestDrawSamplesMatchesDefinitionForEveryBucketAndLevel(t *testing.T) {
 	runWithEachSet(t, func(t *testing.T) {
 		random := newRandom()
 		for _, table := range []*AliasTable{drawAliasTable(random, 0, 1), drawAliasTable(random, 100, 0), drawAliasTable(random, 241, 12), drawAliasTable(random, 255, 23)} {
-			var slots, levels []uint8
+			var buckets, levels []uint8
 			samples, bitmap := drawSlice(1<<16, random.Uint32), drawSlice(1<<16/DrawGroupLength, random.Uint64)
 			expectedSamples, expectedBitmap := make([]uint32, len(samples)), make([]uint64, len(bitmap))
 			for index, selector := range random.Perm(len(samples)) {
-				slot, level := uint8(selector>>8), uint8(selector)
-				slots, levels = append(slots, slot), append(levels, level)
-				bin := uint32(table.Aliases[slot])
-				if level < table.Thresholds[slot] {
-					bin = uint32(slot)
+				bucket, level := uint8(selector>>8), uint8(selector)
+				buckets, levels = append(buckets, bucket), append(levels, level)
+				bin := uint32(table.Aliases[bucket])
+				if level < table.Thresholds[bucket] {
+					bin = uint32(bucket)
 				}
 				if word := samples[index]; word < 1<<31 {
 					expectedSamples[index] = bin<<table.BinBits + word>>(31-table.BinBits)
 				} else {
 					expectedSamples[index] = -(1 + bin<<table.BinBits + (math.MaxUint32-word)>>(31-table.BinBits))
 				}
-				if slot >= table.FirstEdgeSlot {
+				if bucket >= table.FirstEdgeBucket {
 					expectedBitmap[index/64] |= 1 << (index % 64)
 				}
 			}
-			table.DrawSamples(samples, bitmap, slots, levels)
+			table.DrawSamples(samples, bitmap, buckets, levels)
 			requireIdentical(t, "samples", samples, expectedSamples)
 			requireIdentical(t, "edgeBitmap", bitmap, expectedBitmap)
 		}

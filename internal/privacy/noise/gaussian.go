@@ -53,7 +53,7 @@ const (
 
 // sampler holds the buffers for one batch of draws.
 type sampler struct {
-	// keystream holds a word for each draw, then a slot for each, then a level for each.
+	// keystream holds a word for each draw, then a bucket for each, then a level for each.
 	keystream   [maxBatchLength * 3 / 2]uint32
 	stream      stream
 	edgeBitmap  [maxBatchLength / kernel.DrawGroupLength]uint64
@@ -79,12 +79,12 @@ func (sampler *sampler) drawBatch(drawCount int, table *table) []uint32 {
 	sampler.stream.fillWords(sampler.keystream[:drawCount*3/2])
 	samples, edgeBitmap := sampler.keystream[:drawCount], sampler.edgeBitmap[:drawCount/kernel.DrawGroupLength]
 	selectors := unsafe.Slice((*uint8)(unsafe.Pointer(&sampler.keystream[drawCount])), 2*drawCount)
-	slots, levels := selectors[:drawCount], selectors[drawCount:]
-	table.innerStrips.DrawSamples(samples, edgeBitmap, slots, levels)
+	buckets, levels := selectors[:drawCount], selectors[drawCount:]
+	table.innerStrips.DrawSamples(samples, edgeBitmap, buckets, levels)
 
 	acceptedCount := drawCount
 	for _, index := range slices.Backward(listSetBits(sampler.edgeIndexes[:], edgeBitmap)) {
-		strip := table.edgeStrips[int(slots[index]-table.innerStrips.FirstEdgeSlot)*levelCount+int(levels[index])]
+		strip := table.edgeStrips[int(buckets[index]-table.innerStrips.FirstEdgeBucket)*levelCount+int(levels[index])]
 		sample, isAccepted := table.drawFromStrip(strip, samples[index], &sampler.stream)
 		var rejectedBit uint32 // Not a branch, which would be mispredicted half of the time.
 		if !isAccepted {

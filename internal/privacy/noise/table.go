@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// A slot and a level, one byte each, select one of stripCount strips.
+	// A bucket and a level, one byte each, select one of stripCount strips.
 	levelCount = 256
 	stripCount = 256 * levelCount
 	// rowBits is the number of random bits that select a row of a strip.
 	rowBits = 32
 	// The bins of the tail start at the first multiple of their width from tailStartSigmas * sigma up.
 	tailStartSigmas = 3.5
-	// maxBodyBinCount bounds the bins before the tail, each of which needs an inner slot of its own.
+	// maxBodyBinCount bounds the bins before the tail, each of which needs an inner bucket of its own.
 	maxBodyBinCount = 240
 	// minTailBlockSigmas exceeds ln(2) / tailStartSigmas, so the curve falls by more than half in each block.
 	minTailBlockSigmas = 0.25
@@ -38,7 +38,7 @@ type strip struct{ bin, height uint16 }
 type table struct {
 	// innerStrips gives the bin of each inner strip, and bin 0 for the others. It is first so that it is aligned.
 	innerStrips kernel.AliasTable
-	// edgeStrips has levelCount elements for each slot from innerStrips.FirstEdgeSlot up.
+	// edgeStrips has levelCount elements for each bucket from innerStrips.FirstEdgeBucket up.
 	edgeStrips []strip
 	sigma      uint32
 	peak       uint64
@@ -112,11 +112,11 @@ func (table *table) stackStrips() (innerCounts []int) {
 		innerCounts[bin] = int(peakStrips * curve[bin+1] * (1 - floatMargin))
 		innerSum += innerCounts[bin]
 	}
-	// Inner strips that do not fill a slot are treated as edge strips.
-	innerSlotCount := innerSum / levelCount
+	// Inner strips that do not fill a bucket are treated as edge strips.
+	innerBucketCount := innerSum / levelCount
 	innerCounts[0] -= innerSum % levelCount
 
-	table.edgeStrips = make([]strip, 0, stripCount-innerSlotCount*levelCount)
+	table.edgeStrips = make([]strip, 0, stripCount-innerBucketCount*levelCount)
 	for bin := range binCount {
 		for height := innerCounts[bin]; float64(height) < peakStrips*envelope[bin]*(1+floatMargin); height++ {
 			table.edgeStrips = append(table.edgeStrips, strip{uint16(bin), uint16(height)})
@@ -126,13 +126,13 @@ func (table *table) stackStrips() (innerCounts []int) {
 	for len(table.edgeStrips) < cap(table.edgeStrips) {
 		table.edgeStrips = append(table.edgeStrips, strip{height: math.MaxUint16})
 	}
-	return innerCounts[:innerSlotCount]
+	return innerCounts[:innerBucketCount]
 }
 
-// fillAliasTable gives each bin exactly counts[bin] pairs of a slot and a level, by Vose's
+// fillAliasTable gives each bin exactly counts[bin] pairs of a bucket and a level, by Vose's
 // algorithm. The mean of counts is levelCount, and counts is overwritten.
 func fillAliasTable(aliasTable *kernel.AliasTable, counts []int) {
-	aliasTable.FirstEdgeSlot = uint8(len(counts))
+	aliasTable.FirstEdgeBucket = uint8(len(counts))
 	var underfull, overfull []int
 	classifyBin := func(bin int) {
 		if counts[bin] < levelCount {
@@ -146,10 +146,10 @@ func fillAliasTable(aliasTable *kernel.AliasTable, counts []int) {
 		classifyBin(bin)
 	}
 	for len(underfull) > 0 {
-		slot, alias := underfull[len(underfull)-1], overfull[len(overfull)-1]
+		bucket, alias := underfull[len(underfull)-1], overfull[len(overfull)-1]
 		underfull, overfull = underfull[:len(underfull)-1], overfull[:len(overfull)-1]
-		aliasTable.Thresholds[slot], aliasTable.Aliases[slot] = uint8(counts[slot]), uint8(alias)
-		counts[alias] -= levelCount - counts[slot]
+		aliasTable.Thresholds[bucket], aliasTable.Aliases[bucket] = uint8(counts[bucket]), uint8(alias)
+		counts[alias] -= levelCount - counts[bucket]
 		classifyBin(alias)
 	}
 }

@@ -17,15 +17,15 @@ func boundCurve(table *table, magnitude uint64) (lower, upper *big.Rat) {
 	return new(big.Rat).SetFrac(scaledPeak, inverseUpper), new(big.Rat).SetFrac(scaledPeak, inverseLower)
 }
 
-// locateStrip returns the strip that slot and level select. An inner strip has only a bin.
-func locateStrip(table *table, slot, level uint8) (_ strip, isInner bool) {
+// locateStrip returns the strip that bucket and level select. An inner strip has only a bin.
+func locateStrip(table *table, bucket, level uint8) (_ strip, isInner bool) {
 	switch inner := &table.innerStrips; {
-	case slot >= inner.FirstEdgeSlot:
-		return table.edgeStrips[int(slot-inner.FirstEdgeSlot)*levelCount+int(level)], false
-	case level < inner.Thresholds[slot]:
-		return strip{bin: uint16(slot)}, true
+	case bucket >= inner.FirstEdgeBucket:
+		return table.edgeStrips[int(bucket-inner.FirstEdgeBucket)*levelCount+int(level)], false
+	case level < inner.Thresholds[bucket]:
+		return strip{bin: uint16(bucket)}, true
 	default:
-		return strip{bin: uint16(inner.Aliases[slot])}, true
+		return strip{bin: uint16(inner.Aliases[bucket])}, true
 	}
 }
 
@@ -90,11 +90,11 @@ func TestGetTableSeparatesSigmasInOneCacheEntry(t *testing.T) {
 }
 
 // The shape of a table depends only on sigma divided by the bin width, which these sigmas cover in steps of 1/64.
-func TestEveryBodyBinHasAnInnerSlot(t *testing.T) {
+func TestEveryBodyBinHasAnInnerBucket(t *testing.T) {
 	for sigma := uint32(MinSigma); sigma <= 4500; sigma++ {
 		table := buildTable(sigma)
-		if slotCount := int(table.innerStrips.FirstEdgeSlot); slotCount < table.bodyBinCount || slotCount*levelCount+len(table.edgeStrips) != stripCount {
-			t.Fatalf("sigma %d: %d inner slots and %d edge strips, expected at least %d slots and %d strips in all", sigma, slotCount, len(table.edgeStrips), table.bodyBinCount, stripCount)
+		if bucketCount := int(table.innerStrips.FirstEdgeBucket); bucketCount < table.bodyBinCount || bucketCount*levelCount+len(table.edgeStrips) != stripCount {
+			t.Fatalf("sigma %d: %d inner buckets and %d edge strips, expected at least %d buckets and %d strips in all", sigma, bucketCount, len(table.edgeStrips), table.bodyBinCount, stripCount)
 		}
 	}
 }

@@ -3,17 +3,26 @@
 //
 // Its subpackages, from the caller inwards:
 //
-//	callerversion refuses ledger nodes and aggregators of too low a version
-//	service      authorizes, validates and redacts each public call
-//	admission    decides which calls start while the node is overloaded
-//	coordinator  runs the operations that span groups
-//	policycache  keeps the policies, so that no round waits for the catalog
-//	manifestexchange publishes manifests, and passes them between the nodes
-//	membership   follows the placement: starts, moves and deletes replicas
-//	duties       advances a decision group's clock and delivers its decisions
-//	router       reaches the leader of any group, and knows which groups are down
-//	placementcache keeps the nodes and the placement
-//	route        numbers the groups, and maps a request to its group
+//	ledgerclient   finds a node that can answer, in the caller's process
+//	callerversion  refuses ledger nodes and aggregators of too low a version
+//	service        authorizes, validates and redacts each public call
+//	admission      decides which calls start while the node is overloaded
+//	locator        batches the lookups of studies' states and lease holders
+//	coordinator    runs the operations that span groups
+//	sharding       numbers the groups, and maps a request to its group
+//	router         reaches the leader of any group, and knows which groups are down
+//	state          holds the state machines, which apply the commands
+//
+// The others work in the background:
+//
+//	settlement        advances a decision group's clock and delivers its decisions
+//	placement         decides which nodes hold each group
+//	membership        follows the placement: starts, moves and deletes replicas
+//	placementcache    keeps the nodes and the placement
+//	policycache       keeps the policies, so that no round waits for the catalog
+//	cachefile         stores those two caches on disk
+//	manifestexchange  publishes manifests, and passes them between the nodes
+//	keyspaceexport    streams a group's key space to a backup
 package ledger
 
 import (

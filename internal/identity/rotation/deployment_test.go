@@ -68,7 +68,7 @@ func (consortium *consortium) startAgent(hospital string) {
 		agent.Close()
 	})
 	running.Go(func() {
-		// A revoked agent may end with an error. awaitSurvivors checks the others.
+		// A revoked agent may end with an error. awaitRound checks the others.
 		_ = agent.Run(t.Context(), consortium.approval, enrolled.Patients, func(ctx context.Context, _ *client.Model, _ *client.Update) error {
 			return transport.Sleep(ctx, 200*time.Millisecond)
 		})

@@ -71,7 +71,7 @@ type Leader struct {
 }
 
 // ReadLeaders calls read with the local state machine of each leader that is
-// not paused, so that a workload can perform a leader's duties.
+// not paused, so that a workload can run a leader's background work.
 func (simulation *Simulation) ReadLeaders(groupID uint32, read func(leader Leader, machine statestore.StateMachine)) {
 	for _, running := range simulation.groups[groupID].listLeaders() {
 		if leadership := running.core.GetLeadership(); leadership.IsLeader && !running.node.isPaused() {

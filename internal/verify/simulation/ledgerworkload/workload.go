@@ -2,7 +2,7 @@
 // simulation, and checks the ledger's promises.
 //
 // Hospitals enroll, withdraw, read and run direct transactions (hospital.go), aggregators
-// run rounds (aggregator.go), and leaders advance clocks and deliver decisions (duties.go).
+// run rounds (aggregator.go), and leaders advance clocks and deliver decisions (settlement.go).
 // Reservations, commits and budget reads run the product's coordinator.Protocol (process.go).
 // All of them crash, stall and repeat requests while the faults last (request.go).
 //
@@ -71,7 +71,7 @@ func (workload *workload) Start(run *simulation.Simulation) {
 	workload.clientFaultProbability = []float64{0.01, 0.04, 0.1}[run.Random.IntN(3)]
 	workload.startHospitals()
 	for group := range uint32(decisionGroupCount) {
-		workload.startDuties(group)
+		workload.startSettlement(group)
 		workload.startResearcher(group)
 	}
 	for range aggregatorCount {

@@ -13,7 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/simulation"
 )
 
-// leaderState is what package duties keeps in memory during one term.
+// leaderState is what package settlement keeps in memory during one term.
 type leaderState struct {
 	startMs    uint64
 	startClock time.Duration
@@ -21,8 +21,8 @@ type leaderState struct {
 	isSettling [shardCount]bool
 }
 
-// startDuties does the work of every node that believes it leads the group, deposed ones included.
-func (workload *workload) startDuties(group uint32) {
+// startSettlement does the work of every node that believes it leads the group, deposed ones included.
+func (workload *workload) startSettlement(group uint32) {
 	statesByTerm := map[uint64]*leaderState{}
 	workload.scheduleRepeatedly(250*time.Millisecond, func() bool {
 		workload.run.ReadLeaders(shardCount+group, func(leader simulation.Leader, machine statestore.StateMachine) {

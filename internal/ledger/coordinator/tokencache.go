@@ -13,7 +13,7 @@ const tokenCacheCapacity = 1 << 17
 // saves most small transactions a linearizable read. An entry cannot become wrong:
 // an index never changes, and a hospital never loses a patient. It is emptied when full.
 type tokenCache struct {
-	mutex   sync.RWMutex
+	mutex   sync.RWMutex // guards indexes
 	indexes map[tokenCacheKey]patient.Index
 }
 

@@ -58,7 +58,7 @@ type Router struct {
 	groups    map[sharding.GroupID]*group
 	forwarder *forwarder
 
-	peersMutex sync.RWMutex
+	peersMutex sync.RWMutex // guards peers
 	peers      map[uint64]*Peer
 
 	awaitedNodes awaitedNodeCache

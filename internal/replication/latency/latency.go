@@ -13,7 +13,7 @@ const silenceThreshold = 500 * time.Millisecond
 // Estimator ignores a single slow sample, and treats a long absence of samples
 // as latency. It is safe for concurrent use.
 type Estimator struct {
-	mutex          sync.Mutex
+	mutex          sync.Mutex // guards the fields below
 	samples        [2]time.Duration
 	lastSampleTime time.Time
 }

@@ -7,7 +7,7 @@ import "sync"
 type secretCache[V any] struct {
 	capacity int
 
-	mutex             sync.Mutex
+	mutex             sync.Mutex // guards the fields below
 	current, previous map[KeyID]V
 }
 

@@ -23,10 +23,13 @@ const signaturesPerNonce = 1 << 16
 // ever, with bounded memory and no disk. Invariant: for each live nonce, the
 // log holds every context with that nonce that was signed. Forgetting contexts,
 // by rotation or by a restart, therefore also retires their nonce.
+//
+// It is safe for concurrent use. recordDigest checks and records under one lock, so
+// of two concurrent calls with different digests for one context, at most one succeeds.
 type signingLog struct {
 	rotationInterval int
 
-	mutex             sync.Mutex
+	mutex             sync.Mutex // guards the fields below
 	current, previous nonceGeneration
 	// signedCount counts the contexts signed since the last rotation.
 	signedCount int

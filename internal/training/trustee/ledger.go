@@ -23,7 +23,7 @@ const (
 type ledgerReader struct {
 	client pomonav1connect.LedgerServiceClient
 
-	mutex         sync.Mutex
+	mutex         sync.Mutex // guards studiesByHash, and is never held during a call to the ledger
 	studiesByHash map[secagg.Hash]secagg.Study
 }
 

@@ -57,32 +57,17 @@ func changeCore[Value any](
 // when ctx ends first, the command may still be applied; after any other error
 // ([NotLeaderError], [ErrOverloaded], [ErrNoReplica]) it never is.
 func (host *Host) Propose(ctx context.Context, groupID uint32, command []byte) ([]byte, error) {
-	outcomes, err := host.ProposeBatch(ctx, groupID, [][]byte{command})
+	if len(command) > MaxCommandBytes {
+		return nil, fmt.Errorf("command for group %d has %d bytes, expected at most %d",
+			groupID, len(command), MaxCommandBytes)
+	}
+	outcome, err := changeCore(ctx, host, groupID, func(core *replica.Replica, done func(Outcome)) {
+		core.Propose(command, done)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return outcomes[0].Result, outcomes[0].Err
-}
-
-// ProposeBatch is like [Host.Propose] for one or more commands, which share an
-// entry if they fit. Each has its own outcome, unless an error applies to all.
-func (host *Host) ProposeBatch(ctx context.Context, groupID uint32, commands [][]byte) ([]Outcome, error) {
-	for _, command := range commands {
-		if len(command) > MaxCommandBytes {
-			return nil, fmt.Errorf("command for group %d has %d bytes, expected at most %d", groupID, len(command), MaxCommandBytes)
-		}
-	}
-	return changeCore(ctx, host, groupID, func(core *replica.Replica, done func([]Outcome)) {
-		outcomes, pendingCount := make([]Outcome, len(commands)), len(commands)
-		for index, command := range commands {
-			core.Propose(command, func(outcome Outcome) {
-				outcomes[index] = outcome
-				if pendingCount--; pendingCount == 0 {
-					done(outcomes)
-				}
-			})
-		}
-	})
+	return outcome.Result, outcome.Err
 }
 
 // Query runs a linearizable query on the leader. Other replicas return a

@@ -180,8 +180,5 @@ func NewLocation(study *pomonav1.Study, err error) *pomonav1.StudyLocation {
 	if err == nil {
 		return &pomonav1.StudyLocation{State: study.GetState(), AggregatorAddress: study.GetAggregatorAddress()}
 	}
-	if detail := apierror.GetDetail(err); detail != nil {
-		return &pomonav1.StudyLocation{Error: detail}
-	}
-	return &pomonav1.StudyLocation{Error: apierror.NewDetail(apierror.Unavailable, "%v", err)}
+	return &pomonav1.StudyLocation{Error: apierror.ConvertToDetail(err)}
 }

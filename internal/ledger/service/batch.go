@@ -49,7 +49,7 @@ func (service *Service) BatchTransactions(ctx context.Context, request *pomonav1
 			memory.GrowStack()
 			result, err := service.runTransactionCall(ctx, call)
 			if err != nil {
-				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: describeError(err)}}
+				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: apierror.ConvertToDetail(err)}}
 			}
 			results[index].Store(result)
 			if int(finishedCount.Add(1)) == len(results) {
@@ -81,13 +81,4 @@ func (service *Service) runTransactionCall(ctx context.Context, call *pomonav1.T
 	default:
 		return nil, apierror.New(apierror.InvalidArgument, "the call has neither reserve nor commit")
 	}
-}
-
-// describeError makes an error without a reason retryable, so that a client
-// repeats the call singly and receives it in full.
-func describeError(err error) *pomonav1.Error {
-	if detail := apierror.GetDetail(err); detail != nil {
-		return detail
-	}
-	return apierror.NewDetail(apierror.Unavailable, "%v", err)
 }

@@ -25,7 +25,7 @@ func (service *Service) BatchReads(ctx context.Context, request *pomonav1.BatchR
 			memory.GrowStack()
 			var err error
 			if results[index], err = service.runReadCall(ctx, call); err != nil {
-				results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: describeError(err)}}
+				results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: apierror.ConvertToDetail(err)}}
 			}
 		})
 	}

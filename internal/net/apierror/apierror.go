@@ -81,6 +81,15 @@ func GetDetail(err error) *pomonav1.Error {
 	return nil
 }
 
+// ConvertToDetail returns the detail of err, for one result of a batch. An error without a detail becomes
+// Unavailable, so that the caller retries.
+func ConvertToDetail(err error) *pomonav1.Error {
+	if detail := GetDetail(err); detail != nil {
+		return detail
+	}
+	return NewDetail(Unavailable, "%v", err)
+}
+
 // GetReason returns the reason of err, which is unspecified if err carries no detail.
 func GetReason(err error) pomonav1.ErrorReason {
 	return GetDetail(err).GetReason()

@@ -27,6 +27,12 @@ const (
 
 // memoryLimiter refuses a call, before reading it, while the calls in progress
 // hold too many bytes. Refusing instead of queueing bounds the waiting calls too.
+//
+// A ledger node uses it instead of transport.ServerOptions.MaxCallBytes, which shares one limit among tenants and
+// counts only requests. This one has a separate limit for rounds, counts large responses, and exempts lease renewals.
+//
+// It is safe for concurrent use, and has no lock. A call adds its bytes to a pool first, and subtracts them again if
+// the sum exceeds the limit, so the accounts of a pool never hold more than limitBytes together.
 type memoryLimiter struct {
 	next                 http.Handler
 	admission            *admission.Controller

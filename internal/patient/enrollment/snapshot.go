@@ -13,6 +13,8 @@ type snapshot struct {
 	// slotBits repeats set with one bit for each slot, which replaces two binary
 	// searches with one load. It is nil for a sparse set.
 	slotBits []uint64
+	// sparse repeats set if slotBits is nil.
+	sparse sparseTable
 }
 
 func newSnapshot(set *patient.Set) *snapshot {
@@ -22,6 +24,7 @@ func newSnapshot(set *patient.Set) *snapshot {
 	}
 	lastSlot := patient.GetSlot(set.Maximum())
 	if uint64(lastSlot) > maxSlotsPerMember*members.memberCount || patient.GetShard(set.Minimum()) != patient.GetShard(set.Maximum()) {
+		members.sparse = newSparseTable(set)
 		return members
 	}
 	members.slotBits = make([]uint64, lastSlot/64+1)
@@ -53,6 +56,9 @@ func (members *snapshot) containsIndex(index patient.Index) bool {
 
 // appendMisses appends the indexes that are not members. It requires indexes of the snapshot's shard.
 func (members *snapshot) appendMisses(misses, indexes []patient.Index) []patient.Index {
+	if members != nil && members.slotBits == nil {
+		return members.sparse.appendMisses(misses, indexes)
+	}
 	if members != nil && hasAllSlots(members.slotBits, indexes) {
 		return misses
 	}

@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
+)
+
+type transactionResult struct {
+	Key               string   `json:"key"`
+	State             string   `json:"state"`
+	Reason            string   `json:"reason,omitempty"`
+	AdmittedCount     uint64   `json:"admitted_count"`
+	DeniedCount       uint64   `json:"denied_count"`
+	ChargedCount      uint64   `json:"charged_count"`
+	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
+	// Costs is set for a reservation.
+	Costs []policyCost `json:"costs,omitempty"`
+}
+
+func formatOutcomeState(state pomonav1.OutcomeState) string {
+	return health.FormatEnum(state, "OUTCOME_STATE_")
+}
+
+func (app *application) printTransaction(
+	outcome *pomonav1.Outcome, unavailableShards []uint32, costs ...policyCost,
+) error {
+	result := transactionResult{
+		Key: outcome.GetTransaction().GetKey(), State: formatOutcomeState(outcome.GetState()), Reason: outcome.GetReason(),
+		AdmittedCount: outcome.GetAdmittedCount(), DeniedCount: outcome.GetNamedCount() - outcome.GetAdmittedCount(),
+		ChargedCount: outcome.GetChargedCount(), UnavailableShards: unavailableShards, Costs: costs,
+	}
+	return app.printResult(result, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Transaction:\t%s\nState:\t%s\n", result.Key, result.State)
+		if result.Reason != "" {
+			fmt.Fprintf(writer, "Reason:\t%s\n", result.Reason)
+		}
+		fmt.Fprintf(writer, "Admitted:\t%d\nDenied:\t%d\nCharged:\t%d\n", result.AdmittedCount, result.DeniedCount, result.ChargedCount)
+		if len(unavailableShards) > 0 {
+			fmt.Fprintf(writer, "Shards %v were unavailable, and their patients are denied.\n", unavailableShards)
+		}
+		printCosts(writer, costs)
+	})
+}
+
+type reserveOptions struct {
+	tokensPath, column, admittedPath string
+	mechanism                        mechanismFlags
+	timeout                          time.Duration
+}
+
+func (app *application) newBudgetReserveCommand() *cobra.Command {
+	var options reserveOptions
+	command := &cobra.Command{
+		Use:   "reserve KEY --tokens FILE --noise-multiplier Z",
+		Short: "Hold the cost of one analysis on each patient who has room for it",
+		Long: `Hold the cost of one Gaussian release on each patient of a token file who has room for it, and print
+it for each policy. A policy's patients are denied if the cost exceeds its max_allowance_share.
+
+Use only the admitted patients' data, and publish nothing before "budget commit KEY" succeeds. Without
+a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
+answer until the transaction ends, and an error afterwards. Another request with that key is refused.`,
+		Example: `  pomona budget reserve survey-7 --tokens cohort.csv --noise-multiplier 10 --admitted admitted.csv
+  pomona budget commit survey-7`,
+		Args: requireArguments("KEY"),
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
+			return app.reserveBudget(ctx, session, arguments[0], options)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.tokensPath, "tokens", "", "token `FILE` of the patients, or - for standard input")
+	flags.StringVar(&options.admittedPath, "admitted", "", "write the admitted patients' tokens to `FILE`")
+	flags.DurationVar(&options.timeout, "timeout", maxReservationTimeout, "how long the reservation lasts without a commit")
+	addColumnFlag(command, &options.column)
+	options.mechanism.addFlags(command)
+	requireFlags(command, "tokens", "noise-multiplier")
+	return command
+}
+
+type resolvedToken struct {
+	token client.Token
+	index client.PatientIndex
+}
+
+func (app *application) reserveBudget(ctx context.Context, session *session, key string, options reserveOptions) error {
+	mechanism, err := options.mechanism.parseMechanism()
+	if err != nil {
+		return err
+	}
+	if options.timeout < time.Millisecond || options.timeout > maxReservationTimeout {
+		return newUsageError("--timeout is %v, expected 1ms to %v", options.timeout, maxReservationTimeout)
+	}
+	// The output is created first, so that an invalid path reserves nothing.
+	var output *outputFile
+	if options.admittedPath != "" {
+		if output, err = createOutputFile("--admitted", options.admittedPath); err != nil {
+			return err
+		}
+		defer output.discard()
+	}
+	var tokens []resolvedToken
+	patients, err := session.resolveTokenFile(ctx, options.tokensPath, options.column, func(token client.Token, index client.PatientIndex) {
+		if output != nil {
+			tokens = append(tokens, resolvedToken{token, index})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	policies, err := session.fetchPolicies(ctx)
+	if err != nil {
+		return err
+	}
+
+	response, err := session.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{
+		Key: key, Patients: selectPatientSet(patients), Mechanism: mechanism, Timeout: durationpb.New(options.timeout),
+	})
+	if err != nil {
+		return err
+	}
+	outcome := response.GetTransaction()
+	if output != nil {
+		if err := session.writeAdmittedTokens(output, tokens, response.GetAdmittedPatientSet()); err != nil {
+			return err
+		}
+	}
+	costs, err := computeTransactionCosts(policies, mechanism, outcome)
+	if err != nil {
+		return err
+	}
+	return app.printTransaction(outcome, response.GetUnavailableShards(), costs...)
+}
+
+func (session *session) writeAdmittedTokens(output *outputFile, tokens []resolvedToken, encodedSet []byte) error {
+	admitted, err := patient.DecodeSet(encodedSet)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(output)
+	fmt.Fprintln(writer, tokenfile.DefaultTokenColumn)
+	for _, resolved := range tokens {
+		if admitted.Contains(resolved.index) {
+			fmt.Fprintln(writer, tokenfile.FormatToken(resolved.token, session.manifest.TokenEncoding))
+		}
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	return output.CloseAtomicallyReplace()
+}
+
+func (app *application) newBudgetCommitCommand() *cobra.Command {
+	var mechanism mechanismFlags
+	var unusedPath, column string
+	command := &cobra.Command{
+		Use:   "commit KEY",
+		Short: "Charge a reservation",
+		Long: `Charge the admitted patients of a reservation. A charge is never refunded, and repeating the command
+charges nothing more. If the analysis used more noise than was reserved, --noise-multiplier lowers the charge.`,
+		Example: `  pomona budget commit survey-7
+  pomona budget commit survey-8 --unused no-records.csv --noise-multiplier 12`,
+		Args: requireArguments("KEY"),
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
+			request := &pomonav1.CommitBudgetRequest{Key: arguments[0]}
+			if request.Mechanism, err = mechanism.parseMechanism(); err != nil {
+				return err
+			}
+			if unusedPath != "" {
+				unused, err := session.resolveTokenFile(ctx, unusedPath, column, func(client.Token, client.PatientIndex) {})
+				if err == nil {
+					request.UnchargedPatients = selectPatientSet(unused)
+				} else if !errors.Is(err, tokenfile.ErrNoRows) {
+					return err
+				}
+			}
+			response, err := session.CommitBudget(ctx, request)
+			if err != nil {
+				return err
+			}
+			return app.printTransaction(response.GetTransaction(), nil)
+		}),
+	}
+	command.Flags().StringVar(&unusedPath, "unused", "", "token `FILE` of admitted patients whose data was not read, and who are not charged")
+	addColumnFlag(command, &column)
+	mechanism.addFlags(command)
+	return command
+}
+
+func (app *application) newBudgetReleaseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "release KEY",
+		Short:   "End a reservation with no charge",
+		Example: "  pomona budget release survey-7",
+		Args:    requireArguments("KEY"),
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
+			response, err := session.ReleaseBudget(ctx, &pomonav1.ReleaseBudgetRequest{Key: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return app.printTransaction(response.GetTransaction(), nil)
+		}),
+	}
+}

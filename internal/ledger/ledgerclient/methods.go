@@ -295,3 +295,38 @@ func (client *Client) GetManifest(ctx context.Context, request *pomonav1.GetMani
 func (client *Client) PublishManifest(ctx context.Context, request *pomonav1.PublishManifestRequest) (*pomonav1.PublishManifestResponse, error) {
 	return callLedger(ctx, client, stub.PublishManifest, request, largeCall)
 }
+
+// ListHospitalBudgets calls LedgerService.ListHospitalBudgets.
+func (client *Client) ListHospitalBudgets(
+	ctx context.Context, request *pomonav1.ListHospitalBudgetsRequest,
+) (*pomonav1.ListHospitalBudgetsResponse, error) {
+	return callLedger(ctx, client, stub.ListHospitalBudgets, request, largeCall)
+}
+
+// GetPatientPolicies calls LedgerService.GetPatientPolicies.
+func (client *Client) GetPatientPolicies(
+	ctx context.Context, request *pomonav1.GetPatientPoliciesRequest,
+) (*pomonav1.GetPatientPoliciesResponse, error) {
+	return callLedger(ctx, client, stub.GetPatientPolicies, request, largeCall)
+}
+
+// GetUploadCharge calls LedgerService.GetUploadCharge.
+func (client *Client) GetUploadCharge(
+	ctx context.Context, request *pomonav1.GetUploadChargeRequest,
+) (*pomonav1.GetUploadChargeResponse, error) {
+	return callLedger(ctx, client, stub.GetUploadCharge, request, smallCall)
+}
+
+// MergePatients calls LedgerService.MergePatients.
+func (client *Client) MergePatients(
+	ctx context.Context, request *pomonav1.MergePatientsRequest,
+) (*pomonav1.MergePatientsResponse, error) {
+	return callLedger(ctx, client, stub.MergePatients, request, largeCall)
+}
+
+// WithdrawPatients calls LedgerService.WithdrawPatients.
+func (client *Client) WithdrawPatients(
+	ctx context.Context, request *pomonav1.WithdrawPatientsRequest,
+) (*pomonav1.WithdrawPatientsResponse, error) {
+	return callLedger(ctx, client, stub.WithdrawPatients, request, largeCall)
+}

@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +31,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/subprocess"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
@@ -195,16 +195,10 @@ func (local *member) runWorkload(ctx context.Context, atStart func()) (time.Dura
 	finished := make(chan error, 1)
 	go func() { finished <- local.load.RunWorkload(ctx) }()
 	_ = transport.Sleep(ctx, time.Until(local.load.GetStartTime())) // RunWorkload returns ctx's error.
-	cpuTime := readOwnCPUTime()
+	cpuTime := subprocess.ReadOwnCPUTime()
 	atStart()
 	err := <-finished
-	return readOwnCPUTime() - cpuTime, err
-}
-
-func readOwnCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return subprocess.ReadOwnCPUTime() - cpuTime, err
 }
 
 // publishModels gives each generator this member's records of the models that it checks.

@@ -37,6 +37,9 @@ type Transport struct {
 	connsByAddress map[string]*clientConn
 }
 
+// clientConn multiplexes the calls to one address. Callers write their own frames, and one goroutine, runConnection,
+// dials and then reads every response. A call's done channel is closed under mutex as the call leaves callsByID, so it
+// is closed at most once. Once err is set, the connection accepts no call, and the next call dials a new one.
 type clientConn struct {
 	transport  *Transport
 	address    string

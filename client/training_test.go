@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -68,6 +69,7 @@ func TestTrainingResults(t *testing.T) {
 	t.Run("small cohort", func(t *testing.T) { cluster.testNoisyRound(t, "small", "far fewer patients") })
 	t.Run("evaluator", cluster.testEvaluator)
 	t.Run("no evaluator", cluster.testNoEvaluator)
+	t.Run("failed rehearsal", cluster.testFailedRehearsal)
 }
 
 // testNoisyRound gives round 2 of 3 either no gradient, or one patient.
@@ -170,4 +172,17 @@ func (cluster testCluster) testNoEvaluator(t *testing.T) {
 	if latest := study.getLatestModel().GetModel(); latest.GetVersion() != 1 || latest.GetEvaluation() != nil {
 		t.Errorf("the latest version is %v, expected version 1 without metrics", latest)
 	}
+}
+
+func (cluster testCluster) testFailedRehearsal(t *testing.T) {
+	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: "rehearsal", RoundCount: 1})
+	expectedErr := errors.New("the synthetic records have the wrong shape")
+	option := client.WithRehearsal(func(context.Context, *client.Model, *client.Update) error { return expectedErr })
+	study.runParticipants(func(ctx context.Context, participant participant) error {
+		err := participant.agent.Run(ctx, study.approval, participant.patients, addUnitGradients, option)
+		if !errors.Is(err, expectedErr) {
+			t.Errorf("Run returned %v, expected %v", err, expectedErr)
+		}
+		return nil
+	})
 }

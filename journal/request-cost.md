@@ -34,6 +34,32 @@ All figures are from 4 cores of a shared Zen 5 virtual machine, where the same c
 The first change has a price. Nothing reads an idle connection, so the client probes it with one nonblocking read before reuse.
 Repeating a failed request inside the transport would have been portable, but would hide from the caller that a try may have been added.
 
+## Three optimizations, measured again
+
+The data path has changed since, so at f518bf3 we disabled each of three optimizations by itself, and alternated the
+test binaries of `internal/net/transport` on 8 cores of a 32-core machine with a load average of 30 to 55.
+Figures cover both ends, and are medians with their ranges. Two benchmarks were temporary variants: `BenchmarkCall` with
+1 ms of sleep before each call, and `BenchmarkConnect` with a 400 kB upload on each connection.
+
+| Optimization | Benchmark | With | Without | Pairs in which it won |
+| --- | --- | --- | --- | --- |
+| `memory.GrowStack` | A callmux call at `-cpu 1`, CPU µs | 87 (53–113) | 91 (54–127) | 21 of 31 |
+| | The same at `-cpu 8` | 359 (269–469) | 375 (302–464) | 5 of 9 |
+| | The same after a sleep | 1,077 (954–1,186) | 1,153 (841–1,290) | 7 of 9 |
+| Raw system calls | An HTTP/1.1 upload, CPU µs | 1,266 (820–1,514) | 1,431 (884–1,668) | 7 of 9 |
+| | A callmux call, CPU µs | 359 (269–469) | 403 (274–505) | 6 of 9 |
+| | The same after a sleep | 1,077 (954–1,186) | 1,211 (681–1,394) | 6 of 9 |
+| | The same, in a second series | 882 (531–1,339) | 968 (596–1,413) | 20 of 31 |
+| The TLS read cursor | A used connection, kB | 60 (59–61) | 82 (80–83) | 9 of 9 |
+| | An HTTP/1.1 upload, CPU µs | 1,266 (820–1,514) | 1,358 (853–1,603) | 6 of 9 |
+| | A callmux call, CPU µs | 359 (269–469) | 398 (322–458) | 4 of 9 |
+| | The same after a sleep | 1,077 (954–1,186) | 999 (514–1,194) | 3 of 9 |
+
+We keep all three. The cursor saves 23 kB for each connection, and no CPU time that these runs can show. The other two
+have the lower median in every series, by 4 to 7% for `GrowStack` and 9 to 12% for the raw system calls. That is weak
+evidence, because runs of one binary differ by up to a factor of two; the median ratio within a pair of the two long series is
+1.05 and 1.04. The benchmark reaches only the call of `GrowStack` in the callmux server.
+
 ## What remains of an upload
 
 | µs | Client | Aggregator |

@@ -7,6 +7,7 @@ var usesFrame bool
 
 // GrowStack gives a new goroutine a 16 KiB stack in one step, while there is almost nothing to copy.
 // An RPC otherwise doubles its stack two or three times, and each time the runtime adjusts every frame.
+// journal/request-cost.md has the measurements.
 //
 //go:noinline
 func GrowStack() {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -22,11 +23,13 @@ type accessReader struct {
 	group      sharding.GroupID
 	records    []*pomonav1.AccessRecord
 	cursor     []byte
+	endCursor  []byte
 	isLastPage bool
 }
 
 // FetchAccessLog visits the access records of all groups, merged by time, with one
-// page of each group in memory. A nonempty token selects one patient's records.
+// page of each group in memory. A nonempty token selects one patient's records. It
+// stops within one page of each group's end at the start, however fast the log grows.
 func FetchAccessLog(
 	ctx context.Context, ledger AccessLedger, token []byte, visit func(*pomonav1.AccessRecord) error,
 ) error {
@@ -73,7 +76,12 @@ func (reader *accessReader) fetchRecords(ctx context.Context, ledger AccessLedge
 		if err != nil {
 			return err
 		}
-		reader.records, reader.cursor, reader.isLastPage = page.Records, page.NextCursor, len(page.NextCursor) == 0
+		if reader.cursor == nil {
+			reader.endCursor = page.EndCursor
+		}
+		reader.records, reader.cursor = page.Records, page.NextCursor
+		reader.isLastPage = len(reader.cursor) == 0 ||
+			len(reader.endCursor) > 0 && bytes.Compare(reader.cursor, reader.endCursor) >= 0
 	}
 	return nil
 }

@@ -283,7 +283,10 @@ type ListAccessRecordsResponse struct {
 	// Oldest first. A page may be empty without being the last.
 	Records []*AccessRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Empty on the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Set on a first page that is not the last. Once next_cursor is bytewise at
+	// least this, every record that existed at the first page has been listed.
+	EndCursor     []byte `protobuf:"bytes,3,opt,name=end_cursor,json=endCursor,proto3" json:"end_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +335,13 @@ func (x *ListAccessRecordsResponse) GetNextCursor() []byte {
 	return nil
 }
 
+func (x *ListAccessRecordsResponse) GetEndCursor() []byte {
+	if x != nil {
+		return x.EndCursor
+	}
+	return nil
+}
+
 var File_pomona_v1_access_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_access_proto_rawDesc = "" +
@@ -356,11 +366,13 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12#\n" +
-	"\rpatient_token\x18\x04 \x01(\fR\fpatientToken\"o\n" +
+	"\rpatient_token\x18\x04 \x01(\fR\fpatientToken\"\x8e\x01\n" +
 	"\x19ListAccessRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.pomona.v1.AccessRecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor*\xbc\x01\n" +
+	"nextCursor\x12\x1d\n" +
+	"\n" +
+	"end_cursor\x18\x03 \x01(\fR\tendCursor*\xbc\x01\n" +
 	"\n" +
 	"AccessKind\x12\x1b\n" +
 	"\x17ACCESS_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +

@@ -70,5 +70,20 @@ func (shard *Shard) listAccessRecords(query *statev1.ListAccessRecords) *statev1
 		}
 		return true
 	})
+	if len(query.Cursor) == 0 && page.Response.NextCursor != nil {
+		page.Response.EndCursor = statestore.AppendIntegerKey(nil, shard.findLastAccessTime()+1)
+	}
 	return &statev1.ShardResult{AccessRecords: &page.Response}
+}
+
+// findLastAccessTime returns the time in the last key. It bisects, because the store scans only forwards.
+func (shard *Shard) findLastAccessTime() (timeUnixNs uint64) {
+	for bit := uint64(1) << 62; bit > 0; bit >>= 1 {
+		firstKey := statestore.AppendIntegerKey([]byte{accessPrefix}, timeUnixNs|bit)
+		shard.store.Scan(firstKey, []byte{accessPrefix + 1}, func(_, _ []byte) bool {
+			timeUnixNs |= bit
+			return false
+		})
+	}
+	return timeUnixNs
 }

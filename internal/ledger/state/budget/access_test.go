@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 
@@ -39,6 +40,10 @@ func TestRepeatedCommandsLeaveOneSmallAccessRecordEach(t *testing.T) {
 	last := shard.listAccessRecords(&statev1.ListAccessRecords{Cursor: first.NextCursor}).AccessRecords
 	if len(first.Records) != accesslog.MaxScannedCount || len(last.Records) != 1 || last.NextCursor != nil {
 		t.Fatalf("pages have %d and %d records, expected a full page and 1", len(first.Records), len(last.Records))
+	}
+	expectedEnd := statestore.AppendIntegerKey(nil, accesslog.MaxScannedCount*nanosecondsPerMillisecond+1)
+	if !bytes.Equal(first.EndCursor, expectedEnd) {
+		t.Errorf("end_cursor is %x, expected %x", first.EndCursor, expectedEnd)
 	}
 	for index, record := range append(first.Records, last.Records...) {
 		if record.TimeUnixMs != int64(index) || proto.Size(record) > maxRecordBytes {

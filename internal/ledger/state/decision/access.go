@@ -102,6 +102,9 @@ func (group *Group) listAccessRecords(query *statev1.ListAccessRecords) *statev1
 	}
 	if sequence < group.nextSequence {
 		page.Response.NextCursor = binary.BigEndian.AppendUint64(nil, sequence)
+		if len(query.Cursor) == 0 {
+			page.Response.EndCursor = binary.BigEndian.AppendUint64(nil, group.nextSequence)
+		}
 	}
 	return &statev1.DecisionResult{AccessRecords: &page.Response}
 }

@@ -56,6 +56,9 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
 			shard.dirtyPages[slot/pageSlotCount] = true
 			response.EnrolledCount++
+			if declarer != nil && priorSpendUnits > 0 {
+				declarer.patients.Add(patient.MakeIndex(shard.id, slot))
+			}
 			if isRestored || hasEarlyWithdrawals {
 				shard.coverNewPatient(slot, digest, gapUnits)
 			}

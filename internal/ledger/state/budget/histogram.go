@@ -39,7 +39,8 @@ func (tally *policyTally) markWithdrawn(remainingUnits uint64) {
 	tally.withdrawnCount++
 }
 
-// getAllowanceHistogram makes one pass over the balances, or over those of one study's cohort.
+// getAllowanceHistogram makes one pass over the balances, or over those of one study's cohort. It omits
+// the duplicates of merges, whose kept tokens stand for them.
 func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramRequest) *statev1.ShardResult {
 	var tallies [MaxPolicyCount]*policyTally
 	for id, policy := range shard.policies {
@@ -53,16 +54,25 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 		}
 	}
 	balances := shard.readBalances(0, len(shard.remainingUnits))
+	isDuplicate := func(slot uint32) bool {
+		return balances[slot] == 0 && len(shard.readKeptDigest(patient.MakeIndex(shard.id, slot))) > 0
+	}
 	if query.Study == "" {
 		for slot := range shard.iteratePatientSlots {
-			tallies[shard.policyIDs[slot]].addPatient(balances[slot])
+			if !isDuplicate(slot) {
+				tallies[shard.policyIDs[slot]].addPatient(balances[slot])
+			}
 		}
 		for iterator := shard.withdrawn.Iterator(); iterator.HasNext(); {
-			slot := patient.GetSlot(iterator.Next())
-			tallies[shard.policyIDs[slot]].markWithdrawn(balances[slot])
+			if slot := patient.GetSlot(iterator.Next()); !isDuplicate(slot) {
+				tallies[shard.policyIDs[slot]].markWithdrawn(balances[slot])
+			}
 		}
 	} else if study := shard.studies.Get(query.Study); study != nil {
 		shard.visitLatestCohort(study, func(slot uint32) {
+			if isDuplicate(slot) {
+				return
+			}
 			tally := tallies[shard.policyIDs[slot]]
 			tally.addPatient(balances[slot])
 			if shard.withdrawn.Contains(patient.MakeIndex(shard.id, slot)) {

@@ -15,6 +15,7 @@ func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
 		remainingUnits: []uint64{0, 9, 10, 989, 990, 1000, 0, accounting.MaxCapacityUnits, 5, 500},
 		policyIDs:      []uint8{0, 0, 0, 0, 0, 0, 2, 2, 0, 0},
 		withdrawn:      patient.NewSet(8, 9),
+		withExcess:     patient.NewSet(),
 	}
 	shard.policies[0], shard.policies[2] = &pomonav1.Policy{CapacityUnits: 1000}, &pomonav1.Policy{Id: 2, CapacityUnits: accounting.MaxCapacityUnits}
 	query := &statev1.ShardQuery_GetAllowanceHistogram{GetAllowanceHistogram: &pomonav1.GetAllowanceHistogramRequest{ThresholdUnits: []uint64{10}}}
@@ -66,7 +67,7 @@ func TestHistogramOfStudyCountsItsLatestCohort(t *testing.T) {
 func BenchmarkHistogramOfMillionPatients(b *testing.B) {
 	const patientCount = 1_000_000
 	shard := &Shard{store: statestore.MemoryStore{}, remainingUnits: make([]uint64, patientCount), policyIDs: make([]uint8, patientCount)}
-	shard.withdrawn = patient.NewSet()
+	shard.withdrawn, shard.withExcess = patient.NewSet(), patient.NewSet()
 	shard.policies[0] = &pomonav1.Policy{CapacityUnits: 5 * accounting.UnitsPerRDP}
 	for slot := range shard.remainingUnits {
 		shard.remainingUnits[slot] = uint64(slot) * 0x9e3779b97f4a7c15 % shard.policies[0].CapacityUnits

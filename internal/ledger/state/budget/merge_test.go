@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
 func makeMergeUpdate(number int, state *statev1.MergeState) *statev1.ShardCommand {
@@ -38,6 +39,24 @@ func TestMergeDependsOnNeitherOrderNorCheckpoints(t *testing.T) {
 			first = shard
 		} else if !reflect.DeepEqual(shard.store, first.store) {
 			t.Fatalf("seed %d stores other bytes than seed 0", seed)
+		}
+	}
+}
+
+func TestHistogramOmitsDuplicates(t *testing.T) {
+	shard := newTestShard(t, 3)
+	shard.mustApply(makeRoundReserve("a", 0, 10, nil, 0, 1, 2))
+	shard.mustApply(makeSettle(0, 0, makeCharge(0, 10, nil)))
+	for number := 1; number <= 2; number++ {
+		command := makeMergeUpdate(number, &statev1.MergeState{TokenCount: 3, KeptDigest: makeDigests([]int{0})})
+		command.GetUpdateMerge().ConsentWithdrawn = number == 2
+		shard.mustApply(command)
+	}
+	for _, study := range []string{"", "a"} {
+		result := shard.getAllowanceHistogram(&pomonav1.GetAllowanceHistogramRequest{Study: study})
+		actual, expectedCounts := result.AllowanceHistograms.Histograms[0], [HistogramBinCount]uint64{90: 1}
+		if [HistogramBinCount]uint64(actual.PatientCounts) != expectedCounts || actual.WithdrawnCount != 0 {
+			t.Errorf("study %q: histogram is %v, expected only 1 patient, with 90 units", study, actual)
 		}
 	}
 }

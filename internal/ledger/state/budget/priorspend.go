@@ -36,15 +36,17 @@ type declarationResult struct {
 // declarePriorSpend merges a positive value into the patient's prior spend.
 func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uint64, isUnbounded bool) declarationResult {
 	index := patient.MakeIndex(shard.id, slot)
+	chargedUnits, isSingleValue := shard.priorSpendUnits[slot], !isUnbounded && !shard.itemized.Contains(index)
+	if isSingleValue && chargedUnits == units {
+		if !declarer.patients.Contains(index) && shard.canAttributeRepeat(declarer, index) {
+			declarer.patients.Add(index)
+		}
+		return declarationResult{}
+	}
 	defer declarer.patients.Add(index)
-	if chargedUnits := shard.priorSpendUnits[slot]; !isUnbounded && !shard.itemized.Contains(index) {
-		if chargedUnits == units {
-			return declarationResult{}
-		}
-		if chargedUnits == 0 && units <= shard.remainingUnits[slot] {
-			shard.chargePriorSpend(index, units)
-			return declarationResult{isRaised: true}
-		}
+	if isSingleValue && chargedUnits == 0 && units <= shard.remainingUnits[slot] {
+		shard.chargePriorSpend(index, units)
+		return declarationResult{isRaised: true}
 	}
 
 	record := shard.readPriorSpend(index)
@@ -54,6 +56,14 @@ func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uin
 	shard.writePriorSpend(index, record)
 	totalUnits, _ := sumPriorSpend(record)
 	return declarationResult{totalUnits > previousUnits, units < totalUnits, record.Merge.GetKeptDigest()}
+}
+
+// canAttributeRepeat reports whether declarer may be recorded for repeating the patient's single value. A value from
+// cluster version 1 has no declarer, and its first one would become its only source and could replace it. That is
+// correct only if no other hospital has enrolled the patient.
+func (shard *Shard) canAttributeRepeat(declarer *hospital, index patient.Index) bool {
+	hasPatient := func(row *hospital) bool { return row.name != declarer.name && row.patients.Contains(index) }
+	return len(shard.declarers.Select(hasPatient)) > 0 || len(shard.hospitals.Select(hasPatient)) == 0
 }
 
 // writePriorSpend stores and charges record.

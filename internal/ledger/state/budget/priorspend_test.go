@@ -20,7 +20,7 @@ func makeDeclaration(hospital string, policy *pomonav1.Policy, number int, units
 }
 
 func TestLaterEnrollmentsCountPriorSpend(t *testing.T) {
-	// unattributed is an enrollment without merges_prior_spend.
+	// unattributed is an enrollment by north without merges_prior_spend.
 	const unattributed = "unattributed"
 	type step struct {
 		hospital             string
@@ -35,11 +35,14 @@ func TestLaterEnrollmentsCountPriorSpend(t *testing.T) {
 		"beyond the allowance": {{"north", 70, 70}, {"south", 60, 100}},
 		"unattributed":         {{unattributed, 30, 30}, {"south", 10, 40}, {"north", 30, 40}},
 		"attributed later":     {{unattributed, 30, 30}, {unattributed, 50, 30}, {"north", 30, 30}, {"north", 35, 35}},
+		"repeated by another":  {{unattributed, 30, 30}, {"south", 30, 30}, {"south", 35, 65}},
 	} {
 		shard := newTestShard(t, 0)
 		for position, step := range steps {
 			command := makeDeclaration(step.hospital, testPolicy, 0, step.units)
-			command.GetEnroll().MergesPriorSpend = step.hospital != unattributed
+			if step.hospital == unattributed {
+				command.GetEnroll().Hospital, command.GetEnroll().MergesPriorSpend = "north", false
+			}
 			for range 2 {
 				shard.mustApply(command)
 				shard.restart()

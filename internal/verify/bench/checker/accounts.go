@@ -133,7 +133,7 @@ func (accounts *accounts) checkRead(read history.BudgetRead) {
 
 func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
 	uncheckedCount := int(accounts.positions.AndCardinality(accounts.possiblyCharged))
-	accounts.addCoverage(RuleFinalBalance,
+	accounts.addCoverage(RuleExactBalance,
 		Coverage{int(accounts.positions.GetCardinality()) - uncheckedCount, uncheckedCount})
 	for position := accounts.scope.BeginPosition; position < accounts.scope.EndPosition; position++ {
 		spentUnits, capacityUnits := accounts.getSpentUnits(position), accounts.getCapacityUnits(position)

@@ -12,6 +12,7 @@ const (
 	RuleDuplicateUpload
 	RuleReservationEnd
 	RuleFinalBalance
+	RuleExactBalance
 	RuleBudgetRead
 	RuleRevealAfterCommit
 	RuleSumHash
@@ -26,6 +27,7 @@ var ruleNames = [ruleCount]string{
 	RuleDuplicateUpload:    "duplicate_upload",
 	RuleReservationEnd:     "reservation_end",
 	RuleFinalBalance:       "final_balance",
+	RuleExactBalance:       "exact_balance",
 	RuleBudgetRead:         "budget_read",
 	RuleRevealAfterCommit:  "reveal_after_commit",
 	RuleSumHash:            "sum_hash",
@@ -37,8 +39,9 @@ func (rule Rule) String() string { return ruleNames[rule] }
 
 // GetMaxUncheckedCount returns the number of unchecked cases above which a run is invalid.
 func (rule Rule) GetMaxUncheckedCount(coverage Coverage) int {
-	if rule == RuleReservationEnd {
-		// These cases are no random sample. Each is a reservation that was not seen to end in time.
+	if rule == RuleReservationEnd || rule == RuleFinalOutcome || rule == RuleFinalBalance {
+		// These cases are no random sample. Each is a reservation that was not seen to end in time, or state
+		// that is unreadable after all faults have ended, and so may be lost.
 		return 0
 	}
 	return (coverage.CheckedCount + coverage.UncheckedCount) / 2

@@ -52,6 +52,7 @@ func (checker *checker) startAccountChecks(startCheck func(func())) {
 	if accountCount := int(scope.EndPosition - scope.BeginPosition); len(final.RemainingUnits) != accountCount {
 		checker.addCoverage(RuleFinalBalance, Coverage{UncheckedCount: accountCount})
 	} else {
+		checker.addCoverage(RuleFinalBalance, Coverage{CheckedCount: accountCount})
 		replay.finalUnits, replay.finalOffset = final.RemainingUnits, scope.BeginPosition
 	}
 	for begin := scope.BeginPosition; begin < scope.EndPosition; {

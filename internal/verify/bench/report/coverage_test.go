@@ -63,7 +63,7 @@ func TestMissingEvidenceIsUncheckedAndNoViolation(t *testing.T) {
 			for index := range attempt.Clients {
 				attempt.Clients[index].IsSurvivor = false
 			}
-		}, []string{"final_balance", "round_charge", "sum_hash", "weights"}, true},
+		}, []string{"exact_balance", "round_charge", "sum_hash", "weights"}, true},
 		"final balances": {func(record *history.History, _ *history.Model) {
 			record.Final.RemainingUnits = nil
 		}, []string{"final_balance"}, false},

@@ -195,7 +195,7 @@ def test_model_state_does_not_pass_between_patients(cluster: DevCluster) -> None
     def train_hospital(hospital: int) -> None:
         dataset, model = TensorDataset(torch.ones(100, 1000), torch.zeros(100, 1000)), StatefulModel()
         arguments = model, dataset, tokens[hospital], nn.L1Loss(reduction="none")
-        options = {"vectorize": hospital % 2 == 0, "max_batch_row_count": 7}
+        options = {"vectorize": hospital % 2 == 0, "max_batch_row_count": 32}
         train_model("stateful", *arguments, **options, socket_path=cluster.get_socket_path(hospital))
         assert model.call_count == 0
 
@@ -272,6 +272,23 @@ def test_trainer_that_would_be_late_does_not_join(cluster: DevCluster, caplog: p
         train_model("slow", *arguments, vectorize=False, socket_path=cluster.get_socket_path(0))
     assert float(re.search(r"round with 617 patients will take about (\S+) s", caplog.text)[1]) >= 617 * 0.02
     assert count_used_rounds(cluster, "slow") == 0
+
+
+def test_trainer_is_told_that_every_patient_is_denied(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
+    cluster.run_command("admin", "policy", "create", "small", "--epsilon", 1, "--delta", 1e-5)
+    tokens = [generate_tokens(2) for _ in range(HOSPITAL_COUNT)]
+    for hospital, hospital_tokens in enumerate(tokens):
+        cluster.enroll_patients(hospital, hospital_tokens, "small")
+    cluster.create_study("denied", {"w": torch.zeros(10)}, SETTINGS)
+
+    def list_rounds(hospital: int) -> list[Any]:
+        with pomona.open_study("denied", tokens[hospital], socket_path=cluster.get_socket_path(hospital)) as study:
+            return list(study)
+
+    futures = [start_thread(list_rounds, hospital) for hospital in range(HOSPITAL_COUNT)]
+    wait_until(lambda: caplog.text.count("max_allowance_share") >= HOSPITAL_COUNT, "each trainer has logged the cause")
+    cluster.run_command("admin", "study", "stop", "denied")
+    assert [future.result(timeout=60) for future in futures] == [[]] * HOSPITAL_COUNT
 
 
 def test_frozen_tensors_must_be_those_of_the_researcher(cluster: DevCluster) -> None:

@@ -246,7 +246,7 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonAwaitingApprovals)
 	checkJoinsRefused(cluster.createStudy(t, "large-cohort", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 }), reasonCohortTooLarge)
 	// One round at this noise costs more than the whole allowance.
-	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonNoAdmission)
+	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonAllDenied)
 
 	study := cluster.createStudy(t, "too-few-survivors", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.JoinTimeout, spec.UploadTimeout = durationpb.New(3*time.Second), durationpb.New(4*time.Second)

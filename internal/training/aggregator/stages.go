@@ -31,6 +31,8 @@ const (
 	reasonInterrupted     = "the attempt was interrupted"
 
 	reasonAwaitingApprovals = reasonRosterRefused + "; the study waits for hospitals to approve it and start training"
+	reasonAllDenied         = reasonNoAdmission +
+		"; each has withdrawn, or a round would exceed their allowance or the max_allowance_share of the study or policy"
 )
 
 // refusal is an error that has one of the reasons above. Its cause may hold counts and names.
@@ -187,7 +189,12 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		return fmt.Errorf("admitted_patient_set: %w", err)
 	}
 	if admitted.IsEmpty() {
-		return refusal{reasonNoAdmission, fmt.Errorf("all %d named patients were denied, with shards %v unavailable", named.GetCardinality(), reserved.GetUnavailableShards())}
+		reason := reasonAllDenied
+		if len(reserved.GetUnavailableShards()) > 0 {
+			reason = reasonNoAdmission
+		}
+		return refusal{reason, fmt.Errorf("all %d named patients were denied, with shards %v unavailable",
+			named.GetCardinality(), reserved.GetUnavailableShards())}
 	}
 	if err := attempt.definition.study.Settings.CheckCohortSize(int(admitted.GetCardinality())); err != nil {
 		return refusal{reasonCohortTooLarge, err}

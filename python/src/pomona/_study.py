@@ -267,9 +267,16 @@ class Study:
         )
 
     def _await_round(self) -> tuple[Header, bytearray]:
+        reported_cause = None
         while True:
             try:
-                return self._connection.send_request("next")
+                header, payload = self._connection.send_request("next", report_misses=True)
+                if "missed" not in header:
+                    return header, payload
+                # The text before the cause has the attempt's number.
+                if (cause := header["missed"].rpartition(": ")[2]) != reported_cause:
+                    _logger.warning("%s: waiting for the next attempt: %s", self.name, header["missed"])
+                    reported_cause = cause
             except AgentUnavailableError as error:
                 _logger.warning("%s: %s; reconnecting", self.name, error)
                 self._reconnect()

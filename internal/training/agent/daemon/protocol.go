@@ -33,6 +33,7 @@ type request struct {
 	PatientCount    int     `json:"patient_count"`
 	Patient         uint32  `json:"patient"`
 	TrainingSeconds float64 `json:"training_seconds"`
+	ReportMisses    bool    `json:"report_misses"`
 	payload         []byte
 }
 

@@ -33,6 +33,8 @@ type runner struct {
 	sessionCtx                           context.Context
 
 	offers chan *offer
+	// misses has room for the error of one missed attempt that the session has not reported.
+	misses chan error
 	// result is set before stopped is closed.
 	result  error
 	stopped chan struct{}
@@ -87,6 +89,10 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		default:
 			missCounter.Inc()
 			runner.logger.Warn("missed an attempt", "error", err)
+			select {
+			case runner.misses <- err:
+			default:
+			}
 			if attempt == nil {
 				_ = transport.Sleep(idleCtx, awaitErrorDelay)
 			}

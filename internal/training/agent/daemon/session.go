@@ -100,7 +100,7 @@ func (session *session) handleRequest(request *request) (response, error) {
 	case operation == "start" && isIdle:
 		return response{}, session.startTraining(request)
 	case operation == "next" && session.runner != nil:
-		return session.awaitOffer()
+		return session.awaitOffer(request.ReportMisses)
 	case operation == "finish" && session.offer != nil:
 		reply := session.describeOffer()
 		session.answerOffer(nil)
@@ -183,7 +183,7 @@ func (session *session) startTraining(request *request) error {
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx,
-		offers: make(chan *offer), stopped: make(chan struct{}),
+		offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
 		return err
@@ -192,10 +192,17 @@ func (session *session) startTraining(request *request) error {
 	return nil
 }
 
-// awaitOffer answers with the next attempt's weights and sampled patients, or with the study's end.
-func (session *session) awaitOffer() (response, error) {
+// awaitOffer answers with the next attempt's weights and sampled patients, or with the study's end. With
+// reportsMisses it also answers with the error of a missed attempt, so that the program can say why it waits.
+func (session *session) awaitOffer(reportsMisses bool) (response, error) {
 	session.answerOffer(errRoundAbandoned)
+	var misses <-chan error
+	if reportsMisses {
+		misses = session.runner.misses
+	}
 	select {
+	case err := <-misses:
+		return response{header: map[string]string{"missed": err.Error()}}, nil
 	case session.offer = <-session.runner.offers:
 	case <-session.ctx.Done():
 		return response{}, session.ctx.Err()

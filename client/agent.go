@@ -55,7 +55,9 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 // sampled. Calls of trainer never overlap.
 //
 // So that a late trainer spends no allowance, such a study begins with [Study.RehearseTraining]. Without
-// [WithRehearsal] that times one call of trainer with no patients, as round 0.
+// [WithRehearsal] that times one call of trainer with no patients, as round 0. In its first attempt Run then
+// times up to three more such calls on random groups of the admitted patients, and discards their gradients.
+// If all are too slow, it drops out and returns [ErrTrainerTooSlow].
 //
 // Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last
 // round evaluates: it then returns nil after the training rounds.

@@ -65,5 +65,9 @@ The demo reached 90.3%. None of the heart example's 20 studies paused. Mean accu
 | Time the trainer on a second sample of real patients | Taking part would depend on one patient's records, and on those of patients who are denied or withdrawn |
 | Time it on synthetic records | Chosen |
 
-The Go library cannot make records for an opaque trainer, so the caller supplies the rehearsal. Without one the library
-can time only an empty sample. Requiring a rehearsal would break every existing program that samples.
+The Go library cannot make records for an opaque trainer, so the caller supplies the rehearsal. Requiring one would break
+every existing program that samples. Timing only an empty sample, our first default, let in every trainer whose cost is per patient.
+
+So the default repairs the second option. It runs after admission, which excludes denied and withdrawn patients and hides its
+duration behind the fixed upload time. It refuses only if two or three disjoint groups are all too slow, which one patient cannot
+cause. It still reads records: a trainer near the limit may miss its first attempt because of them. A rehearsal reads none.

@@ -42,7 +42,7 @@ func (attempt *Attempt) ContributeEvaluation(ctx context.Context, patients []pat
 	if err := attempt.checkRoundKind(true); err != nil {
 		return err
 	}
-	return attempt.runStages(ctx, patients, evaluator)
+	return attempt.runStages(ctx, patients, evaluator, nil)
 }
 
 // Evaluate is Train for an evaluation round.

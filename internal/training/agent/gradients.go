@@ -31,7 +31,7 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 	callsPerWorker := max(1, (update.maxSampleSize+workerCount-1)/workerCount)
 	timeout := time.Duration(computeFraction * float64(time.Until(update.trainingDeadline)) / float64(callsPerWorker))
 
-	var failedCount, lateCount atomic.Int64
+	var failedCount atomic.Int64
 	var workers errgroup.Group
 	workers.SetLimit(workerCount)
 	for _, index := range update.sampled {
@@ -41,7 +41,7 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 			case ctx.Err() != nil:
 				return ctx.Err()
 			case errors.Is(err, context.DeadlineExceeded):
-				lateCount.Add(1)
+				update.lateCount.Add(1)
 			case err != nil || len(gradient) != update.attempt.feed.spec.ParameterCount:
 				failedCount.Add(1)
 			default:
@@ -51,10 +51,10 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 		})
 	}
 	err := workers.Wait()
-	if failedCount.Load()+lateCount.Load() > 0 {
+	if failedCount.Load()+update.lateCount.Load() > 0 {
 		// The errors are omitted, because they may quote records. A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn("patients were left out of the sum",
-			"failed_count", failedCount.Load(), "late_count", lateCount.Load(), "timeout", timeout)
+			"failed_count", failedCount.Load(), "late_count", update.lateCount.Load(), "timeout", timeout)
 	}
 	return err
 }

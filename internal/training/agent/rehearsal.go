@@ -45,8 +45,8 @@ func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 
 // checkTrainingWindow fails if the update would be charged although its trainer cannot finish. It must
 // be called before the caller has seen the sample.
-func (update *Update) checkTrainingWindow() error {
-	timeLeft, trainingTime := time.Until(update.trainingDeadline), update.attempt.trainingTime
+func (update *Update) checkTrainingWindow(trainingTime time.Duration) error {
+	timeLeft := time.Until(update.trainingDeadline)
 	if update.isSampleSecret && timeLeft <= trainingTime {
 		return fmt.Errorf("%v is left for training, expected more than %v: %w",
 			timeLeft, trainingTime, ErrTrainerTooSlow)
@@ -68,9 +68,13 @@ func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehe
 	if err != nil {
 		return err
 	}
+	patients := make([]patient.Index, computeMaxSampleSize(max(patientCount, 0), study.GetSpec().GetSamplingRate()))
+	for index := range patients {
+		patients[index] = patient.Index(index)
+	}
 	_, window := study.GetTrainingWindow()
 	startTime := time.Now()
-	update := study.newSyntheticUpdate(patientCount, startTime.Add(window))
+	update := study.newRehearsalUpdate(patients, startTime.Add(window))
 	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
 	defer cancel()
 	select {
@@ -91,12 +95,8 @@ func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehe
 	return study.SetTrainingTime(time.Since(startTime))
 }
 
-// newSyntheticUpdate returns an update of round 0. It has no session, so it cannot be sealed.
-func (study *Study) newSyntheticUpdate(patientCount int, deadline time.Time) *Update {
-	patients := make([]patient.Index, computeMaxSampleSize(max(patientCount, 0), study.GetSpec().GetSamplingRate()))
-	for index := range patients {
-		patients[index] = patient.Index(index)
-	}
+// newRehearsalUpdate returns an update of round 0. It has no session, so it cannot be sealed.
+func (study *Study) newRehearsalUpdate(patients []patient.Index, deadline time.Time) *Update {
 	message := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Study: study.GetSpec().GetName()}}
 	announced := &announcement{AttemptAnnouncement: message}
 	return &Update{

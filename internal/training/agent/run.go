@@ -60,11 +60,13 @@ func (agent *Agent) Run(
 		}
 	}
 
+	var check *speedCheck
 	if options.Rehearsal != nil {
 		err = study.RehearseTraining(ctx, len(patients), makeExclusive(options.Rehearsal))
 	} else if spec.GetSamplingRate() < 1 && interval != 1 {
 		// The empty sample is the only synthetic input that every trainer has records for.
 		err = study.RehearseTraining(ctx, 0, ignoreFailure(makeExclusive(trainer)))
+		check = &speedCheck{study: study, trainer: makeExclusive(trainer)}
 	}
 	if err != nil {
 		return fmt.Errorf("study %q: %w", name, err)
@@ -77,7 +79,7 @@ func (agent *Agent) Run(
 		switch {
 		case err != nil:
 		case !attempt.IsEvaluation():
-			err = attempt.ContributeUpdate(ctx, patients, makeExclusive(trainer))
+			err = attempt.runStages(ctx, patients, makeExclusive(trainer), check)
 		case options.Evaluator != nil:
 			err = attempt.ContributeEvaluation(ctx, evaluationPatients, makeExclusive(options.Evaluator))
 		default:
@@ -91,7 +93,7 @@ func (agent *Agent) Run(
 			return ctx.Err()
 		case errors.Is(err, ErrStudyEnded):
 			return nil
-		case IsPermanent(err):
+		case IsPermanent(err), check != nil && check.refusal != nil:
 			return err
 		}
 		agent.logger.Warn("missed an attempt", "error", err)
@@ -121,10 +123,13 @@ func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient
 	if err := attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	return attempt.runStages(ctx, patients, trainer)
+	return attempt.runStages(ctx, patients, trainer, nil)
 }
 
-func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index, trainer Trainer) error {
+// runStages accepts a nil check.
+func (attempt *Attempt) runStages(
+	ctx context.Context, patients []patient.Index, trainer Trainer, check *speedCheck,
+) error {
 	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
 	var weights *model.Model
 	var update *Update
@@ -140,8 +145,13 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if check != nil {
+		if err := check.checkTrainer(ctx, weights, update); err != nil {
+			return attempt.wrapError("train", err)
+		}
+	}
 	// The download may have used up the window.
-	if err := update.checkTrainingWindow(); err != nil {
+	if err := update.checkTrainingWindow(attempt.trainingTime); err != nil {
 		return attempt.wrapError("train", err)
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {

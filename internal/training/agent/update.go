@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -47,6 +48,8 @@ type Update struct {
 	maxSampleSize int
 	// sendTime is zero unless the sample is secret.
 	trainingDeadline, sendTime time.Time
+	// lateCount is the number of patients whom AddGradients left out at their timeout.
+	lateCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	stage updateStage
@@ -88,7 +91,7 @@ func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Ass
 		update.isSampleSecret = true
 		update.trainingDeadline = now.Add(time.Duration(window * trainingEndFraction))
 		update.sendTime = now.Add(time.Duration(window * (sendStartFraction + sendSpreadFraction*rand.Float64())))
-		err := update.checkTrainingWindow()
+		err := update.checkTrainingWindow(attempt.trainingTime)
 		if err != nil {
 			return nil, err
 		}

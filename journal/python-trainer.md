@@ -69,3 +69,10 @@ with the per-patient products, and were not measured alone.
 The transformer only matches Opacus. Of its 0.81 ms for each patient, 0.29 are the per-patient products, 0.27 the forward pass, of
 which dropout masks take 0.10, and 0.17 the backward pass. On a processor where the default BLAS is as fast as oneDNN, the dense
 ratio's floor is 1.4.
+
+## Small batches
+
+We first allowed batches of 4, 8 and 16 slots that passed the check of position invariance. A later review tried 48 small models at each
+size, with other rows than the synthetic ones. Of the 81 plans that passed below 32 slots, 9 depended on position, by up to 1e-7 of the
+clip norm, most of them with a sigmoid. None of 144 did at 32, 64 and 1,024 slots, where no slot is in a scalar remainder loop. More
+trials would only make the miss rarer, so every size is now a multiple of 32. A model above 4 MiB a slot runs one patient at a time by default.

@@ -1,6 +1,7 @@
 """Datasets, invalid records, state, limits and refusals, without an agent."""
 
 import copy
+import itertools
 import random
 import timeit
 from types import SimpleNamespace
@@ -78,6 +79,58 @@ def test_augmentation_does_not_couple_patients_or_change_global_generators():
     assert states == (torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist())
 
 
+MODULE_GENERATOR = np.random.default_rng(0)
+
+
+def add_module_noise(inputs):
+    return inputs + torch.from_numpy(MODULE_GENERATOR.normal(size=inputs.shape)).float()
+
+
+def create_closure_noise():
+    generator = torch.Generator().manual_seed(0)
+    return lambda inputs: inputs + torch.randn(inputs.shape, generator=generator)
+
+
+class TransformedDataset(Dataset):
+    def __init__(self, *transforms):
+        self.pipeline = SimpleNamespace(transforms=transforms)
+
+    def __getitem__(self, index):
+        return self.pipeline.transforms[0](torch.zeros(8)), torch.tensor([100.0])
+
+
+@pytest.mark.parametrize("add_noise", [add_module_noise, create_closure_noise()])
+@pytest.mark.parametrize("owner", ["dataset", "model", "loss"])
+def test_generator_in_a_global_or_closure_does_not_couple_patients(add_noise, owner):
+    model, dataset = nn.Linear(8, 1), TransformedDataset(add_noise if owner == "dataset" else torch.ones_like)
+    if owner == "model":
+        model.register_forward_pre_hook(lambda _, inputs: add_noise(inputs[0]))
+    loss_function = (
+        (lambda outputs, targets: 1e4 * outputs * add_noise(0 * targets)) if owner == "loss" else nn.MSELoss()
+    )
+    trainer = LocalTrainer(model, dataset, range(300), loss_function)
+    assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
+
+
+def test_state_outside_the_model_is_refused():
+    model, counter = nn.Linear(8, 1), itertools.count()
+    model.register_forward_pre_hook(lambda _, inputs: inputs[0] + next(counter))
+    with pytest.raises(ValueError, match="attribute of a module"):
+        LocalTrainer(model, TransformedDataset(torch.ones_like), range(20), nn.MSELoss())
+
+
+def test_empty_sample_does_not_shift_the_masks_of_later_rounds():
+    model, sums = nn.Sequential(nn.Dropout(0.5), nn.Linear(8, 1)), []
+    for sample_size in 0, 1:
+        local = LocalTrainer(model, TransformedDataset(torch.ones_like), range(300), nn.MSELoss())
+        patients = local.cohort.find_patients(local.cohort.ledger_indexes[:sample_size])
+        weights = {name: value.numpy() for name, value in local.weights.items()}
+        first_round = SimpleNamespace(weights=weights, patients=patients, is_expired=True, is_evaluation=False)
+        local.trainer.train_round(first_round, local.dataset)
+        sums.append(local.run_round(is_same_key=False))
+    assert np.linalg.norm(sums[0] - sums[1]) == 0
+
+
 class StatefulModel(nn.Linear):
     def __init__(self, write_state):
         super().__init__(4, 1)
@@ -108,7 +161,7 @@ STATE_WRITERS = {
 def test_state_reaches_neither_the_next_patient_nor_the_caller(name):
     model, dataset = StatefulModel(STATE_WRITERS[name]), TensorDataset(torch.randn(20, 4), torch.randn(20, 1))
     initial_model = copy.deepcopy(model)
-    actual = LocalTrainer(model, dataset, range(20), nn.MSELoss(), max_batch_row_count=8).run_round()
+    actual = LocalTrainer(model, dataset, range(20), nn.MSELoss(), max_batch_row_count=32).run_round()
     torch.testing.assert_close(model.state_dict(), initial_model.state_dict(), rtol=0, atol=0)
     assert (model.previous, model.history) == (0, [])
     expected = 0
@@ -270,8 +323,8 @@ def test_batch_size_accounts_for_activations():
     model = nn.Sequential(nn.Conv2d(1, 4, 1), nn.Upsample(scale_factor=32), nn.AdaptiveAvgPool2d(1), nn.Flatten())
     dataset = TensorDataset(torch.randn(20, 1, 8, 8), torch.ones(20, 4))
     # One row has 1 MiB of activations.
-    trainer = check_against_loop(model, dataset, range(20), nn.MSELoss(), max_batch_bytes=10 << 20)
-    assert trainer.engine.plan.formats[1].batch_size == 8
+    trainer = check_against_loop(model, dataset, range(20), nn.MSELoss(), max_batch_bytes=40 << 20)
+    assert trainer.engine.plan.formats[1].batch_size == 32
 
 
 def test_patients_of_a_batch_that_runs_out_of_memory_are_trained_on(monkeypatch):
@@ -296,6 +349,15 @@ def test_kernel_whose_rounding_depends_on_position_is_not_vectorized(monkeypatch
     dataset = TensorDataset(torch.randn(20, 128), torch.randn(20, 128))
     trainer = check_against_loop(nn.Linear(128, 128), dataset, range(20), nn.MSELoss())
     assert "position" in trainer.engine.sequential_reason
+
+
+@pytest.mark.parametrize("max_row_count", [8, 16, 32])
+def test_remainder_loop_does_not_couple_patients(max_row_count):
+    model = nn.Sequential(nn.Linear(35, 7), nn.Sigmoid(), nn.Linear(7, 3))
+    dataset = TensorDataset(3 * torch.randn(600, 35), torch.randint(3, (600,)))
+    trainer = LocalTrainer(model, dataset, range(600), nn.CrossEntropyLoss(), max_batch_row_count=max_row_count)
+    parts = [trainer.run_round(range(start, 600, 3)) for start in range(3)]
+    assert np.linalg.norm(trainer.run_round() - sum(parts)) < 1e-11
 
 
 def test_batch_size_whose_rounding_differs_is_not_used(monkeypatch):

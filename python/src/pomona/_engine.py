@@ -20,6 +20,7 @@ from torch.utils.data import Dataset
 from pomona._planning import BatchPlan, BatchPlanner, VectorizationError
 from pomona._preflight import (
     DEFAULT_ROW_COUNTS,
+    check_repeatability,
     find_synthetic_rows,
     generate_weights,
     measure_activation_bytes,
@@ -133,6 +134,7 @@ class Engine:
         row_counts = sorted(set(options.row_counts or (*DEFAULT_ROW_COUNTS, math.ceil(self._profile.mean_row_count))))
         self._synthetic = find_synthetic_rows(run_synthetic_patient, layout, options.example_item, row_counts)
         rows = self._synthetic.generate(row_counts[-1])
+        check_repeatability(self._sequential, rows)
         seconds = min(timeit.repeat(lambda: run_synthetic_patient(rows), repeat=2, number=1))
         self._bytes_per_row = measure_activation_bytes(self._sequential, rows) / rows.row_count
         load_seconds = rows.row_count * self._profile.load_seconds_per_row

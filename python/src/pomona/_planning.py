@@ -22,11 +22,11 @@ from pomona._study import Patient
 from pomona._vectorized import BatchFormat, BatchResult, BatchRunner
 from pomona._weights import Tensors
 
-_MIN_BATCH_SIZE = 4
 # Each row count up to these has its own check. Above them, a patient has enough rows to amortize a separate call.
 _MAX_ROWS_PER_SLOT = 8
 _MAX_GROUPED_LOSS_ROW_COUNT = 16
-# With a size that is a multiple of two SIMD vectors, no patient is in a kernel's scalar remainder loop.
+# With a size that is a multiple of two SIMD vectors, no patient is in a kernel's scalar remainder loop. That loop
+# rounds differently for so few values that synthetic rows miss it, so no other size is used.
 _SIZE_ALIGNMENT = 32
 _PERMUTATION_COUNT = 3
 _REDUCED_SIZE_EIGHTHS = (1, 2, 4, 6)
@@ -182,7 +182,7 @@ class BatchPlanner(NamedTuple):
                 row_count, width = gradient.inputs.shape[1], sum(factor.shape[2] for factor in gradient)
                 limit = min(limit, MAX_PRODUCT_ROW_COUNT // row_count)
                 max_slot_count = min(max_slot_count, get_max_factored_row_count(width) // row_count)
-        if limit < _MIN_BATCH_SIZE:
+        if limit < _SIZE_ALIGNMENT:
             raise VectorizationError(f"max_batch_bytes and max_batch_row_count allow only {limit} slots")
         batch_size = 1 << limit.bit_length() - 1
         max_slot_count = min(max_slot_count, batch_size)
@@ -218,9 +218,9 @@ class BatchPlanner(NamedTuple):
     def _choose_loss_group_size(self, pair: Rows, slot_count: int) -> int:
         """Return 1 if the loss function cannot be vectorized over patients with `slot_count` slots."""
         group_size = pair.row_count // slot_count
-        aligned_size = group_size + -group_size % _SIZE_ALIGNMENT
-        if 16 * aligned_size * slot_count * sum(column[0].nbytes for column in pair.columns) <= self.max_batch_bytes:
-            group_size = aligned_size
+        group_size += -group_size % _SIZE_ALIGNMENT
+        if 16 * group_size * slot_count * sum(column[0].nbytes for column in pair.columns) > self.max_batch_bytes:
+            return 1
         segment = Segment(0, group_size, slot_count)
 
         def compute_group(order: torch.Tensor) -> list[torch.Tensor]:

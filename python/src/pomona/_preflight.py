@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from pomona._weights import Tensors
 
 # A model must accept these row counts, unless the caller states others.
 DEFAULT_ROW_COUNTS = (1, 2, 3)
+_REPEAT_COUNT = 4
 
 
 class DatasetProfile(NamedTuple):
@@ -136,6 +138,18 @@ def find_synthetic_rows(
         f"the model or loss_function fails for a synthetic patient with row count {row_count} and row shapes "
         f"{[tuple(shape) for shape in layout.shapes]}: {type(cause).__name__}: {cause}; {remedy}"
     ) from cause
+
+
+def check_repeatability(runner: SequentialRunner, rows: Rows) -> None:
+    """Raise ValueError if equal rows and seeds give different losses, so that a patient could affect later ones."""
+    losses = (runner.run_patient([rows]).loss for _ in range(_REPEAT_COUNT))
+    # Kernels on other devices need not be deterministic.
+    tolerance = 0 if runner.device.type == "cpu" else 1e-4
+    if not any(torch.allclose(left, right, tolerance, 0, equal_nan=True) for left, right in pairwise(losses)):
+        raise ValueError(
+            "the model and loss_function give a different loss in each call with the same rows and seed: keep each "
+            "counter and random generator in an attribute of a module, where it is reset for each patient"
+        )
 
 
 class _StorageRecorder(TorchFunctionMode):

@@ -8,15 +8,13 @@ import hashlib
 import pickle
 import random
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from typing import Any
 
 import numpy as np
 import torch
-
-_GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
 
 # Held from seeding the process's global generators until the patient's last draw, because several trainers may run in
 # threads of one process.
@@ -32,12 +30,6 @@ def hash_global_generators() -> bytes:
     with global_generator_lock:
         states = torch.get_rng_state().numpy(), np.random.get_state(), random.getstate()
     return hashlib.blake2b(pickle.dumps(states)).digest()
-
-
-def find_generators(owners: Iterable[object]) -> list[Any]:
-    """Return the random generators that are attributes of `owners`."""
-    values = (value for owner in owners for value in getattr(owner, "__dict__", {}).values())
-    return [value for value in values if isinstance(value, _GENERATOR_TYPES)]
 
 
 @contextmanager

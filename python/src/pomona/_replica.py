@@ -158,7 +158,7 @@ def _rebind_function(function: Any, copies: dict[int, Any], callers: tuple[Any, 
     for index, cell in enumerate(cells):
         with suppress(ValueError):  # The cell is empty.
             contents[index] = cell.cell_contents
-    names = _collect_names(function.__code__) & function.__globals__.keys()
+    names = collect_names(function.__code__) & function.__globals__.keys()
     new_globals = find_replacements({name: function.__globals__[name] for name in names})
     new_contents, new_defaults = find_replacements(contents), find_replacements(dict(enumerate(defaults)))
     if not (new_globals or new_contents or new_defaults):
@@ -174,5 +174,5 @@ def _rebind_function(function: Any, copies: dict[int, Any], callers: tuple[Any, 
     return rebound
 
 
-def _collect_names(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(_collect_names(item) for item in code.co_consts if isinstance(item, CodeType)))
+def collect_names(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(collect_names(item) for item in code.co_consts if isinstance(item, CodeType)))

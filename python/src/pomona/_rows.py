@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 from torch.utils.data import Dataset, TensorDataset, default_collate
 
-from pomona._randomness import find_generators, seed_generators
+from pomona._generators import find_generators
+from pomona._randomness import seed_generators
 
 
 class Layout(NamedTuple):
@@ -91,11 +92,7 @@ class RowSource:
         self.table = dataset if isinstance(dataset, Rows) else None
         if type(dataset) is TensorDataset:
             self.table = _flatten_pair(dataset.tensors)
-        owners: list[Any] = [dataset]
-        for owner in owners:  # Subset and ConcatDataset hold further datasets.
-            nested = [getattr(owner, "dataset", None), *getattr(owner, "datasets", ())]
-            owners += [item for item in nested if isinstance(item, Dataset) and item is not owner]
-        self._generators = find_generators([*owners, *(getattr(owner, "transform", None) for owner in owners)])
+        self._generators = [] if self.table else find_generators([dataset])
 
     def load_rows(self, row_indexes: NDArray[np.intp], seed: int, timeout_seconds: float = math.inf) -> list[Rows]:
         """Return one patient's rows: as one part if their shapes are equal, and otherwise as one part each.

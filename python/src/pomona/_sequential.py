@@ -11,7 +11,8 @@ from torch import nn
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves, tree_map
 
-from pomona._randomness import find_generators, seed_generators
+from pomona._generators import find_generators
+from pomona._randomness import seed_generators
 from pomona._replica import LossFunction, Replica
 from pomona._rows import Rows
 from pomona._weights import Tensors, split_tensors
@@ -60,7 +61,7 @@ class SequentialRunner:
 
     def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
         self.replica, self._is_training = Replica(model, loss_function, is_training), is_training
-        self.generators = find_generators(self.replica.modules)
+        self.generators = find_generators([*self.replica.modules, self.replica.loss_function])
         self.device = next(iter(self.replica.parameters.values())).device
         self.has_modified_parameters = False
         trainable, frozen = split_tensors(model)

@@ -236,9 +236,9 @@ class _Trainer:
         return _DURATION_MARGIN * seconds + engine.estimate_worst_patient_seconds(sample_size)
 
     def train_round(self, current: Round, dataset: Dataset[Any]) -> None:
-        if not current.patients:
+        if not (totals := self._run_round(current, dataset)):
             return
-        total = reduce(operator.iadd, self._run_round(current, dataset))
+        total = reduce(operator.iadd, totals)
         offsets = np.cumsum([shape.numel() for shape in self._shapes.values()])
         sums = dict(zip(self._shapes, np.split(total, offsets[:-1]), strict=True))
         # Only the placeholder tensor is not among the model's parameters.
@@ -249,9 +249,9 @@ class _Trainer:
             current._add_clipped_sum(vector, len(current.patients))
 
     def evaluate_round(self, current: Round, dataset: Dataset[Any]) -> None:
-        if not current.patients:
+        if not (totals := self._run_round(current, dataset)):
             return
-        rows = np.concatenate(self._run_round(current, dataset))
+        rows = np.concatenate(totals)
         if not current.is_expired:
             current._add_encoded_evaluations(rows)
 
@@ -259,8 +259,12 @@ class _Trainer:
         return self._study._evaluation_cohort if is_evaluation else self._study._training_cohort
 
     def _run_round(self, current: Round, dataset: Dataset[Any]) -> list[NDArray[Any]]:
+        # An empty sample uses a key too, or the masks of every later round would depend on the secret sample.
+        key = self._key_generator.bytes(16)
+        if not current.patients:
+            return []
         weights = {name: torch.from_numpy(values) for name, values in current.weights.items()}
-        engine, key = self.get_engine(dataset, current.is_evaluation), self._key_generator.bytes(16)
+        engine = self.get_engine(dataset, current.is_evaluation)
         totals, outcome = engine.run_round(weights, current.patients, key, lambda: current.is_expired)
         if outcome.zeroed_counts or outcome.truncated_count:
             _logger.warning(

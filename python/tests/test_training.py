@@ -275,7 +275,8 @@ def test_trainer_that_would_be_late_does_not_join(cluster: DevCluster, caplog: p
 
 
 def test_trainer_is_told_that_every_patient_is_denied(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
-    cluster.run_command("admin", "policy", "create", "small", "--epsilon", 1, "--delta", 1e-5)
+    allowance = "--epsilon", 9000, "--delta", 1e-5, "--max-allowance-share", 1e-4
+    cluster.run_command("admin", "policy", "create", "small", *allowance)
     tokens = [generate_tokens(2) for _ in range(HOSPITAL_COUNT)]
     for hospital, hospital_tokens in enumerate(tokens):
         cluster.enroll_patients(hospital, hospital_tokens, "small")

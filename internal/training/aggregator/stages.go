@@ -33,6 +33,8 @@ const (
 	reasonAwaitingApprovals = reasonRosterRefused + "; the study waits for hospitals to approve it and start training"
 	reasonAllDenied         = reasonNoAdmission +
 		"; each has withdrawn, or a round would exceed their allowance or the max_allowance_share of the study or policy"
+	reasonNoneNamed = reasonNoAdmission +
+		"; none on a reachable shard was named, and agents omit the patients whose allowance a round would exceed"
 )
 
 // refusal is an error that has one of the reasons above. Its cause may hold counts and names.
@@ -175,7 +177,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	defer releaseIndexes(lists)
 	named := collectPatients(lists)
 	if named.IsEmpty() {
-		return refusal{reasonNoAdmission, errors.New("the clients named no patient on a reachable shard")}
+		return refusal{reasonNoneNamed, errors.New("the clients named no patient on a reachable shard")}
 	}
 
 	ctx, cancel := context.WithDeadline(ctx, attempt.plan.latestUploadDeadline)

@@ -178,7 +178,7 @@ func (ErrorReason) EnumDescriptor() ([]byte, []int) {
 }
 
 // Error is attached as a detail to every error that the service returns on
-// purpose.
+// purpose, except the refusal of an invalid certificate or an oversized body.
 type Error struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason ErrorReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=pomona.v1.ErrorReason" json:"reason,omitempty"`

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 func TestServerAuthorizesByRoleOnBothProtocols(t *testing.T) {
@@ -165,5 +166,8 @@ func TestConnectCallsAreUncompressedAndAuthorized(t *testing.T) {
 		}
 		_, err = callProcedure("auditor/eve")
 		checkError(t, err, "permission_denied: auditor/eve may not call")
+		if reason := apierror.GetReason(err); reason != apierror.PermissionDenied {
+			t.Errorf("reason is %v, expected %v", reason, apierror.PermissionDenied)
+		}
 	}
 }

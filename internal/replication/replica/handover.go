@@ -20,6 +20,9 @@ const (
 	// A peak falls to 1/e in peakDecayTicks. Saturated disks stall in turn, so at any instant some
 	// follower is much faster than the leader, although none is over a few seconds.
 	peakDecayTicks = 10 * ticksPerSecond
+	// After sustainedSlowTicks the leader is compared with current latencies instead. A follower's peak
+	// after a partition is the partition's duration, which would otherwise keep a slow leader for a minute.
+	sustainedSlowTicks = 3 * ticksPerSecond
 	// Successors whose latencies differ by less than latencyTolerance count as equal.
 	latencyTolerance = slowLatency / 8
 	// A preferred leader takes over after preferredTicks during which its
@@ -44,6 +47,8 @@ type handoverState struct {
 	// slowTickCount and preferredTickCount count the consecutive ticks at which
 	// a transfer was warranted.
 	slowTickCount, preferredTickCount int64
+	// sustainedSlowTickCount is like slowTickCount, for the voters' current latencies instead of their peaks.
+	sustainedSlowTickCount int64
 	// churnTickCount grows by leaderChangeTicks at each change of leader, and falls by one at each tick.
 	churnTickCount int64
 	// A follower is caught up if it has reached olderCommitIndex, the sample
@@ -53,6 +58,10 @@ type handoverState struct {
 
 func (state *handoverState) noteLeaderChange() {
 	state.churnTickCount = min(state.churnTickCount+leaderChangeTicks, (maxBackoffShift+2)*leaderChangeTicks-1)
+}
+
+func (state *handoverState) resetTickCounts() {
+	state.slowTickCount, state.sustainedSlowTickCount, state.preferredTickCount = 0, 0, 0
 }
 
 func (state *handoverState) applyBackoff(tickCount int64) int64 {
@@ -90,7 +99,7 @@ func (replica *Replica) ResignLeadership() bool {
 }
 
 func (replica *Replica) startHandover(nodeID uint64) {
-	replica.handover.slowTickCount, replica.handover.preferredTickCount = 0, 0
+	replica.handover.resetTickCounts()
 	replica.node.TransferLeader(nodeID)
 	replica.processReady()
 }
@@ -100,7 +109,8 @@ func (replica *Replica) isHandingOver() bool { return replica.node.BasicStatus()
 // resetHandover starts a term as leader.
 func (replica *Replica) resetHandover() {
 	state := &replica.handover
-	state.slowTickCount, state.preferredTickCount, state.peakLatencies = 0, 0, map[uint64]time.Duration{}
+	state.resetTickCounts()
+	state.peakLatencies = map[uint64]time.Duration{}
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
 }
 
@@ -167,14 +177,17 @@ func (replica *Replica) updatePeakLatencies() {
 }
 
 // hasFasterQuorum reports whether successors could commit much faster without this leader.
-func (state *handoverState) hasFasterQuorum(successors []*peer, voterCount int) bool {
+func (replica *Replica) hasFasterQuorum(getLatency func(voter *peer) time.Duration) bool {
+	if replica.handover.latency < slowLatency {
+		return false
+	}
 	fasterCount := 0
-	for _, voter := range successors {
-		if isMuchSlower(state.latency, state.peakLatencies[voter.nodeID]) {
+	for _, voter := range replica.listSuccessors() {
+		if isMuchSlower(replica.handover.latency, getLatency(voter)) {
 			fasterCount++
 		}
 	}
-	return fasterCount > voterCount/2
+	return fasterCount > len(replica.getAppliedMembership().Voters)/2
 }
 
 func (replica *Replica) isCaughtUp(nodeID uint64, memberType raft.ProgressType) bool {
@@ -196,17 +209,22 @@ func (replica *Replica) tickHandover() {
 	}
 	replica.updatePeakLatencies()
 	state.slowTickCount++
-	if state.latency < slowLatency ||
-		!state.hasFasterQuorum(replica.listSuccessors(), len(replica.getAppliedMembership().Voters)) {
+	if !replica.hasFasterQuorum(func(voter *peer) time.Duration { return state.peakLatencies[voter.nodeID] }) {
 		state.slowTickCount = 0
 	}
+	state.sustainedSlowTickCount++
+	if !replica.hasFasterQuorum(func(voter *peer) time.Duration { return voter.latency }) {
+		state.sustainedSlowTickCount = 0
+	}
+	isSlow := state.slowTickCount >= state.applyBackoff(slowTicks) ||
+		state.sustainedSlowTickCount >= state.applyBackoff(sustainedSlowTicks)
 	state.preferredTickCount++
 	if preferredID := state.preferredLeader; preferredID == 0 || preferredID == replica.nodeID ||
 		!replica.isCaughtUp(preferredID, raft.ProgressTypePeer) || isMuchSlower(2*replica.getPeer(preferredID).latency, state.latency) {
 		state.preferredTickCount = 0
 	}
 	switch {
-	case state.slowTickCount >= state.applyBackoff(slowTicks) && !replica.isHandingOver():
+	case isSlow && !replica.isHandingOver():
 		successor := replica.findSuccessor()
 		replica.logger.Warn("leader is slow and hands over", "latency", state.latency, "successor", successor.nodeID)
 		replica.counters.SlowHandovers++

@@ -63,6 +63,16 @@ func TestLeaderStaysWhileAllDisksStallInTurn(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderHandsOverAfterFollowerPartition(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	// A follower's first latency after a partition is the partition's duration.
+	runTicks(1, 0, 75*time.Second, 0)
+	runTicks(ticksPerSecond, 0, 0, 0)
+	if runTicks(4*ticksPerSecond, 400*time.Millisecond, 0, 0); group.counters.SlowHandovers != 1 {
+		t.Errorf("SlowHandovers is %d after 4 s with a slow leader, expected 1", group.counters.SlowHandovers)
+	}
+}
+
 func TestGroupsSpreadOverEquallyFastSuccessors(t *testing.T) {
 	group, runTicks := newScriptedLeader(t)
 	for latency, expectedCount := range map[time.Duration]int{2 * time.Millisecond: 2, slowLatency: 1} {

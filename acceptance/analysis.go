@@ -28,6 +28,9 @@ type charge struct {
 	units  uint64
 	// The allowance was held by heldBy. The commit was after notBefore, and by committedBy.
 	heldBy, notBefore, committedBy time.Duration
+	// The allowance was not held before requestedAt.
+	requestedAt time.Duration
+	client      string // whose update had the patient, for a round
 }
 
 type versionID struct {
@@ -51,12 +54,16 @@ type analysis struct {
 	versions      map[versionID]*Version
 	rounds        []round
 	charges       map[uint32][]charge
+	merges        map[uint32]Merge // by either patient
 }
 
 func analyzeRecord(record *Record) *analysis {
 	result := &analysis{
 		Record: record, contributions: map[AttemptID][]*Contribution{}, finalAttempts: map[AttemptID]AttemptRead{},
-		versions: map[versionID]*Version{}, charges: map[uint32][]charge{},
+		versions: map[versionID]*Version{}, charges: map[uint32][]charge{}, merges: map[uint32]Merge{},
+	}
+	for _, merge := range record.Merges {
+		result.merges[merge.Kept], result.merges[merge.Duplicate] = merge, merge
 	}
 	for _, contribution := range record.Contributions {
 		result.contributions[contribution.ID] = append(result.contributions[contribution.ID], contribution)
@@ -83,9 +90,22 @@ func analyzeRecord(record *Record) *analysis {
 	return result
 }
 
+// addCharge keeps one total for each source of a bulk patient, whose charges' times no check uses.
 func (analysis *analysis) addCharge(patient uint32, outcome Outcome, added charge) {
-	added.units = outcome.getCost(analysis.Patients[patient].PolicyID)
-	analysis.charges[patient] = append(analysis.charges[patient], added)
+	enrolled, charges := analysis.Patients[patient], analysis.charges[patient]
+	added.units = outcome.getCost(enrolled.PolicyID)
+	if enrolled.Bulk {
+		if index := slices.IndexFunc(charges, func(total charge) bool { return total.source == added.source }); index >= 0 {
+			charges[index].units = addUnits(charges[index].units, added.units)
+			return
+		}
+	}
+	analysis.charges[patient] = append(charges, added)
+}
+
+// addUnits saturates, so that a sum cannot wrap around to below the capacity.
+func addUnits(first, second uint64) uint64 {
+	return min(min(first, math.MaxInt64)+min(second, math.MaxInt64), math.MaxInt64)
 }
 
 // addRoundCharges takes the first sight of a round's model, by anyone, as proof of its commit. A
@@ -109,8 +129,10 @@ func (analysis *analysis) addRoundCharges() {
 		added := charge{source: charged.ID.Study, heldBy: never, committedBy: commitTimes[versionID{charged.ID.Study, charged.ID.Round}]}
 		for _, survivor := range charged.survivors {
 			added.heldBy, added.notBefore = min(added.heldBy, survivor.Join.End), max(added.notBefore, survivor.Send.Start)
+			added.requestedAt = max(added.requestedAt, survivor.Join.Start)
 		}
 		for _, survivor := range charged.survivors {
+			added.client = survivor.Client
 			for _, patient := range survivor.Admitted {
 				analysis.addCharge(patient, charged.Outcome, added)
 			}
@@ -146,6 +168,7 @@ func (analysis *analysis) addTransactionCharges() {
 			continue
 		}
 		added := charge{source: directSource, heldBy: admission.End, notBefore: transaction.getFirstStart(callCommit), committedBy: never}
+		added.requestedAt = transaction.getFirstStart(callReserve)
 		for _, call := range transaction.Calls {
 			if call.isCharged() {
 				added.committedBy = min(added.committedBy, call.End)
@@ -159,12 +182,11 @@ func (analysis *analysis) addTransactionCharges() {
 	}
 }
 
-// sumCharges returns the units and number of a patient's charges that satisfy include. The sum
-// saturates, so that it cannot wrap around to below the capacity.
+// sumCharges returns the units and number of a patient's charges that satisfy include.
 func (analysis *analysis) sumCharges(patient uint32, include func(charge) bool) (units, count uint64) {
 	for _, candidate := range analysis.charges[patient] {
 		if include(candidate) {
-			units, count = min(units+min(candidate.units, math.MaxInt64), math.MaxInt64), count+1
+			units, count = addUnits(units, candidate.units), count+1
 		}
 	}
 	return units, count
@@ -174,7 +196,7 @@ func (analysis *analysis) getCapacity(patient uint32) uint64 {
 	return analysis.Policies[analysis.Patients[patient].PolicyID].CapacityUnits
 }
 
-// computeFinalSpend includes the prior spend.
+// computeFinalSpend includes the prior spend of the first enrollment.
 func (analysis *analysis) computeFinalSpend(patient uint32) uint64 {
 	units, _ := analysis.sumCharges(patient, func(charge) bool { return true })
 	return units + analysis.Patients[patient].PriorUnits

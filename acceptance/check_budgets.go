@@ -6,15 +6,26 @@ import (
 	"slices"
 )
 
-// listBudgetReads returns the reads of single tokens. checkMerges checks the others.
+// listBudgetReads attributes each read to the patient whose allowance it describes: after a merge, the kept one.
 func (analysis *analysis) listBudgetReads() []BudgetRead {
-	return slices.DeleteFunc(slices.Concat(analysis.BudgetReads, analysis.FinalBudgets), BudgetRead.isMerged)
+	reads := slices.Concat(analysis.BudgetReads, analysis.FinalBudgets)
+	for index, read := range reads {
+		if merge, found := analysis.merges[read.Patient]; found && read.isMerged() {
+			reads[index].Patient = merge.Kept
+		}
+	}
+	return reads
+}
+
+// computeCapacityUnits converts the policy's epsilon and delta at order, before rounding.
+func (policy Policy) computeCapacityUnits(order uint32) float64 {
+	alpha := float64(order)
+	return unitsPerRenyi * (policy.Epsilon - math.Log1p(-1/alpha) + math.Log(policy.Delta*alpha)/(alpha-1))
 }
 
 func checkAllowance(analysis *analysis, report reporter) {
 	for id, policy := range analysis.Policies {
-		alpha := float64(policy.Order)
-		expected := unitsPerRenyi * (policy.Epsilon - math.Log1p(-1/alpha) + math.Log(policy.Delta*alpha)/(alpha-1))
+		expected := policy.computeCapacityUnits(policy.Order)
 		if ratio := float64(policy.CapacityUnits) / expected; ratio > 1+1e-14 || ratio < 1-1e-9 {
 			report("policy %d has capacity %d, expected %.0f", id, policy.CapacityUnits, expected)
 		}
@@ -35,8 +46,28 @@ func checkAllowance(analysis *analysis, report reporter) {
 // checkFinalBalances finds any charge that was lost, repeated or applied on only some shards.
 func checkFinalBalances(analysis *analysis, report reporter) {
 	for _, read := range analysis.FinalBudgets {
-		if expected := analysis.computeFinalSpend(read.Patient); read.Committed != expected && !read.isMerged() {
-			report("patient %d ends with committed %d, expected %d", read.Patient, read.Committed, expected)
+		if _, isMerged := analysis.merges[read.Patient]; isMerged {
+			continue // checkMergedRead adds the duplicate's parts
+		}
+		if expected := analysis.computeFinalTotal(read.Patient); read.Committed+read.Excess != expected {
+			report("patient %d ends with committed %d and excess %d, expected %d in total",
+				read.Patient, read.Committed, read.Excess, expected)
+		}
+	}
+	for patient, enrolled := range analysis.Patients {
+		capacity := analysis.getCapacity(patient)
+		expected := ListedBudget{enrolled.PolicyID, capacity - min(capacity, analysis.computeFinalTotal(patient)), 0}
+		listed, found := analysis.ListedBudgets[patient]
+		if merge, isMerged := analysis.merges[patient]; isMerged {
+			expected.Remaining = 0
+			for _, read := range analysis.FinalBudgets {
+				if patient == merge.Kept && read.Patient == patient {
+					expected.Remaining = read.Remaining
+				}
+			}
+		}
+		if !found || listed != expected {
+			report("patient %d is listed with %+v, expected %+v", patient, listed, expected)
 		}
 	}
 }
@@ -45,7 +76,8 @@ func checkFinalBalances(analysis *analysis, report reporter) {
 func checkRemaining(analysis *analysis, report reporter) {
 	for _, read := range analysis.listBudgetReads() {
 		units, _ := analysis.sumCharges(read.Patient, func(candidate charge) bool { return candidate.heldBy < read.Start })
-		if units += analysis.Patients[read.Patient].PriorUnits; read.Remaining > analysis.getCapacity(read.Patient)-min(units, analysis.getCapacity(read.Patient)) {
+		capacity := analysis.getCapacity(read.Patient)
+		if units += analysis.computeMinPrior(read); read.Remaining > capacity-min(units, capacity) {
 			report("%+v shows too much: %d were charged or held before it", read, units)
 		}
 	}
@@ -54,24 +86,37 @@ func checkRemaining(analysis *analysis, report reporter) {
 // checkCommitted bounds each part of a statement by the commits that were known before the read
 // started, and by those that were possible before it ended. Without a statement, it bounds the total.
 func checkCommitted(analysis *analysis, report reporter) {
-	sources := append(slices.Sorted(maps.Keys(analysis.Studies)), directSource)
+	namedSources := append(slices.Sorted(maps.Keys(analysis.Studies)), directSource)
 	for _, read := range analysis.listBudgetReads() {
 		isKnown := func(candidate charge) bool { return !read.Provisional && candidate.committedBy < read.Start }
 		isPossible := func(candidate charge) bool { return candidate.notBefore < read.End }
 		if read.isBatched() {
 			minUnits, _ := analysis.sumCharges(read.Patient, isKnown)
 			maxUnits, _ := analysis.sumCharges(read.Patient, isPossible)
-			if prior := analysis.Patients[read.Patient].PriorUnits; read.Committed < prior+minUnits || read.Committed > prior+maxUnits {
-				report("%+v: expected %d to %d committed units", read, prior+minUnits, prior+maxUnits)
+			minUnits, maxUnits = minUnits+analysis.computeMinPrior(read), maxUnits+analysis.computeMaxPrior(read)
+			if read.Committed+read.Excess < minUnits || read.Committed > maxUnits {
+				report("%+v: expected %d to %d committed units", read, minUnits, maxUnits)
 			}
 			continue
 		}
+		sources := namedSources
+		if read.Unnamed {
+			sources = []string{unnamedSource, directSource}
+		}
 		for _, source := range sources {
-			minUnits, minCount := analysis.sumCharges(read.Patient, func(candidate charge) bool { return isKnown(candidate) && candidate.source == source })
-			maxUnits, maxCount := analysis.sumCharges(read.Patient, func(candidate charge) bool { return isPossible(candidate) && candidate.source == source })
+			isIncluded := func(candidate charge) bool {
+				return candidate.source == source || source == unnamedSource && candidate.source != directSource
+			}
+			minUnits, minCount := analysis.sumCharges(read.Patient, func(candidate charge) bool {
+				return isKnown(candidate) && isIncluded(candidate)
+			})
+			maxUnits, maxCount := analysis.sumCharges(read.Patient, func(candidate charge) bool {
+				return isPossible(candidate) && isIncluded(candidate)
+			})
 			if units := read.Spend[source]; units < minUnits || units > maxUnits {
 				report("%+v: expected %d to %d units for %s", read, minUnits, maxUnits, source)
-			} else if count := read.RoundCounts[source]; source != directSource && (count < minCount || count > maxCount) {
+			} else if count := read.RoundCounts[source]; source != directSource && !read.Unnamed &&
+				(count < minCount || count > maxCount) {
 				report("%+v: expected %d to %d rounds for %s", read, minCount, maxCount, source)
 			}
 		}
@@ -80,6 +125,9 @@ func checkCommitted(analysis *analysis, report reporter) {
 
 func checkStatements(analysis *analysis, report reporter) {
 	for _, read := range analysis.listBudgetReads() {
+		if read.Excess > 0 && read.Remaining > 0 {
+			report("%+v has both an excess and a remainder", read)
+		}
 		if read.isBatched() {
 			continue
 		}
@@ -87,13 +135,15 @@ func checkStatements(analysis *analysis, report reporter) {
 		for _, units := range read.Spend {
 			total += units
 		}
-		if prior := analysis.Patients[read.Patient].PriorUnits; total != read.Committed || read.Prior != prior {
-			report("%+v: the parts add up to %d, and the enrolled prior spend is %d", read, total, prior)
+		prior, minPrior, maxPrior := read.Prior+read.Excess, analysis.computeMinPrior(read), analysis.computeMaxPrior(read)
+		if total != read.Committed || prior < minPrior || read.Prior > maxPrior || !read.isMerged() && prior > maxPrior {
+			report("%+v: the parts add up to %d, and the prior spend is %d to %d", read, total, minPrior, maxPrior)
 		}
 	}
 }
 
 // getWithdrawals returns the earliest start and the earliest end of each patient's withdrawals.
+// A withdrawal applies to the person's other token once both it and the merge have happened.
 func (analysis *analysis) getWithdrawals() map[uint32]Interval {
 	withdrawals := map[uint32]Interval{}
 	for patient := range analysis.Patients {
@@ -102,6 +152,14 @@ func (analysis *analysis) getWithdrawals() map[uint32]Interval {
 	for _, withdrawal := range analysis.Withdrawals {
 		earliest := withdrawals[withdrawal.Patient]
 		withdrawals[withdrawal.Patient] = Interval{min(earliest.Start, withdrawal.Start), min(earliest.End, withdrawal.End)}
+	}
+	for _, merge := range analysis.Merges {
+		extendWithdrawal := func(own, other Interval) Interval {
+			return Interval{min(own.Start, max(other.Start, merge.Start)), min(own.End, max(other.End, merge.End))}
+		}
+		kept, duplicate := withdrawals[merge.Kept], withdrawals[merge.Duplicate]
+		withdrawals[merge.Kept] = extendWithdrawal(kept, duplicate)
+		withdrawals[merge.Duplicate] = extendWithdrawal(duplicate, kept)
 	}
 	return withdrawals
 }
@@ -136,8 +194,29 @@ func checkStudyCaps(analysis *analysis, report reporter) {
 	for name, study := range analysis.Studies {
 		for patient := range analysis.Patients {
 			units, _ := analysis.sumCharges(patient, func(candidate charge) bool { return candidate.source == name })
-			if limit := study.MaxAllowanceShare * float64(analysis.getCapacity(patient)); float64(units) > limit {
+			share := min(study.MaxAllowanceShare, analysis.Policies[analysis.Patients[patient].PolicyID].CeilingShare)
+			if limit := share * float64(analysis.getCapacity(patient)); float64(units) > limit {
 				report("study %s charged patient %d %d units, above its cap %.0f", name, patient, units, limit)
+			}
+		}
+	}
+}
+
+// computeCeilingRatio divides the transaction's reserved cost by the ceiling of the patient's policy.
+func (analysis *analysis) computeCeilingRatio(transaction *Transaction, patient uint32) float64 {
+	policy := analysis.Policies[analysis.Patients[patient].PolicyID]
+	ceilingUnits := policy.CeilingShare * float64(policy.CapacityUnits)
+	return computeCostUnits(policy.Order, transaction.ReserveMultiplier, 1) / ceilingUnits
+}
+
+// checkCeilings covers direct transactions. checkStudyCaps applies the ceilings to studies.
+func checkCeilings(analysis *analysis, report reporter) {
+	for _, transaction := range analysis.Transactions {
+		for _, call := range transaction.Calls {
+			for _, patient := range call.Admitted {
+				if ratio := analysis.computeCeilingRatio(transaction, patient); ratio > 1 {
+					report("%s admitted patient %d at %g times the ceiling", transaction.Key, patient, ratio)
+				}
 			}
 		}
 	}
@@ -162,15 +241,13 @@ func isRefusalExpected(call Call, final Outcome) bool {
 
 // checkTransactions requires one admitted set and one final state for each key, in every reply.
 func checkTransactions(analysis *analysis, report reporter) {
-	withdrawals, hasAmpleRoom := analysis.getWithdrawals(), map[uint32]bool{}
+	withdrawals, hasAmpleRoom, hasRoomAfterMerge := analysis.getWithdrawals(), map[uint32]bool{}, map[uint32]bool{}
 	for patient := range analysis.Patients {
 		// The holds of all clients together stay far below 1,000.
-		hasAmpleRoom[patient] = analysis.computeFinalSpend(patient)+1000*unitsPerRenyi < analysis.getCapacity(patient)
+		hasAmpleRoom[patient] = analysis.computeFinalTotal(patient)+1000*unitsPerRenyi < analysis.getCapacity(patient)
 	}
 	for _, merge := range analysis.Merges {
-		for _, patient := range []uint32{merge.Kept, merge.Duplicate} {
-			withdrawals[patient] = Interval{Start: min(merge.Start, withdrawals[patient].Start)}
-		}
+		hasRoomAfterMerge[merge.Kept] = analysis.ListedBudgets[merge.Kept].Remaining > 1000*unitsPerRenyi
 	}
 	for _, transaction := range analysis.Transactions {
 		key, final, admission := transaction.Key, transaction.Final, transaction.getAdmission()
@@ -184,6 +261,8 @@ func checkTransactions(analysis *analysis, report reporter) {
 			switch {
 			case call.Reason != 0 && !isRefusalExpected(call, final):
 				report("%s: a %s was refused with %q, and it ends as %s", key, call.Kind, call.Error, final.State)
+			case call.Reason == reasonStale && final.isCharged() && call.End < transaction.getFirstStart(callCommit):
+				report("%s: a %s was stale before the commit", key, call.Kind)
 			case call.Error != "":
 			case call.Kind == callConflict:
 				report("%s accepted a different request with the same key", key)
@@ -214,6 +293,14 @@ func checkTransactions(analysis *analysis, report reporter) {
 			}
 		}
 		for _, patient := range transaction.Named {
+			merge, isMerged := analysis.merges[patient]
+			if isMerged && merge.Start < admission.End &&
+				(!hasRoomAfterMerge[patient] || transaction.getFirstStart(callReserve) < merge.End) {
+				continue
+			}
+			if analysis.computeCeilingRatio(transaction, patient) > 1-1e-9 {
+				continue
+			}
 			if hasAmpleRoom[patient] && admission.End < withdrawals[patient].Start &&
 				!slices.Contains(admission.Admitted, patient) && !slices.Contains(admission.UnavailableShards, patient>>24) {
 				report("%s denied patient %d, who has room, and did not list that shard as unavailable", key, patient)

@@ -59,7 +59,7 @@ func checkGate(analysis *analysis, report reporter) {
 		id := versionID{read.Study, read.Version}
 		if read.Version > 0 && !isCharged[id] {
 			report("%+v has no charged round", read)
-		} else if version := analysis.versions[id]; version == nil || hashWords(version.Weights) != read.SHA256 {
+		} else if version := analysis.versions[id]; version == nil || version.hashWeights() != read.SHA256 {
 			report("%+v is lost, or differs from another read of that version", read)
 		}
 		if earliest, found := firstSeen[id]; !found || read.End < earliest {
@@ -137,14 +137,21 @@ func checkSums(analysis *analysis, report reporter) {
 				sum[index] += word
 			}
 		}
-		if len(charged.survivors) != len(charged.version.Survivors) || hashWords(sum) != charged.version.SumSHA256 {
+		sumHash, large := hashWords(sum), charged.version.Large
+		if large != nil {
+			sumHash = large.SurvivorSumSHA256
+		}
+		if len(charged.survivors) != len(charged.version.Survivors) || sumHash != charged.version.SumSHA256 {
 			report("the sum of %s is not that of its survivors %v", charged.ID, charged.version.Survivors)
 		}
 		previous, first := analysis.versions[versionID{charged.ID.Study, charged.ID.Round - 1}], charged.survivors[0]
-		if previous == nil {
-			continue // checkGate reports it
+		if previous == nil || charged.ID.Study == noisyStudy {
+			continue // checkGate reports the first, and checkNoisyRounds checks the weights of the second
 		}
 		deviation := float64(first.Sigma) * math.Sqrt(65*float64(len(charged.survivors))) / 8 / float64(first.Scale)
+		if large != nil && !(large.MaxStep/analysis.Studies[charged.ID.Study].LearningRate <= 8*deviation) {
+			report("%s moved a weight without a gradient by %g", charged.ID, large.MaxStep)
+		}
 		for index, weight := range charged.version.Weights {
 			gradientSum, expected := float64(previous.Weights[index]-weight)/analysis.Studies[charged.ID.Study].LearningRate, 0
 			if index == 0 {

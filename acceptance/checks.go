@@ -22,6 +22,8 @@ var checks = []struct {
 	{"withdrawal", checkWithdrawals},
 	{"merges", checkMerges},
 	{"study-cap", checkStudyCaps},
+	{"ceilings", checkCeilings},
+	{"prior-spend", checkPriorSpend},
 	{"transactions", checkTransactions},
 	{"costs", checkCosts},
 	{"gate", checkGate},
@@ -29,11 +31,17 @@ var checks = []struct {
 	{"sums", checkSums},
 	{"masking", checkMasking},
 	{"noise", checkNoise},
+	{"noisy-rounds", checkNoisyRounds},
 	{"python", checkPython},
 	{"approvals", checkApprovals},
 	{"renewal", checkRenewals},
 	{"expiry", checkExpiry},
 	{"audit", checkAuditLogs},
+	{"access-log", checkAccessLog},
+	{"auditor-only", checkAuditorOnly},
+	{"accounts", checkAccounts},
+	{"restore", checkRestore},
+	{"version", checkClusterVersions},
 	{"secrecy", checkTokenSecrecy},
 	{"progress", checkProgress},
 	{"coverage", checkCoverage},
@@ -88,6 +96,11 @@ func countMatches[T any](list []T, matches func(T) bool) (count int) {
 func countEvents(analysis *analysis) []eventCount {
 	countTransactions := func(matches func(*Transaction) bool) int { return countMatches(analysis.Transactions, matches) }
 	_, hasPython := analysis.Studies[pythonStudy]
+	// Runs have all of the studies. A record without this one has only the basic load.
+	_, hasFullLoad := analysis.Studies[largeCohortStudy]
+	countRounds := func(study string) int {
+		return countMatches(analysis.rounds, func(charged round) bool { return charged.ID.Study == study })
+	}
 	return []eventCount{
 		{"fault scenarios", len(analysis.Faults), true},
 		{"charged rounds", len(analysis.rounds), true},
@@ -97,10 +110,20 @@ func countEvents(analysis *analysis) []eventCount {
 		}), false},
 		{"charged Python rounds", len(analysis.listPythonRounds()), hasPython},
 		{"charged Python rounds without a client", countMatches(analysis.listPythonRounds(), func(charged round) bool { return len(charged.survivors) < hospitalCount }), false},
+		{"charged rounds of the large cohort", countRounds(largeCohortStudy), hasFullLoad},
+		{"charged rounds of the large model", countRounds(largeModelStudy), hasFullLoad},
+		{"charged rounds of nearly pure noise", countRounds(noisyStudy), hasFullLoad},
 		{"revoked approvals", len(analysis.Revocations), false},
 		{"renewed certificates", len(analysis.Renewals), false},
 		{"transactions", len(analysis.Transactions), true},
 		{"committed transactions", countTransactions(func(transaction *Transaction) bool { return transaction.Final.isCharged() }), true},
+		{"committed transactions without a denial", countTransactions(func(transaction *Transaction) bool {
+			return int(transaction.Final.ChargedCount) == len(transaction.Named)-len(transaction.Uncharged) &&
+				transaction.Final.isCharged()
+		}), hasFullLoad},
+		{"committed transactions of over 1,000 patients", countTransactions(func(transaction *Transaction) bool {
+			return transaction.Final.isCharged() && len(transaction.Named) > 1000
+		}), hasFullLoad},
 		{"expired transactions", countTransactions(func(transaction *Transaction) bool { return transaction.Final.State == stateExpired }), false},
 		{"transactions with a failed call", countTransactions(func(transaction *Transaction) bool {
 			return slices.ContainsFunc(transaction.Calls, func(call Call) bool { return call.Error != "" })
@@ -110,8 +133,16 @@ func countEvents(analysis *analysis) []eventCount {
 		}), true},
 		{"patients with less than 0.01 left", countMatches(analysis.FinalBudgets, func(read BudgetRead) bool { return read.Remaining < unitsPerRenyi/100 }), false},
 		{"withdrawals", len(analysis.Withdrawals), true},
-		{"merges", len(analysis.Merges), false},
+		{"merges", len(analysis.Merges), hasFullLoad},
 		{"persons charged after their merge", countMatches(analysis.Merges, analysis.isChargedAfterMerge), false},
+		{"later statements of prior spend", len(analysis.PriorStatements), hasFullLoad},
+		{"statements without names", countMatches(analysis.BudgetReads, func(read BudgetRead) bool {
+			return read.Unnamed
+		}), hasFullLoad},
+		{"access records", len(analysis.AccessRecords), true},
+		{"restricted calls", len(analysis.RestrictedCalls), hasFullLoad},
+		{"account rows", len(analysis.AccountRows), true},
+		{"patients admitted after the restore", len(analysis.Restore.Admitted), true},
 		{"budget reads", len(analysis.BudgetReads), true},
 		{"batched budget reads", countMatches(analysis.BudgetReads, BudgetRead.isBatched), true},
 		{"provisional budget reads", countMatches(analysis.BudgetReads, func(read BudgetRead) bool { return read.Provisional }), false},
@@ -128,8 +159,8 @@ func checkCoverage(analysis *analysis, report reporter) {
 			report("the record has no %s", count.name)
 		}
 	}
-	if len(analysis.FinalBudgets) != len(analysis.Patients) {
-		report("the record has %d final budgets, expected %d", len(analysis.FinalBudgets), len(analysis.Patients))
+	if expected := len(analysis.listTrackedPatients()); len(analysis.FinalBudgets) != expected {
+		report("the record has %d final budgets, expected %d", len(analysis.FinalBudgets), expected)
 	}
 }
 
@@ -146,6 +177,16 @@ func checkRenewals(analysis *analysis, report reporter) {
 		} else if renewal.ServedExpiry != renewal.IssuedExpiry {
 			report("%+v was not reloaded", renewal)
 		}
+	}
+}
+
+const expectedClusterVersion = 2
+
+// checkClusterVersions requires that no fault, old disk or new node lowers the version.
+func checkClusterVersions(analysis *analysis, report reporter) {
+	versions := analysis.ClusterVersions
+	if len(versions) == 0 || !slices.IsSorted(versions) || slices.Max(versions) != expectedClusterVersion {
+		report("the cluster versions are %v, expected them to rise to %d", versions, expectedClusterVersion)
 	}
 }
 

@@ -74,10 +74,10 @@ func addRound(record *Record, random *rand.Rand, number uint64) {
 // expired attempt at 30.
 func newValidRecord() *Record {
 	reserved, committed := Outcome{stateReserved, []uint64{transactionUnits}, 0}, Outcome{stateCommitted, []uint64{transactionUnits}, 1}
-	expiredID := AttemptID{"study", 3, 1}
+	expiredID, enrolled := AttemptID{"study", 3, 1}, Patient{PriorUnits: priorUnits}
 	record := &Record{
-		Policies:    []Policy{{Epsilon: 2000 + math.Log(0.5) - math.Log(2e-6), Delta: 1e-6, Order: 2, CapacityUnits: capacityUnits}},
-		Patients:    map[uint32]Patient{0: {0, priorUnits}, 1: {0, priorUnits}, 2: {0, priorUnits}, withdrawnPatient: {0, priorUnits}},
+		Policies:    []Policy{{Epsilon: 2000 + math.Log(0.5) - math.Log(2e-6), Delta: 1e-6, Order: 2, CapacityUnits: capacityUnits, CeilingShare: 1}},
+		Patients:    map[uint32]Patient{0: enrolled, 1: enrolled, 2: enrolled, withdrawnPatient: enrolled},
 		Studies:     map[string]Study{"study": {NoiseMultiplier: 2, SamplingRate: 1, MaxAllowanceShare: 0.1, LearningRate: 1, Period: time.Second}},
 		Withdrawals: []Withdrawal{{newInterval(1), withdrawnPatient}},
 		Transactions: []*Transaction{{
@@ -108,6 +108,7 @@ func newValidRecord() *Record {
 	addRound(record, random, 2)
 	record.ModelReads = append(record.ModelReads, ModelRead{newInterval(25), batchedSource, "study", 2, true, record.ModelReads[1].SHA256})
 	linkAuditEntries(record)
+	addFinalReads(record)
 	return record
 }
 
@@ -142,10 +143,12 @@ type recordDefect struct {
 	modify                 func(*Record)
 }
 
-// defects and pythonDefects have at least one modification of a valid record for each message of each check.
+// defects, pythonDefects and featureDefects modify a valid record at least once for each message of each check.
 var defects = []recordDefect{
 	{"allowance", "has capacity", func(r *Record) { r.Policies[0].Epsilon -= 0.001 }},
-	{"allowance", "above the capacity", func(r *Record) { r.Patients[1] = Patient{0, capacityUnits - 2*roundUnits + 1} }},
+	{"allowance", "above the capacity", func(r *Record) {
+		r.Patients[1] = Patient{PriorUnits: capacityUnits - 2*roundUnits + 1}
+	}},
 	{"allowance", "do not add up", func(r *Record) { r.BudgetReads[0].Reserved++ }},
 	{"exactly-once", "patient 1 ends", func(r *Record) { r.FinalBudgets[1] = newBudgetRead(200, 1, 3, 0) }},
 	{"exactly-once", "patient 2 ends", func(r *Record) { r.FinalBudgets[2] = newBudgetRead(200, 2, 1, 0) }},
@@ -171,7 +174,10 @@ var defects = []recordDefect{
 	{"merges", "expected committed", func(r *Record) { addMerge(r, 150).SpendUnits++ }},
 	{"merges", "precedes any merge", func(r *Record) { addMerge(r, 300) }},
 	{"merges", "a withdrawal", func(r *Record) { addMerge(r, 5); r.Withdrawals[0].Patient = 1 }},
-	{"merges", "beyond the capacity", func(r *Record) { addMerge(r, 5); r.Patients[1] = Patient{0, capacityUnits} }},
+	{"merges", "beyond the capacity", func(r *Record) {
+		addMerge(r, 5)
+		r.Patients[1] = Patient{PriorUnits: capacityUnits}
+	}},
 	{"study-cap", "above its cap", func(r *Record) { modifyStudy(r, func(study *Study) { study.MaxAllowanceShare = 1e-4 }) }},
 	{"transactions", "different request", func(r *Record) { r.Transactions[0].Calls[4].Error = "" }},
 	{"transactions", "and ends as", func(r *Record) { r.Transactions[0].Final.State = stateExpired }},
@@ -242,8 +248,10 @@ var defects = []recordDefect{
 
 func TestValidRecordsHaveNoViolation(t *testing.T) {
 	for name, modify := range map[string]func(*Record){
-		"unmodified":         func(*Record) {},
-		"with Python rounds": addPythonStudy,
+		"unmodified":             func(*Record) {},
+		"with Python rounds":     addPythonStudy,
+		"with a merge":           addValidMerge,
+		"with later prior spend": addPriorStatements,
 		"time without a majority does not count": func(r *Record) {
 			addLateAttemptRead(r)
 			r.Faults[0].MajorityAtRisk = true
@@ -256,6 +264,7 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 	} {
 		record := newValidRecord()
 		modify(record)
+		addFinalReads(record)
 		if violations := findViolations(analyzeRecord(record)); len(violations) > 0 {
 			t.Errorf("%s: expected no violation, got %v", name, violations)
 		}
@@ -264,10 +273,11 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 
 func TestEachCheckReportsItsDefects(t *testing.T) {
 	isTested := map[string]bool{}
-	for index, defect := range slices.Concat(defects, pythonDefects) {
+	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects) {
 		record := newValidRecord()
-		if index >= len(defects) {
+		if index < len(pythonDefects) {
 			addPythonStudy(record)
+			addFinalReads(record)
 		}
 		defect.modify(record)
 		violations := findViolations(analyzeRecord(record))[defect.check]

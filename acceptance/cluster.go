@@ -75,12 +75,21 @@ func (cluster *cluster) listServers() (servers []*server) {
 
 // runCommand runs pomona as the operator, unless arguments has --config.
 func (cluster *cluster) runCommand(ctx context.Context, arguments ...string) error {
+	_, err := cluster.readCommandOutput(ctx, arguments...)
+	return err
+}
+
+// readCommandOutput is runCommand, and returns the standard output.
+func (cluster *cluster) readCommandOutput(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, cluster.binary, arguments...)
 	command.Env = append(os.Environ(), "POMONA_CONFIG="+cluster.getPath("admin.toml"))
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("pomona %s: %w: %s", strings.Join(arguments, " "), err, output)
+	var errorOutput strings.Builder
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("pomona %s: %w: %.4000s%s", strings.Join(arguments, " "), err, output, &errorOutput)
 	}
-	return nil
+	return output, nil
 }
 
 // createDeployment takes the keys and configurations of a development cluster, discards its data,

@@ -112,15 +112,16 @@ func (injector *injector) restoreCluster(ctx context.Context) error {
 		if !healthy {
 			return fmt.Errorf("the cluster has not recovered: %v", status)
 		}
+		appendLocked(injector.run, &injector.run.record.ClusterVersions, status.ClusterVersion)
 		return nil
 	})
 }
 
-// waitForReleases waits until every study without a cap has released one more version.
+// waitForReleases waits until every study that never pauses has released one more version.
 func (injector *injector) waitForReleases(ctx context.Context) error {
 	initialVersions := map[string]uint64{}
 	for name, study := range injector.run.record.Studies {
-		if study.MaxAllowanceShare == 1 {
+		if study.MaxAllowanceShare == 1 && name != noisyStudy {
 			initialVersions[name] = injector.run.getNextVersion(name)
 		}
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -69,12 +71,45 @@ func (analysis *analysis) sumOverlap(merge Merge) (units uint64) {
 	return units
 }
 
+// computeMaxOverlap is the most that docs/privacy-officer/merges.md lets a merge charge for shared releases.
+func (analysis *analysis) computeMaxOverlap(merge Merge) (units uint64) {
+	for _, source := range append(slices.Collect(maps.Keys(analysis.Studies)), directSource) {
+		hasSource := func(added charge) bool { return added.source == source }
+		keptUnits, keptCount := analysis.sumCharges(merge.Kept, func(added charge) bool {
+			return hasSource(added) && added.requestedAt < merge.End
+		})
+		duplicateUnits, duplicateCount := analysis.sumCharges(merge.Duplicate, hasSource)
+		if study, found := analysis.Studies[source]; found && study.SamplingRate < 1 {
+			order := analysis.Policies[analysis.Patients[merge.Kept].PolicyID].Order
+			costUnits := computeCostUnits(order, study.NoiseMultiplier/2, min(1, 2*study.SamplingRate))
+			units += min(keptCount, duplicateCount) * uint64(costUnits*(1+1e-9))
+		} else {
+			units += 2 * min(keptUnits, duplicateUnits)
+		}
+	}
+	return units
+}
+
 // checkMerges requires that a merged person is charged through one token only, within one allowance that bears the
 // spend of both.
 func checkMerges(analysis *analysis, report reporter) {
-	mergesByPatient, withdrawals := map[uint32]Merge{}, analysis.getWithdrawals()
+	checkAdmission := func(subject any, start time.Duration, admitted []uint32) {
+		for _, merge := range analysis.Merges {
+			if merge.End < start && slices.Contains(admitted, merge.Duplicate) {
+				report("%v admitted the duplicate of %+v", subject, merge)
+			}
+		}
+	}
+	for _, transaction := range analysis.Transactions {
+		for _, call := range transaction.Calls {
+			checkAdmission(transaction.Key, call.Start, call.Admitted)
+		}
+	}
+	for _, contribution := range analysis.Contributions {
+		checkAdmission(contribution.ID, contribution.Join.Start, contribution.Admitted)
+	}
+	withdrawals := analysis.getWithdrawals()
 	for _, merge := range analysis.Merges {
-		mergesByPatient[merge.Kept], mergesByPatient[merge.Duplicate] = merge, merge
 		if analysis.isChargedAfter(merge.Duplicate, merge.End) {
 			report("duplicate %d was charged after %+v", merge.Duplicate, merge)
 		}
@@ -84,10 +119,12 @@ func checkMerges(analysis *analysis, report reporter) {
 		}
 	}
 	for position, read := range slices.Concat(analysis.BudgetReads, analysis.FinalBudgets) {
-		switch merge, found := mergesByPatient[read.Patient]; {
+		switch merge, found := analysis.merges[read.Patient]; {
 		case read.isMerged() && (!found || read.End < merge.Start):
 			report("%+v precedes any merge", read)
-		case !found || read.Start < merge.End:
+		case read.Merge.GetPending() && read.Remaining > 0:
+			report("%+v has a remainder during its merge", read)
+		case !found || read.Start < merge.End && (!read.isMerged() || read.Merge.Pending):
 		case !read.isMerged() || read.Merge.Pending:
 			report("%+v lacks the merge %+v", read, merge)
 		default:
@@ -108,6 +145,18 @@ func checkMergedRead(analysis *analysis, merge Merge, read BudgetRead, isFinal b
 	}
 	if units := analysis.sumOverlap(merge); !summary.OverlapUnbounded && summary.OverlapUnits < units {
 		report("%+v: expected at least the %d units of shared releases", read, units)
+	}
+	if units := analysis.computeMaxOverlap(merge); !isUnbounded &&
+		(summary.OverlapUnbounded || summary.OverlapUnits > units) {
+		report("%+v: expected an overlap of at most %d units", read, units)
+	}
+	duplicatePolicy := analysis.Policies[analysis.Patients[merge.Duplicate].PolicyID]
+	withheldUnits := max(0, float64(capacity)-duplicatePolicy.computeCapacityUnits(getOrder(merge.Kept)))
+	if math.Abs(float64(summary.WithheldUnits)-withheldUnits) > 1e-9*float64(capacity) {
+		report("%+v: expected %.0f withheld units", read, withheldUnits)
+	}
+	if summary.TokenCount != 2 || summary.Duplicate != (read.Patient == merge.Duplicate) {
+		report("%+v does not describe the tokens of %+v", read, merge)
 	}
 	mergedUnits := summary.SpendUnits + summary.OverlapUnits + summary.WithheldUnits
 	if summary.SpendUnbounded || summary.OverlapUnbounded {

@@ -14,6 +14,10 @@ const (
 	hotPatientCount    = 16
 	cohortPatientCount = 400
 	scarcePatientCount = 600
+	// bulkPatientCount gives each shard more than 65,536 slots, and so several pages and bitmap containers.
+	bulkPatientCount = 280_000
+	// One bulk patient in trackedInterval is read during the run.
+	trackedInterval = 2000
 )
 
 // population is the enrolled patients, by index. Every hospital has enrolled all of them.
@@ -25,52 +29,98 @@ type population struct {
 	cohort []uint32
 	// scarce patients have room for a few transactions, which compete for it.
 	scarce []uint32
+	// limited patients have a policy with a low ceiling, and restated ones get prior spend during the run.
+	limited, restated []uint32
+	// noisy patients are the whole cohort of noisyStudy.
+	noisy []uint32
+	// bulk patients are in largeCohortStudy and in large transactions. trackedBulk are those without Patient.Bulk.
+	bulk, trackedBulk []uint32
+}
+
+// listTrackedPatients returns the patients whose budgets are read one by one.
+func (record *Record) listTrackedPatients() (patients []uint32) {
+	for patient, enrolled := range record.Patients {
+		if !enrolled.Bulk {
+			patients = append(patients, patient)
+		}
+	}
+	return patients
 }
 
 func (run *run) enrollPatients(ctx context.Context) error {
 	random := run.newRandom("patients")
 	run.population.tokens = map[uint32]client.Token{}
-	for _, request := range []*pomonav1.CreatePolicyRequest{
-		{Name: "large", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 9000}, Delta: 1e-6, Order: 2},
-		{Name: "small", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 200}, Delta: 1e-8, Order: 4},
+	policies, population := map[string]*pomonav1.Policy{}, &run.population
+	for _, created := range []struct {
+		name string
+		Policy
+	}{
+		{"large", Policy{Epsilon: 9000, Delta: 1e-6, Order: 2, CeilingShare: 1}},
+		{"small", Policy{Epsilon: 200, Delta: 1e-8, Order: 4, CeilingShare: 1}},
+		// The first ceiling allows a study about 50 rounds. The second denies about a third of the transactions.
+		{"study-ceiling", Policy{Epsilon: 9000, Delta: 1e-6, Order: 2, CeilingShare: 1e-3}},
+		{"transaction-ceiling", Policy{Epsilon: 9000, Delta: 1e-6, Order: 2, CeilingShare: 1e-6}},
 	} {
-		request.MaxAllowanceShare = 1
-		response, err := run.operator.CreatePolicy(ctx, request)
+		response, err := run.operator.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
+			Name: created.name, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: created.Epsilon},
+			Delta: created.Delta, Order: created.Order, MaxAllowanceShare: created.CeilingShare,
+		})
 		if err != nil {
 			return err
 		}
-		policy := response.Policy
-		run.record.Policies = append(run.record.Policies, Policy{request.GetEpsilon(), request.Delta, request.Order, policy.CapacityUnits})
-		maxRoomUnits := policy.CapacityUnits
-		if policy.Name == "large" {
-			maxRoomUnits = 0
-		}
-		for _, group := range []struct {
-			list         *[]uint32
-			count        int
-			maxRoomUnits uint64
-		}{
-			{&run.population.hot, hotPatientCount / 2, maxRoomUnits},
-			{&run.population.cohort, cohortPatientCount / 2, maxRoomUnits},
-			{&run.population.scarce, scarcePatientCount / 2, 8e13},
-		} {
-			patients, err := run.enrollGroup(ctx, random, policy, group.count, group.maxRoomUnits)
-			if err != nil {
-				return err
-			}
-			*group.list = append(*group.list, patients...)
-		}
+		policies[created.name], created.CapacityUnits = response.Policy, response.Policy.CapacityUnits
+		run.record.Policies = append(run.record.Policies, created.Policy)
 	}
+	smallUnits := policies["small"].CapacityUnits
+	for _, group := range []struct {
+		list         *[]uint32
+		policy       string
+		count        int
+		maxRoomUnits uint64
+	}{
+		{&population.hot, "large", hotPatientCount / 2, 0},
+		{&population.cohort, "large", cohortPatientCount / 2, 0},
+		{&population.scarce, "large", scarcePatientCount / 2, 8e13},
+		{&population.hot, "small", hotPatientCount / 2, smallUnits},
+		{&population.cohort, "small", cohortPatientCount / 2, smallUnits},
+		{&population.scarce, "small", scarcePatientCount / 2, 8e13},
+		{&population.limited, "study-ceiling", 8, 0},
+		{&population.limited, "transaction-ceiling", 8, 0},
+		{&population.restated, "small", restatedPatientCount, 0},
+		{&population.noisy, "large", 2, 0},
+		{&population.bulk, "large", bulkPatientCount / 2, 0},
+		{&population.bulk, "small", bulkPatientCount / 2, smallUnits / 8},
+	} {
+		patients, err := run.enrollGroup(ctx, random, policies[group.policy], group.count, group.maxRoomUnits)
+		if err != nil {
+			return err
+		}
+		*group.list = append(*group.list, patients...)
+	}
+	for position, patient := range population.bulk {
+		enrolled := run.record.Patients[patient]
+		if enrolled.Bulk = position%trackedInterval != 0; !enrolled.Bulk {
+			population.trackedBulk = append(population.trackedBulk, patient)
+		}
+		run.record.Patients[patient] = enrolled
+	}
+	bulk := population.bulk
+	random.Shuffle(len(bulk), func(i, j int) { bulk[i], bulk[j] = bulk[j], bulk[i] })
 	return nil
+}
+
+func drawToken(random *rand.Rand) (token client.Token) {
+	for offset := range token {
+		token[offset] = byte(random.Uint32())
+	}
+	return token
 }
 
 // enrollGroup gives each patient a prior spend that leaves up to maxRoomUnits, or none if that is 0.
 func (run *run) enrollGroup(ctx context.Context, random *rand.Rand, policy *pomonav1.Policy, count int, maxRoomUnits uint64) ([]uint32, error) {
 	enrollment := client.Enrollment{Policy: policy.Name, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
 	for position := range count {
-		for offset := range enrollment.Tokens[position] {
-			enrollment.Tokens[position][offset] = byte(random.Uint32())
-		}
+		enrollment.Tokens[position] = drawToken(random)
 		if maxRoomUnits > 0 {
 			enrollment.PriorSpendUnits[position] = policy.CapacityUnits - random.Uint64N(maxRoomUnits)
 		}
@@ -88,7 +138,7 @@ func (run *run) enrollGroup(ctx context.Context, random *rand.Rand, policy *pomo
 	}
 	for position, patient := range patients {
 		run.population.tokens[patient] = enrollment.Tokens[position]
-		run.record.Patients[patient] = Patient{policy.Id, enrollment.PriorSpendUnits[position]}
+		run.record.Patients[patient] = Patient{PolicyID: policy.Id, PriorUnits: enrollment.PriorSpendUnits[position]}
 	}
 	return patients, nil
 }
@@ -104,6 +154,15 @@ func (run *run) drawPatient(random *rand.Rand) uint32 {
 		windowStart := int(run.getTime() * scarcePatientCount / run.duration)
 		return run.population.scarce[(windowStart+random.IntN(4))%scarcePatientCount]
 	}
+}
+
+// drawAnyPatient also draws from the groups that drawPatient omits.
+func (run *run) drawAnyPatient(random *rand.Rand) uint32 {
+	if random.IntN(2) == 0 {
+		return run.drawPatient(random)
+	}
+	groups := [][]uint32{run.population.limited, run.population.restated, run.population.trackedBulk}
+	return drawElement(random, drawElement(random, groups))
 }
 
 // withdrawPatients withdraws the consent of two hot patients and up to 38 others during the run.

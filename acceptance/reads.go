@@ -10,7 +10,6 @@ import (
 	"log"
 	"maps"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -34,6 +33,8 @@ func hashWords[T uint32 | float32](words []T) string {
 func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 	node, nodeName := run.auditorNodes[nodeIndex], run.cluster.servers[roleLedger][nodeIndex].name
 	random, studyNames := run.newRandom(nodeName), slices.Sorted(maps.Keys(run.record.Studies))
+	// readModelRanges reads the large model, at a lower rate.
+	studyNames = slices.DeleteFunc(studyNames, func(name string) bool { return name == largeModelStudy })
 	var readers errgroup.Group
 	for sleepFor(ctx, 60*time.Millisecond) {
 		patient, study := run.drawPatient(random), drawElement(random, studyNames)
@@ -73,7 +74,7 @@ func (run *run) readBudget(ctx context.Context, ledger pomonav1connect.LedgerSer
 		Committed: response.CommittedUnits, Reserved: response.ReservedUnits, Remaining: response.RemainingUnits,
 		Provisional: response.Provisional, Withdrawn: response.ConsentWithdrawn, Prior: response.Statement.GetPriorSpendUnits(),
 		Spend: map[string]uint64{directSource: response.Statement.GetDirectTransactionUnits()}, RoundCounts: map[string]uint64{},
-		Merge: response.Merge,
+		Merge: response.Merge, Excess: response.ExcessPriorSpendUnits,
 	}
 	for _, spend := range response.Statement.GetStudies() {
 		read.Spend[spend.Study] += spend.CommittedUnits
@@ -88,7 +89,12 @@ func (run *run) readModel(ctx context.Context, ledger pomonav1connect.LedgerServ
 	if err != nil {
 		return Version{}, err
 	}
-	interval := Interval{start, run.getTime()}
+	return run.recordModel(Interval{start, run.getTime()}, source, request, response)
+}
+
+func (run *run) recordModel(
+	interval Interval, source string, request *pomonav1.GetModelRequest, response *pomonav1.GetModelResponse,
+) (Version, error) {
 	model, err := client.DecodeModel(response.Weights)
 	if digest := sha256.Sum256(response.Weights); err != nil || !slices.Equal(digest[:], response.Model.Sha256) {
 		err = fmt.Errorf("%s served version %d of %s, which does not match its sha256 or decode: %v", source, response.Model.Version, request.Study, err) //nolint:errorlint // err may be nil
@@ -100,7 +106,8 @@ func (run *run) readModel(ctx context.Context, ledger pomonav1connect.LedgerServ
 	run.mutex.Lock()
 	run.weightHashes[hex.EncodeToString(response.Model.Sha256)] = weightHash
 	run.mutex.Unlock()
-	return Version{request.Study, response.Model.Version, model.GetWeights(), hex.EncodeToString(response.Model.SumSha256), response.Survivors}, nil
+	sumHash := hex.EncodeToString(response.Model.SumSha256)
+	return Version{request.Study, response.Model.Version, model.GetWeights(), sumHash, response.Survivors, nil}, nil
 }
 
 func (run *run) getNextVersion(study string) uint64 {
@@ -116,6 +123,9 @@ func (run *run) readNewVersions(ctx context.Context, study string) error {
 		version, err := run.readModel(ctx, run.operator, "operator", &pomonav1.GetModelRequest{Study: study, Version: &number, IncludeSurvivors: true})
 		if err != nil {
 			return err
+		}
+		if study == largeModelStudy {
+			run.largeModel.summarizeVersion(&version)
 		}
 		run.mutex.Lock()
 		run.record.Versions = append(run.record.Versions, version)
@@ -158,7 +168,7 @@ func (run *run) readAllBudgets(ctx context.Context) error {
 	run.record.FinalBudgets = nil
 	var readers errgroup.Group
 	readers.SetLimit(16)
-	for patient := range run.record.Patients {
+	for _, patient := range run.record.listTrackedPatients() {
 		readers.Go(func() error {
 			read, err := run.readBudget(ctx, run.auditor, "auditor", patient)
 			appendLocked(run, &run.record.FinalBudgets, read)
@@ -209,14 +219,18 @@ func (run *run) readFinalState(ctx context.Context, injector *injector) error {
 	if err := run.readAllBudgets(ctx); err != nil {
 		run.reportIncident("final budgets: %v", err)
 	}
-	return errors.Join(run.readFinalTransactions(ctx), run.readAuditLogs(ctx))
+	var listErr error
+	run.record.ListedBudgets, listErr = run.listSettledBudgets(ctx)
+	run.sendRestrictedCalls(ctx)
+	transactionErr := run.readTransactions(ctx, func(transaction *Transaction) *Outcome { return &transaction.Final })
+	return errors.Join(listErr, transactionErr, run.readAuditLogs(ctx), run.readAccessLog(ctx), run.reconcileAccounts(ctx))
 }
 
 // verifyReceipt requires that the latest version's receipt verifies with that version, and not with the previous one.
 func (run *run) verifyReceipt(ctx context.Context, study string) error {
 	cluster, latest := run.cluster, run.getNextVersion(study)-1
 	receiptPath := cluster.getPath(study + ".receipt.json")
-	receipt, err := exec.CommandContext(ctx, cluster.binary, "audit", "receipt", study, fmt.Sprint(latest), "--config", cluster.getPath("admin.toml")).Output()
+	receipt, err := cluster.readCommandOutput(ctx, "audit", "receipt", study, fmt.Sprint(latest))
 	if err := errors.Join(err, os.WriteFile(receiptPath, receipt, 0o600)); err != nil {
 		return err
 	}
@@ -228,14 +242,15 @@ func (run *run) verifyReceipt(ctx context.Context, study string) error {
 		err := cluster.runCommand(ctx, "audit", "verify-receipt", receiptPath, "--model", path, "--manifest", cluster.getPath("manifest.json"))
 		if version == latest && err != nil {
 			return err
-		} else if version != latest && err == nil {
+		} else if version != latest && err == nil && study != noisyStudy { // whose versions are the same file
 			return fmt.Errorf("it is for version %d, and verifies with version %d", latest, version)
 		}
 	}
 	return nil
 }
 
-func (run *run) readFinalTransactions(ctx context.Context) error {
+// readTransactions stores the outcome of each key that the ledger knows in the field that getField returns.
+func (run *run) readTransactions(ctx context.Context, getField func(*Transaction) *Outcome) error {
 	var readers errgroup.Group
 	readers.SetLimit(16)
 	for _, transaction := range run.record.Transactions {
@@ -244,7 +259,7 @@ func (run *run) readFinalTransactions(ctx context.Context) error {
 			if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_NOT_FOUND {
 				return nil
 			}
-			transaction.Final = convertOutcome(response.GetTransaction())
+			*getField(transaction) = convertOutcome(response.GetTransaction())
 			return err
 		})
 	}

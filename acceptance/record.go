@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordFormatVersion = 3
+	recordFormatVersion = 4
 	never               = time.Duration(math.MaxInt64)
 
 	stateOpen      = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
@@ -44,6 +44,10 @@ type Record struct {
 	Faults        []Fault
 	Renewals      []Renewal
 
+	PriorStatements []PriorStatement // in order of time, without overlap
+	ClusterVersions []uint32         // in order of time, one for each recovery of the cluster
+	ResumeCount     int              // calls that may have resumed noisyStudy
+
 	PythonAttempts  []*PythonAttempt // each client's in order of time
 	Revocations     []Revocation
 	UsedRoundCounts map[string]int // by client, from `pomona agent approvals` after the last kill
@@ -57,6 +61,13 @@ type Record struct {
 	FinalBudgets  []BudgetRead
 	Versions      []Version
 	AuditLogs     [][]AuditEntry // by decision group
+	ListedBudgets map[uint32]ListedBudget
+	AccessRecords []AccessRecord
+	AccountRows   []AccountRow
+	// RestrictedCalls has the result of each call, by another role, that only an auditor may make.
+	RestrictedCalls map[string]pomonav1.ErrorReason
+
+	Restore Restore
 
 	// Incidents are unexpected process exits, failed commands and expired waits for progress.
 	Incidents []string
@@ -72,12 +83,17 @@ type Policy struct {
 	Epsilon, Delta float64
 	Order          uint32
 	CapacityUnits  uint64
+	CeilingShare   float64
 }
 
 // Patient is what the patient was enrolled with.
 type Patient struct {
 	PolicyID   uint32
 	PriorUnits uint64
+	// Bulk means that only the patient's final balance is read, with ListBudgets.
+	Bulk bool `json:",omitempty"`
+	// Late means that one hospital enrolled the patient, during the load.
+	Late bool `json:",omitempty"`
 }
 
 // Study is the part of a specification that the checks need. Every study has a clip norm and a
@@ -121,6 +137,7 @@ type Transaction struct {
 	ReserveMultiplier, CommitMultiplier float64
 	Calls                               []Call
 	Final                               Outcome // zero if the ledger does not know the key
+	Restored                            Outcome // the same, from the restored ledger
 }
 
 // The kinds of Call. callConflict is a ReserveBudget with a used key and another mechanism.
@@ -167,7 +184,8 @@ type Contribution struct {
 	Admitted                  []uint32
 	SampledCount              int
 	Sigma, Sensitivity, Scale uint32
-	Encoded, Noised           []uint32
+	// These and Uploads have at most the first parameterCount + 1 coordinates.
+	Encoded, Noised []uint32
 	// Uploads has the vector of each upload request, taken from the HTTP body.
 	Uploads [][]uint32
 
@@ -196,7 +214,7 @@ type Renewal struct {
 	OldExpiry, IssuedExpiry, ServedExpiry int64
 }
 
-// Withdrawal is an acknowledged WithdrawConsent, from its first try.
+// Withdrawal is an acknowledged withdrawal of one patient, alone or in a file, from its first try.
 type Withdrawal struct {
 	Interval
 	Patient uint32
@@ -209,7 +227,8 @@ type BudgetRead struct {
 	Patient                        uint32
 	Committed, Reserved, Remaining uint64
 	Provisional, Withdrawn         bool
-	Prior                          uint64
+	Prior, Excess                  uint64
+	Unnamed                        bool              // the caller is no auditor, and expects one total under unnamedSource
 	Spend                          map[string]uint64 // by study name, or directSource
 	RoundCounts                    map[string]uint64
 	Merge                          *pomonav1.MergeSummary `json:",omitempty"`
@@ -219,6 +238,9 @@ func (read BudgetRead) isBatched() bool { return read.Node == batchedSource }
 
 // directSource is the key of direct transactions in BudgetRead.Spend. No study can have this name.
 const directSource = "(direct)"
+
+// unnamedSource is the key of all studies together in BudgetRead.Spend.
+const unnamedSource = ""
 
 // ModelRead is one model that a ledger node or an aggregator served.
 type ModelRead struct {
@@ -236,6 +258,8 @@ type Version struct {
 	Weights   []float32
 	SumSHA256 string
 	Survivors []string
+	// Large is set for largeModelStudy, of which Weights has only the first parameterCount.
+	Large *LargeVersion `json:",omitempty"`
 }
 
 // AttemptRead is one attempt in a reply to ListAttempts.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -41,6 +42,7 @@ type run struct {
 	// closers end the clients, which would otherwise restore manifest.json while its directory is deleted.
 	closers    []func()
 	population population
+	largeModel largeModel
 	approvals  map[string]client.Approval
 
 	// admissions and uploads receive a study's name at that stage, if a fault is waiting for one.
@@ -48,7 +50,8 @@ type run struct {
 
 	mutex         sync.Mutex // guards the fields below, and the Calls of each transaction
 	record        *Record
-	nextVersions  map[string]uint64 // by study: the first version that is not in record.Versions
+	lateTokens    map[uint32]client.Token // of the patients enrolled during the load
+	nextVersions  map[string]uint64       // by study: the first version that is not in record.Versions
 	errorMessages map[string]bool
 	metadataReads []ModelRead       // with the SHA-256 of the model's file
 	weightHashes  map[string]string // by the SHA-256 of the model's file
@@ -62,6 +65,7 @@ func newRun(options options, directory string) *run {
 		approvals: map[string]client.Approval{}, admissions: make(chan string), uploads: make(chan string),
 		record:       &Record{FormatVersion: recordFormatVersion, Seed: options.seed, Patients: map[uint32]Patient{}, UsedRoundCounts: map[string]int{}},
 		nextVersions: map[string]uint64{}, errorMessages: map[string]bool{}, weightHashes: map[string]string{},
+		lateTokens: map[uint32]client.Token{}, largeModel: largeModel{vectors: map[vectorID][]uint32{}},
 	}
 	run.cluster = &cluster{binary: options.binary, python: options.python, directory: directory, replicaCount: options.replicaCount, reportIncident: run.reportIncident}
 	return run
@@ -154,10 +158,14 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 	if err := run.applyLoad(ctx, injector, selected); err != nil {
 		return err
 	}
+	maps.Copy(run.population.tokens, run.lateTokens)
 	if err := run.readFinalState(ctx, injector); err != nil {
 		return err
 	}
 	run.recordMetadataReads()
+	if err := run.restoreBackup(ctx); err != nil {
+		run.reportIncident("restoring the backup: %v", err)
+	}
 	return run.findTokenLeaks()
 }
 
@@ -198,8 +206,8 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	if err := errors.Join(run.startAgents(ctx, loadCtx, &workers), run.startPythonClients(ctx)); err != nil {
 		return err
 	}
-	for index := range 2 * hospitalCount {
-		workers.Go(func() { run.sendTransactions(loadCtx, index) })
+	for index, load := range run.listAnalysts() {
+		workers.Go(func() { run.sendTransactions(loadCtx, index, load) })
 	}
 	for index := range run.auditorNodes {
 		workers.Go(func() { run.readFromNode(loadCtx, index) })
@@ -210,6 +218,12 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	workers.Go(func() { run.sendBatchedReads(loadCtx) })
 	workers.Go(func() { run.withdrawPatients(loadCtx) })
 	workers.Go(func() { run.mergePatients(ctx, loadCtx) })
+	workers.Go(func() { run.statePriorSpend(ctx, loadCtx) })
+	workers.Go(func() { run.withdrawFiles(ctx, loadCtx) })
+	workers.Go(func() { run.readStatements(loadCtx) })
+	workers.Go(func() { run.readModelRanges(loadCtx) })
+	workers.Go(func() { run.resumeNoisyStudy(loadCtx) })
+	workers.Go(func() { run.createBackups(loadCtx) })
 
 	if err := injector.injectScenarios(ctx, selected); err != nil {
 		if ctx.Err() != nil {
@@ -249,8 +263,12 @@ func (run *run) findTokenLeaks() error {
 		messages.WriteString(message + "\n")
 	}
 	texts["an error message"] = messages.String()
+	tokens := map[uint32]client.Token{}
+	for _, patient := range run.record.listTrackedPatients() {
+		tokens[patient] = run.population.tokens[patient]
+	}
 	for name, text := range texts {
-		if containsToken(text, run.population.tokens) {
+		if containsToken(text, tokens) {
 			run.record.TokenLeaks = append(run.record.TokenLeaks, name)
 		}
 	}

@@ -35,13 +35,15 @@ var studies = map[string]Study{
 	"periodic":   {NoiseMultiplier: 2, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01, Period: 3 * time.Second},
 	"sampled":    {NoiseMultiplier: 2, SamplingRate: 0.5, MaxAllowanceShare: 1, LearningRate: 0.01},
 	"capped":     {NoiseMultiplier: 1, SamplingRate: 1, MaxAllowanceShare: 0.007, LearningRate: 0.01},
+
+	largeCohortStudy: {NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01},
+	largeModelStudy: {
+		NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01, Period: 3 * time.Second,
+	},
+	noisyStudy: {NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01},
 }
 
 func (run *run) createStudies(ctx context.Context) error {
-	model, err := client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{parameterCount}}})
-	if err != nil {
-		return err
-	}
 	run.record.Studies = maps.Clone(studies)
 	if run.cluster.python != "" {
 		run.record.Studies[pythonStudy] = Study{NoiseMultiplier: 1.5, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01}
@@ -56,10 +58,22 @@ func (run *run) createStudies(ctx context.Context) error {
 			},
 			RetainedVersionCount: 1000,
 		}
-		if name == pythonStudy {
+		options := []client.StudyOption{client.AllowNoisyRounds()}
+		switch name {
+		case pythonStudy:
 			spec.ClientCount, spec.MaxDropout = hospitalCount, proto.Float64(pythonMaxDropout)
+		case largeModelStudy:
+			spec.ClientCount, spec.RetainedVersionCount = hospitalCount, 10
+		case largeCohortStudy:
+			spec.MaxCohortSize, options = 2*largeCohortSize, nil
+		case noisyStudy:
+			options = nil
 		}
-		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds()); err != nil {
+		model, err := client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{getParameterCount(name)}}})
+		if err != nil {
+			return err
+		}
+		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model, options...); err != nil {
 			return fmt.Errorf("creating study %s: %w", name, err)
 		}
 	}
@@ -70,6 +84,7 @@ func (run *run) createStudies(ctx context.Context) error {
 type trainingClient struct {
 	run      *run
 	name     string // "hospital/name"
+	index    int
 	patients []uint32
 	agent    *client.Agent
 	// contributions has a *Contribution for each AttemptID that this client has joined.
@@ -101,7 +116,8 @@ func (run *run) startAgents(ctx, loadCtx context.Context, workers *sync.WaitGrou
 			return err
 		}
 		trainer := &trainingClient{run: run, name: formatHospitalName(hospital) + "/" + name, patients: slices.Clone(run.population.hot)}
-		for position, patient := range run.population.cohort {
+		trainer.index, config.AccountDirectory = index, run.cluster.getAccountDirectory(hospital)
+		for position, patient := range slices.Concat(run.population.cohort, run.population.limited, run.population.restated) {
 			// Most patients are at two clients, of different hospitals.
 			if position%clientCount == index || position/clientCount%clientCount == index {
 				trainer.patients = append(trainer.patients, patient)
@@ -114,7 +130,9 @@ func (run *run) startAgents(ctx, loadCtx context.Context, workers *sync.WaitGrou
 		}
 		run.closers = append(run.closers, trainer.agent.Close)
 		for study := range studies {
-			workers.Go(func() { trainer.joinAttempts(loadCtx, run.approvals[study]) })
+			if study != largeModelStudy || index < hospitalCount {
+				workers.Go(func() { trainer.joinAttempts(loadCtx, run.approvals[study]) })
+			}
 		}
 	}
 	return nil
@@ -145,7 +163,7 @@ func (trainer *trainingClient) contributeUpdate(ctx context.Context, random *ran
 		Interval: Interval{start, run.getTime()}, Source: trainer.name, Study: id.Study, Version: id.Round - 1, SHA256: hashWords(model.GetWeights()),
 	})
 	start = run.getTime()
-	update, err := attempt.Join(ctx, trainer.patients)
+	update, err := attempt.Join(ctx, trainer.listPatients(id))
 	if err != nil {
 		return err
 	}
@@ -159,7 +177,7 @@ func (trainer *trainingClient) contributeUpdate(ctx context.Context, random *ran
 	trainer.contributions.Store(id, contribution)
 	notifyStage(run.admissions, id.Study)
 
-	gradient := make([]float32, parameterCount)
+	gradient := make([]float32, getParameterCount(id.Study))
 	gradient[0] = 5 // clipped to 1
 	err = update.Train(ctx, model, func(_ context.Context, _ *client.Model, update *client.Update) error {
 		for _, patient := range update.GetSampledPatients() {
@@ -183,7 +201,10 @@ func (trainer *trainingClient) contributeUpdate(ctx context.Context, random *ran
 	if err != nil {
 		return err
 	}
-	contribution.Encoded, contribution.Noised = trace.Encoded, trace.Noised
+	contribution.Encoded, contribution.Noised = truncateVector(trace.Encoded), truncateVector(trace.Noised)
+	if id.Study == largeModelStudy {
+		run.largeModel.storeVector(vectorID{id.Round, trainer.name}, trace.Noised)
+	}
 	switch draw := random.Float64(); {
 	case draw < dropoutRate/3:
 		return nil
@@ -224,7 +245,7 @@ func (recorder uploadRecorder) RoundTrip(request *http.Request) (*http.Response,
 		vector = append(vector, binary.LittleEndian.Uint32(word))
 	}
 	if contribution, found := recorder.trainer.contributions.Load(convertAttemptID(header.Attempt)); found {
-		appendLocked(recorder.trainer.run, &contribution.(*Contribution).Uploads, vector)
+		appendLocked(recorder.trainer.run, &contribution.(*Contribution).Uploads, truncateVector(vector))
 	}
 	request = request.Clone(request.Context())
 	request.Body = io.NopCloser(bytes.NewReader(body))

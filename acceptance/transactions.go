@@ -17,18 +17,33 @@ import (
 
 const transactionTimeout = 4 * time.Second
 
+// analyst is the load of one sender of direct transactions.
+type analyst struct {
+	maxDelay        time.Duration
+	maxPatientCount int
+	drawPatient     func(*rand.Rand) uint32
+}
+
+// listAnalysts ends with analysts whose transactions often have no denial, and so take two commits, and with one
+// whose transactions are on both sides of the limit of 1,000 patients for that.
+func (run *run) listAnalysts() []analyst {
+	return append(slices.Repeat([]analyst{{80 * time.Millisecond, 12, run.drawPatient}}, 2*hospitalCount),
+		analyst{20 * time.Millisecond, 3, run.drawAnyPatient}, analyst{20 * time.Millisecond, 3, run.drawAnyPatient},
+		analyst{time.Second, 3000, func(random *rand.Rand) uint32 { return drawElement(random, run.population.bulk) }})
+}
+
 // sendTransactions is one analyst, who also duplicates, abandons and replays requests.
-func (run *run) sendTransactions(ctx context.Context, workerIndex int) {
+func (run *run) sendTransactions(ctx context.Context, workerIndex int, load analyst) {
 	random := run.newRandom(fmt.Sprint("transactions ", workerIndex))
 	var reserved []*Transaction
-	for sequence := 0; sleepFor(ctx, drawDuration(random, 0, 80*time.Millisecond)); sequence++ {
+	for sequence := 0; sleepFor(ctx, drawDuration(random, 0, load.maxDelay)); sequence++ {
 		transaction := &Transaction{
 			Key: fmt.Sprintf("analysis-%d-%d", workerIndex, sequence), Hospital: workerIndex % hospitalCount,
 			ReserveMultiplier: 8 + 8*random.Float64(),
 		}
 		transaction.CommitMultiplier = transaction.ReserveMultiplier * drawElement(random, []float64{1, 1.5})
-		for range 1 + random.IntN(12) {
-			transaction.Named = append(transaction.Named, run.drawPatient(random))
+		for range 1 + random.IntN(load.maxPatientCount) {
+			transaction.Named = append(transaction.Named, load.drawPatient(random))
 		}
 		slices.Sort(transaction.Named)
 		transaction.Named = slices.Compact(transaction.Named)

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/pomona-consortium/pomona/client"
+)
+
+const (
+	restatedPatientCount = 48
+	maxStatementCount    = 4 * restatedPatientCount
+)
+
+// PriorStatement is an acknowledged enrollment that states prior spend, from its first try. The patient was first
+// enrolled without any.
+type PriorStatement struct {
+	Interval
+	Patient  uint32
+	Hospital int
+	Units    uint64
+}
+
+// statePriorSpend states equal, differing and excessive values until loadCtx ends, and repeats each until it succeeds.
+func (run *run) statePriorSpend(ctx, loadCtx context.Context) {
+	random := run.newRandom("prior spend")
+	for sleepFor(loadCtx, run.duration/maxStatementCount) {
+		statement := PriorStatement{
+			Interval{Start: run.getTime()}, drawElement(random, run.population.restated), random.IntN(hospitalCount),
+			unitsPerRenyi * drawElement(random, []uint64{10, 10, 10, 10, 5, 25, 1 + random.Uint64N(190)}),
+		}
+		enrollment := client.Enrollment{
+			Policy: "small", Tokens: []client.Token{run.population.tokens[statement.Patient]},
+			PriorSpendUnits: []uint64{statement.Units},
+		}
+		if err := waitUntil(ctx, func(ctx context.Context) error {
+			_, err := run.hospitals[statement.Hospital].EnrollTokens(ctx, enrollment)
+			run.recordError(err)
+			return err
+		}); err != nil {
+			run.reportIncident("stating the prior spend of patient %d: %v", statement.Patient, err)
+			return
+		}
+		statement.End = run.getTime()
+		appendLocked(run, &run.record.PriorStatements, statement)
+	}
+}
+
+// computePrior applies the rules of docs/hospital/token-files.md to the patient's statements that satisfy include.
+func (analysis *analysis) computePrior(patient uint32, include func(PriorStatement) bool) uint64 {
+	var hospitalUnits [hospitalCount]uint64
+	var totalUnits, maxUnits uint64
+	haveDiffered := false
+	for _, statement := range analysis.PriorStatements {
+		if statement.Patient != patient || !include(statement) || statement.Units <= hospitalUnits[statement.Hospital] {
+			continue
+		}
+		totalUnits += statement.Units - hospitalUnits[statement.Hospital]
+		hospitalUnits[statement.Hospital], maxUnits = statement.Units, max(maxUnits, statement.Units)
+		for _, units := range hospitalUnits {
+			haveDiffered = haveDiffered || units > 0 && units != statement.Units
+		}
+	}
+	if !haveDiffered {
+		totalUnits = maxUnits
+	}
+	return analysis.Patients[patient].PriorUnits + totalUnits
+}
+
+func (analysis *analysis) computeMinPrior(read BudgetRead) uint64 {
+	return analysis.computePrior(read.Patient, func(statement PriorStatement) bool { return statement.End < read.Start })
+}
+
+// computeMaxPrior includes the parts of a merge, which checkMergedRead verifies.
+func (analysis *analysis) computeMaxPrior(read BudgetRead) uint64 {
+	if read.Merge.GetSpendUnbounded() || read.Merge.GetOverlapUnbounded() {
+		return math.MaxInt64
+	}
+	return read.Merge.GetSpendUnits() + read.Merge.GetOverlapUnits() + read.Merge.GetWithheldUnits() +
+		analysis.computePrior(read.Patient, func(statement PriorStatement) bool { return statement.Start < read.End })
+}
+
+// computeFinalTotal is computeFinalSpend with the later statements, which may take it above the capacity.
+func (analysis *analysis) computeFinalTotal(patient uint32) uint64 {
+	units, _ := analysis.sumCharges(patient, func(charge) bool { return true })
+	return units + analysis.computePrior(patient, func(PriorStatement) bool { return true })
+}
+
+// checkPriorSpend requires that each reservation after a statement counts it. The last of them also had to count
+// all the others, and every hold that was acknowledged before the latest request.
+func checkPriorSpend(analysis *analysis, report reporter) {
+	for _, statement := range analysis.PriorStatements {
+		var latestRequest time.Duration
+		for _, added := range analysis.charges[statement.Patient] {
+			latestRequest = max(latestRequest, added.requestedAt)
+		}
+		units, _ := analysis.sumCharges(statement.Patient, func(added charge) bool {
+			return added.requestedAt > statement.End || added.heldBy < latestRequest
+		})
+		units += analysis.computePrior(statement.Patient, func(other PriorStatement) bool {
+			return other.End <= statement.End
+		})
+		if capacity := analysis.getCapacity(statement.Patient); latestRequest > statement.End && units > capacity {
+			report("a charge after %+v raised the spend to %d, above the capacity %d", statement, units, capacity)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (attempt *Attempt) downloadModel(
 	spec := attempt.feed.spec
 	var file []byte
 	err := callServer(ctx, func(ctx context.Context, server server) (err error) {
-		file, err = roundwire.ResumeModel(ctx, file, server.vectors.Client, server.address, spec.GetName(), version)
+		file, err = roundwire.FetchModel(ctx, file, server.vectors.Client, server.address, spec.GetName(), version)
 		return err
 	})
 	if err != nil {

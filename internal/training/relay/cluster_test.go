@@ -93,7 +93,7 @@ func (cluster *testCluster) testModelIsFreed(t *testing.T) {
 	mustSucceed(t, err)
 	httpClient := cluster.newHTTPClient(t, "client/hospital-0/late", identity.RoleRelay)
 	for range 2 {
-		_, err := roundwire.FetchModel(study.ctx, httpClient, cluster.Relays[0].Address, study.name, initial.GetModel())
+		_, err := roundwire.FetchModel(study.ctx, nil, httpClient, cluster.Relays[0].Address, study.name, initial.GetModel())
 		mustSucceed(t, err)
 	}
 	if _, models := cluster.countVectors(t); models != modelsBefore+2 {

@@ -36,7 +36,7 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 		for receivedBytes := -1; len(file) > receivedBytes; {
 			receivedBytes = len(file)
 			client := model.study.relay.vectors
-			file, err = roundwire.ResumeModel(ctx, file, client, model.holder.address, model.study.name, model.version)
+			file, err = roundwire.FetchModel(ctx, file, client, model.holder.address, model.study.name, model.version)
 			if err == nil {
 				return file, nil
 			}

@@ -19,15 +19,10 @@ const modelPathPrefix = "/v1/studies/"
 // ModelPattern is the http.ServeMux pattern of a model download.
 const ModelPattern = http.MethodGet + " " + modelPathPrefix + "{study}/models/{version}"
 
-// FetchModel downloads an announced version's safetensors file once from the server at host:port,
-// and checks its hash. client comes from transport.Dialer.NewVectorClient.
-func FetchModel(ctx context.Context, client *http.Client, address, study string, version *pomonav1.ModelVersion) ([]byte, error) {
-	return ResumeModel(ctx, nil, client, address, study, version)
-}
-
-// ResumeModel is FetchModel for a file of which prefix has been received, and appends the rest to prefix.
+// FetchModel downloads an announced version's safetensors file once from the server at host:port, and checks its
+// hash. client comes from transport.Dialer.NewVectorClient. It appends to prefix, the part received so far.
 // With an error it returns the prefix for the next call, which may go to another server.
-func ResumeModel(
+func FetchModel(
 	ctx context.Context, prefix []byte, client *http.Client, address, study string, version *pomonav1.ModelVersion,
 ) ([]byte, error) {
 	modelURL := fmt.Sprintf("%s%s/models/%d",

@@ -35,7 +35,7 @@ func TestUploadBodyHasDocumentedLayout(t *testing.T) {
 	}
 
 	reader := bytes.NewReader(expected)
-	decoded, size, err := ReadUploadHeader(reader, 4)
+	decoded, size, err := readUploadHeader(reader, 4)
 	if err != nil || size != 8 || !proto.Equal(decoded, header) {
 		t.Fatalf("header is %v of %d bytes with error %v, expected %v of 8 bytes", decoded, size, err, header)
 	}
@@ -43,7 +43,7 @@ func TestUploadBodyHasDocumentedLayout(t *testing.T) {
 	if err := ReadWords(reader, words); err != nil || !slices.Equal(words, []uint32{0x04030201, 0xfffffffe}) {
 		t.Errorf("words are %x with error %v", words, err)
 	}
-	if _, _, err := ReadUploadHeader(bytes.NewReader(expected), 3); err == nil {
+	if _, _, err := readUploadHeader(bytes.NewReader(expected), 3); err == nil {
 		t.Error("a header of 4 bytes passed a limit of 3")
 	}
 	if err := ReadWords(bytes.NewReader(expected[:7]), words); err == nil {
@@ -56,7 +56,7 @@ func FuzzReadUploadHeader(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		reader := bytes.NewReader(body)
-		header, size, err := ReadUploadHeader(reader, 1024)
+		header, size, err := readUploadHeader(reader, 1024)
 		if err != nil {
 			return
 		}
@@ -67,7 +67,7 @@ func FuzzReadUploadHeader(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if decoded, _, err := ReadUploadHeader(bytes.NewReader(encoded), len(encoded)); err != nil || !proto.Equal(decoded, header) {
+		if decoded, _, err := readUploadHeader(bytes.NewReader(encoded), len(encoded)); err != nil || !proto.Equal(decoded, header) {
 			t.Fatalf("round trip gives %v with error %v, expected %v", decoded, err, header)
 		}
 	})
@@ -130,10 +130,10 @@ func TestFetchModelChecksHash(t *testing.T) {
 	defer client.CloseIdleConnections()
 
 	hash := sha256.Sum256([]byte("sepsis 3"))
-	if file, err := FetchModel(t.Context(), client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}); err != nil || string(file) != "sepsis 3" {
+	if file, err := FetchModel(t.Context(), nil, client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}); err != nil || string(file) != "sepsis 3" {
 		t.Errorf("file is %q with error %v", file, err)
 	}
-	if _, err := FetchModel(t.Context(), client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil || !strings.Contains(err.Error(), "SHA-256") {
+	if _, err := FetchModel(t.Context(), nil, client, server.GetAddress(), "sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil || !strings.Contains(err.Error(), "SHA-256") {
 		t.Errorf("error is %v, expected a hash mismatch", err)
 	}
 }
@@ -162,11 +162,11 @@ func TestInterruptedDownloadResumes(t *testing.T) {
 		})}
 		hash := sha256.Sum256(file)
 		version := &pomonav1.ModelVersion{Sha256: hash[:]}
-		prefix, err := ResumeModel(t.Context(), nil, client, "mock:1", "sepsis", version)
+		prefix, err := FetchModel(t.Context(), nil, client, "mock:1", "sepsis", version)
 		if err == nil || len(prefix) != prefixLength {
 			t.Fatalf("%s: received %d bytes with error %v, expected %d and an error", name, len(prefix), err, prefixLength)
 		}
-		resumed, err := ResumeModel(t.Context(), prefix, client, "mock:1", "sepsis", version)
+		resumed, err := FetchModel(t.Context(), prefix, client, "mock:1", "sepsis", version)
 		if err != nil || !bytes.Equal(resumed, file) || int(traffic.ModelBytes.Load()) != testCase.expectedBytes {
 			t.Errorf("%s: transferred %d bytes with error %v, expected the file in %d",
 				name, traffic.ModelBytes.Load(), err, testCase.expectedBytes)
@@ -178,4 +178,14 @@ type roundTripFunction func(*http.Request) (*http.Response, error)
 
 func (function roundTripFunction) RoundTrip(request *http.Request) (*http.Response, error) {
 	return function(request)
+}
+
+// readUploadHeader reads a header of at most maxHeaderBytes from body, which is then at the vector.
+// It also returns the number of bytes consumed.
+func readUploadHeader(body io.Reader, maxHeaderBytes int) (*pomonav1.UploadHeader, int, error) {
+	length, err := readHeaderLength(body, maxHeaderBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	return readHeaderMessage(body, length)
 }

@@ -37,16 +37,6 @@ func EncodeUploadHeader(header *pomonav1.UploadHeader) ([]byte, error) {
 	return encoded, nil
 }
 
-// ReadUploadHeader reads a header of at most maxHeaderBytes from body, which is then at the vector.
-// It also returns the number of bytes consumed.
-func ReadUploadHeader(body io.Reader, maxHeaderBytes int) (*pomonav1.UploadHeader, int, error) {
-	length, err := readHeaderLength(body, maxHeaderBytes)
-	if err != nil {
-		return nil, 0, err
-	}
-	return readHeaderMessage(body, length)
-}
-
 func readHeaderLength(body io.Reader, maxHeaderBytes int) (uint32, error) {
 	var encodedLength [headerLengthSize]byte
 	if _, err := io.ReadFull(body, encodedLength[:]); err != nil {

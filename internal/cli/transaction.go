@@ -65,8 +65,8 @@ func (app *application) newBudgetReserveCommand() *cobra.Command {
 	var options reserveOptions
 	command := &cobra.Command{
 		Use:   "reserve KEY --tokens FILE --noise-multiplier Z",
-		Short: "Hold the cost of one analysis on each patient who has room for it",
-		Long: `Hold the cost of one Gaussian release on each patient of a token file who has room for it, and print
+		Short: "Hold the cost of one analysis on each patient whose budget covers it",
+		Long: `Hold the cost of one Gaussian release on each patient of a token file whose budget covers it, and print
 it for each policy. A policy's patients are denied if the cost exceeds its max_allowance_share.
 
 Use only the admitted patients' data, and publish nothing before "budget commit KEY" succeeds. Without

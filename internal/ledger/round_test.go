@@ -62,7 +62,7 @@ func TestRoundIsChargedBeforeItsModelIsReadable(t *testing.T) {
 	f.checkBudget(0, computeCostUnits(3), 0)
 }
 
-// runRound releases the study's next model, charging every patient with room.
+// runRound releases the study's next model, charging every patient with enough budget.
 func (f *fixture) runRound(study string, requestID uint64) {
 	attempt := f.openAttempt(study, requestID)
 	f.reserveAttempt(attempt, f.indexes...)

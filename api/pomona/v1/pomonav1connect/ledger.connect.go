@@ -225,7 +225,7 @@ type LedgerServiceClient interface {
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
-	// Opens a direct transaction, and holds its cost on each patient with room.
+	// Opens a direct transaction, and holds its cost on each patient with enough budget.
 	// The same request returns the first answer until the transaction ends, and
 	// is STALE afterwards. Operator, hospital.
 	ReserveBudget(context.Context, *v1.ReserveBudgetRequest) (*v1.ReserveBudgetResponse, error)
@@ -274,7 +274,7 @@ type LedgerServiceClient interface {
 	RenewLease(context.Context, *v1.RenewLeaseRequest) (*v1.RenewLeaseResponse, error)
 	// Opens the next attempt of a study's current round. Aggregator.
 	OpenAttempt(context.Context, *v1.OpenAttemptRequest) (*v1.OpenAttemptResponse, error)
-	// Holds the study's worst-case cost on each patient with room. Aggregator.
+	// Holds the study's worst-case cost on each patient with enough budget. Aggregator.
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
@@ -1128,7 +1128,7 @@ type LedgerServiceHandler interface {
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
 	// Returns the patients that a hospital enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
-	// Opens a direct transaction, and holds its cost on each patient with room.
+	// Opens a direct transaction, and holds its cost on each patient with enough budget.
 	// The same request returns the first answer until the transaction ends, and
 	// is STALE afterwards. Operator, hospital.
 	ReserveBudget(context.Context, *v1.ReserveBudgetRequest) (*v1.ReserveBudgetResponse, error)
@@ -1177,7 +1177,7 @@ type LedgerServiceHandler interface {
 	RenewLease(context.Context, *v1.RenewLeaseRequest) (*v1.RenewLeaseResponse, error)
 	// Opens the next attempt of a study's current round. Aggregator.
 	OpenAttempt(context.Context, *v1.OpenAttemptRequest) (*v1.OpenAttemptResponse, error)
-	// Holds the study's worst-case cost on each patient with room. Aggregator.
+	// Holds the study's worst-case cost on each patient with enough budget. Aggregator.
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)

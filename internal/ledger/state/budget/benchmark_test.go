@@ -14,7 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// BenchmarkBalancePasses applies a round of 3M of 14M patients, of whom 6% have no room, to
+// BenchmarkBalancePasses applies a round of 3M of 14M patients, of whom 6% have no budget left, to
 // four shards: the reservation, the refund of the excess, and the release of 5%.
 func BenchmarkBalancePasses(b *testing.B) {
 	const shardCount, slotCount = 4, 3_500_000
@@ -26,14 +26,14 @@ func BenchmarkBalancePasses(b *testing.B) {
 		shards[index].withExcess = patient.NewSet()
 	}
 	for slot := range uint32(slotCount) {
-		hasRoom, isNamed := random.IntN(100) >= 6, random.IntN(14) < 3
+		hasBudget, isNamed := random.IntN(100) >= 6, random.IntN(14) < 3
 		for index := range shards {
-			if shards[index].policyIDs[slot] = 1; hasRoom {
+			if shards[index].policyIDs[slot] = 1; hasBudget {
 				shards[index].remainingUnits[slot] = 1 << 60
 			}
 		}
 		if isNamed {
-			if named.Add(slot); hasRoom {
+			if named.Add(slot); hasBudget {
 				if admitted.Add(slot); random.IntN(20) == 0 {
 					uncharged.Add(slot)
 				}
@@ -60,7 +60,7 @@ func BenchmarkBalancePasses(b *testing.B) {
 }
 
 // BenchmarkRound reserves and settles one shard's part of a study's rounds of 3M patients, of whom a tenth change
-// in each round, 6% have no room and 2.5% are uncharged. Run it for a multiple of pageFoldInterval rounds.
+// in each round, 6% have no budget left and 2.5% are uncharged. Run it for a multiple of pageFoldInterval rounds.
 func BenchmarkRound(b *testing.B) {
 	for _, size := range []struct{ patientCount, shardCount int }{{14e6, 16}, {140e6, 78}} {
 		for _, storesDelta := range []bool{false, true} {

@@ -35,7 +35,7 @@ func TestDeferredRefundsChangeNoResult(t *testing.T) {
 		}
 		result := shard.mustApply(makeReserve(sequence, reservedUnits, makeSet(named...)))
 		if !bytes.Equal(result.AdmittedPatientSet, makeSet(admitted...)) {
-			t.Fatalf("hold %d admits other patients than the %d with room", sequence, len(admitted))
+			t.Fatalf("hold %d admits other patients than the %d with enough budget", sequence, len(admitted))
 		}
 		shard.mustApply(makeSettle(sequence, 0, makeCharge(sequence, actualUnits, makeSet(uncharged...))))
 		if deferredCount += len(shard.deferredRefunds); sequence%16 == 0 {

@@ -37,7 +37,7 @@ func makeHoldKey(decisionGroup uint32, sequence uint64) uint64 {
 	return uint64(decisionGroup)<<sequenceBitCount | sequence
 }
 
-// reserve holds the cost on each named patient who has room for it, and
+// reserve holds the cost on each named patient whose budget covers it, and
 // returns those patients.
 func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	decisionGroup, sequence := command.Id.GetDecisionGroup(), command.Id.GetSequence()

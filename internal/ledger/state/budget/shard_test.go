@@ -150,7 +150,7 @@ func TestRepeatedReserveReturnsFirstAnswer(t *testing.T) {
 	first := shard.mustApply(makeReserve(1, 60, makeSet(0, 1)))
 	shard.mustApply(makeSettle(0, 1, &statev1.ShardDecision{Sequence: 0}))
 	shard.restart()
-	// Patient 0 has room by now.
+	// Patient 0 has enough budget by now.
 	if repeated := shard.mustApply(makeReserve(1, 60, makeSet(0, 1))); !proto.Equal(repeated, first) || !slices.Equal(first.AdmittedPatientSet, makeSet(1)) {
 		t.Errorf("the answers are %v and %v, expected slot 1 in both", first, repeated)
 	}
@@ -175,15 +175,15 @@ func TestSettleChargesActualCostOnce(t *testing.T) {
 }
 
 func TestDenseSetsAreChargedLikeSparseOnes(t *testing.T) {
-	// In each block: 1 in namedInterval patients is named, and 1 in roomInterval has room.
-	blocks := []struct{ namedInterval, roomInterval int }{{2, 2}, {2, 50}, {2, math.MaxInt}, {100, 2}, {1, 1}}
+	// In each block: 1 in namedInterval patients is named, and 1 in budgetInterval has enough budget.
+	blocks := []struct{ namedInterval, budgetInterval int }{{2, 2}, {2, 50}, {2, math.MaxInt}, {100, 2}, {1, 1}}
 	patientCount := len(blocks)*blockSlotCount - 1001
 	random := rand.New(rand.NewPCG(1, 2))
 	var named, admitted, uncharged []uint32
 	var priorSpendUnits, expectedUnits []uint64
 	for slot := range uint32(patientCount) {
 		block, units := blocks[slot/blockSlotCount], uint64(29)
-		if random.IntN(block.roomInterval) == 0 {
+		if random.IntN(block.budgetInterval) == 0 {
 			units = 30
 		}
 		priorSpendUnits = append(priorSpendUnits, 100-units)
@@ -204,7 +204,7 @@ func TestDenseSetsAreChargedLikeSparseOnes(t *testing.T) {
 	reserve := makeReserve(0, 30, makeSet(named...))
 	reserve.GetReserve().Study = "sepsis"
 	if !slices.Equal(shard.mustApply(reserve).AdmittedPatientSet, makeSet(admitted...)) {
-		t.Error("the admitted set differs from the named patients with room")
+		t.Error("the admitted set differs from the named patients with enough budget")
 	}
 	shard.restart()
 	shard.mustApply(makeSettle(0, 1, makeCharge(0, 20, makeSet(uncharged...))))
@@ -231,7 +231,7 @@ func TestDenseSetsAreChargedLikeSparseOnes(t *testing.T) {
 func TestRunWithDeniedPatientsIsDebitedOnce(t *testing.T) {
 	const patientCount = blockSlotCount / 2
 	shard := newTestShard(t, 0)
-	// The patients have room for no debit, one and two.
+	// The patients have budget for no debit, one and two.
 	shard.mustApply(makeEnroll("", testPolicy, makeRange(patientCount), slices.Repeat([]uint64{90, 60, 90, 0}, patientCount/4)))
 	named, firstIndex := patient.NewSet(), uint64(patient.MakeIndex(testShardID, 0))
 	named.AddRange(firstIndex, firstIndex+patientCount)

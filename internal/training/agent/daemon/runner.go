@@ -33,7 +33,7 @@ type runner struct {
 	sessionCtx                           context.Context
 
 	offers chan *offer
-	// misses has room for the error of one missed attempt that the session has not reported.
+	// misses buffers the error of one missed attempt that the session has not reported.
 	misses chan error
 	// result is set before stopped is closed.
 	result  error
@@ -47,7 +47,7 @@ type offer struct {
 	model        *client.Model
 	update       *client.Update
 	isEvaluation bool
-	// result has room for the session's one answer. Nil uploads the update.
+	// result buffers the session's one answer. Nil uploads the update.
 	result chan error
 }
 

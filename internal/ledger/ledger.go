@@ -111,7 +111,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 		}
 	}
 	importState := importGroup.bindGroups(votersByGroup)
-	if err := replication.Import(getStorageConfig(configuration), votersByGroup, importState); err != nil {
+	if err := replication.InitGroups(getStorageConfig(configuration), votersByGroup, importState); err != nil {
 		return err
 	}
 	if err := pinLayout(configuration); err != nil {

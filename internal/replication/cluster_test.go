@@ -110,7 +110,7 @@ func startMachineCluster(t testing.TB, voterCount int, limits replication.Limits
 	cluster.nodes[uint64(voterCount+1)].isSpare.Store(true)
 	voters := cluster.listNodeIDs()[:voterCount]
 	for _, nodeID := range voters {
-		testutil.RequireNoError(t, replication.Init(cluster.getStorageConfig(nodeID), map[uint32][]uint64{testGroup: voters}))
+		testutil.RequireNoError(t, replication.InitGroups(cluster.getStorageConfig(nodeID), map[uint32][]uint64{testGroup: voters}, nil))
 		cluster.start(nodeID)
 	}
 	cluster.waitForConvergence(voters...)

@@ -122,15 +122,10 @@ func (directory *directory) close() error {
 	return closeErr
 }
 
-// Init creates this node's replicas of new groups, atomically, while no host
-// has the directory open. Every voter must be given the same voters.
-func Init(config StorageConfig, votersByGroup map[uint32][]uint64) error {
-	return Import(config, votersByGroup, nil)
-}
-
-// Import is like [Init], but the groups start with the key spaces that importState, if it is not nil, supplies. Every
-// voter must be given the same pairs.
-func Import(config StorageConfig, votersByGroup map[uint32][]uint64, importState ImportFunc) error {
+// InitGroups creates this node's replicas of new groups, atomically, while no host has the directory open. The
+// groups start with the key spaces that importState supplies, or empty if it is nil. Every voter must be given the
+// same voters and the same pairs.
+func InitGroups(config StorageConfig, votersByGroup map[uint32][]uint64, importState ImportFunc) error {
 	for groupID, voters := range votersByGroup {
 		if err := checkNodeIDs("voters", voters); err != nil {
 			return fmt.Errorf("group %d: %w", groupID, err)

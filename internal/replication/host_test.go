@@ -28,8 +28,8 @@ func TestDataDirectoryBelongsToOneNodeAndProcess(t *testing.T) {
 	config := newCluster(t, 1, smallLimits).getConfig(1)
 	config.DataDirectory, config.FileSystem = t.TempDir(), nil
 	groups := map[uint32][]uint64{testGroup: {1, 2}}
-	testutil.RequireNoError(t, replication.Init(config.StorageConfig, groups))
-	if err := replication.Init(config.StorageConfig, groups); !errors.Is(err, replication.ErrAlreadyInitialized) {
+	testutil.RequireNoError(t, replication.InitGroups(config.StorageConfig, groups, nil))
+	if err := replication.InitGroups(config.StorageConfig, groups, nil); !errors.Is(err, replication.ErrAlreadyInitialized) {
 		t.Errorf("second Init returned %v, expected ErrAlreadyInitialized", err)
 	}
 	otherNode, otherDeployment := config, config
@@ -57,9 +57,9 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 	host, spare := cluster.getHost(1), cluster.getStorageConfig(2)
 	_, oversizedErr := host.Propose(t.Context(), testGroup, make([]byte, replication.MaxCommandBytes+1))
 	for expected, err := range map[string]error{
-		"voters[1] is 0":               replication.Init(spare, map[uint32][]uint64{1: {2, 0}}),
-		"voters are [2 2]":             replication.Init(spare, map[uint32][]uint64{1: {2, 2}}),
-		"voters are [1 3]":             replication.Init(spare, map[uint32][]uint64{1: {1, 3}}),
+		"voters[1] is 0":               replication.InitGroups(spare, map[uint32][]uint64{1: {2, 0}}, nil),
+		"voters are [2 2]":             replication.InitGroups(spare, map[uint32][]uint64{1: {2, 2}}, nil),
+		"voters are [1 3]":             replication.InitGroups(spare, map[uint32][]uint64{1: {1, 3}}, nil),
 		"seedPeers[0] is 0":            host.StartReplica(1, []uint64{0}),
 		"nodeID is 1":                  host.ExcusePeer(1),
 		"has 16777217 bytes":           oversizedErr,
@@ -152,7 +152,7 @@ func TestBlockedGroupDoesNotDelayOthersAndLeadersSpread(t *testing.T) {
 	}
 	getPreferredLeader := func(groupID uint32) uint64 { return uint64(groupID%3 + 1) }
 	for _, nodeID := range voters {
-		testutil.RequireNoError(t, replication.Init(cluster.getStorageConfig(nodeID), groups))
+		testutil.RequireNoError(t, replication.InitGroups(cluster.getStorageConfig(nodeID), groups, nil))
 		cluster.start(nodeID)
 		for groupID := range groups {
 			testutil.RequireNoError(t, cluster.getHost(nodeID).StartReplica(groupID, nil))
@@ -234,7 +234,7 @@ func checkCorruptionStopsNode(t *testing.T, filePattern string, limits replicati
 	cluster := newCluster(t, 1, limits)
 	config := cluster.getConfig(1)
 	config.DataDirectory, config.FileSystem = t.TempDir(), nil
-	testutil.RequireNoError(t, replication.Init(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}))
+	testutil.RequireNoError(t, replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}, nil))
 	// The second start moves the checkpoint from Pebble's write-ahead log into tables.
 	for _, keyCount := range []int{50, 1} {
 		host, err := replication.Open(config)
@@ -270,7 +270,7 @@ func BenchmarkPropose(b *testing.B) {
 			for _, nodeID := range cluster.listNodeIDs() {
 				config := cluster.getConfig(nodeID)
 				config.DataDirectory, config.FileSystem, config.Logger = b.TempDir(), nil, slog.New(slog.DiscardHandler)
-				testutil.RequireNoError(b, replication.Init(config.StorageConfig, map[uint32][]uint64{testGroup: cluster.listNodeIDs()}))
+				testutil.RequireNoError(b, replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: cluster.listNodeIDs()}, nil))
 				host, err := replication.Open(config)
 				testutil.RequireNoError(b, err)
 				cluster.nodes[nodeID].host.Store(host)
@@ -319,7 +319,7 @@ func TestDeleteReplicaWaitsForQueuedLogWrite(t *testing.T) {
 	const deletedGroup, stepDelay = testGroup + 1, 300 * time.Millisecond
 	cluster := newCluster(t, 1, replication.Limits{})
 	votersByGroup := map[uint32][]uint64{testGroup: {1}, deletedGroup: {1}}
-	testutil.RequireNoError(t, replication.Init(cluster.getStorageConfig(1), votersByGroup))
+	testutil.RequireNoError(t, replication.InitGroups(cluster.getStorageConfig(1), votersByGroup, nil))
 	cluster.start(1)
 	host := cluster.getHost(1)
 	testutil.RequireNoError(t, host.StartReplica(deletedGroup, nil))

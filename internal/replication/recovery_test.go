@@ -301,7 +301,7 @@ func TestSoleVoterRestartsOnRealDisk(t *testing.T) {
 	cluster := newCluster(t, 1, smallLimits)
 	config := cluster.getConfig(1)
 	config.DataDirectory, config.FileSystem = t.TempDir()+"/nested/data", nil
-	testutil.RequireNoError(t, replication.Init(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}))
+	testutil.RequireNoError(t, replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}, nil))
 	for iteration := range 3 {
 		host, err := replication.Open(config)
 		testutil.RequireNoError(t, err)

@@ -5,7 +5,7 @@
 // A [Host] supplies goroutines, a clock, one Pebble store and the network to the
 // deterministic cores in package replica. Its caller must:
 //
-//  1. call [Init] once for each new group, on each of its first voters;
+//  1. call [InitGroups] once for each new group, on each of its first voters;
 //  2. [Open] the host, and serve it at [PeerPath];
 //  3. call [Host.StartReplica] for each group that the node should hold;
 //  4. exit when [Host.GetFatalErrors] delivers an error.
@@ -64,7 +64,7 @@ var (
 	ErrNoReplica = errors.New("no running replica on this node")
 	// ErrRecovering reports a local read before the replica has recovered.
 	ErrRecovering = errors.New("replica is recovering")
-	// ErrAlreadyInitialized reports an [Init] of a group that is already on disk.
+	// ErrAlreadyInitialized reports an [InitGroups] of a group that is already on disk.
 	ErrAlreadyInitialized = storage.ErrAlreadyInitialized
 )
 

@@ -24,7 +24,7 @@ func BenchmarkSnapshotTransfer(b *testing.B) {
 		config := cluster.getConfig(nodeID)
 		config.DataDirectory, config.FileSystem = b.TempDir(), nil
 		if nodeID == 1 {
-			testutil.RequireNoError(b, replication.Init(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}))
+			testutil.RequireNoError(b, replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: {1}}, nil))
 		}
 		host, err := replication.Open(config)
 		testutil.RequireNoError(b, err)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
@@ -31,6 +32,7 @@ func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
 
 // StartProposal is like [Host.Propose], but passes the result to done, which must not block. It drops a command
 // that is still queued at deadline, unless that is zero. If the replica stops, done may never be called.
+// StartProposal never waits: if the mailbox of the loop is full, the result is an [ErrOverloaded].
 func (host *Host) StartProposal(groupID uint32, command []byte, deadline time.Time, done func([]byte, error)) {
 	host.startRequest(groupID, deadline, done, func(runner *runner) {
 		runner.core.Propose(command, func(outcome Outcome) { done(outcome.Result, outcome.Err) })
@@ -57,13 +59,20 @@ func (runner *runner) runQuery(query []byte) (result []byte, err error) {
 
 func (host *Host) startRequest(groupID uint32, deadline time.Time, done func([]byte, error), start func(*runner)) {
 	runner, err := host.getRunner(groupID)
-	if err != nil || !runner.post(nil, func() {
+	if err != nil || isClosed(runner.stopped) {
+		done(nil, newNoReplicaError(groupID))
+		return
+	}
+	call := func() {
 		if deadline.IsZero() || time.Until(deadline) > 0 {
 			start(runner)
 		} else {
 			done(nil, context.DeadlineExceeded)
 		}
-	}) {
-		done(nil, newNoReplicaError(groupID))
+	}
+	select {
+	case host.loop.mailbox <- event{runner: runner, call: call}:
+	default:
+		done(nil, fmt.Errorf("%d events are waiting before a call to group %d: %w", mailboxCapacity, groupID, ErrOverloaded))
 	}
 }

@@ -176,6 +176,12 @@ func (table *connTable) removeConn(conn *peerConn) {
 	table.removeLocked(conn)
 }
 
+func (table *connTable) isRemoved(conn *peerConn) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return conn.entry.element == nil
+}
+
 func (table *connTable) removeLocked(conn *peerConn) {
 	entry := &conn.entry
 	if entry.element == nil {

@@ -76,6 +76,11 @@ func (limiter *loadLimiter) serveRequest(
 	conn.entry.callCount.Add(1)
 	defer conn.entry.callCount.Add(-1)
 	if conn.entry.tenant.Load() == nil && !limiter.conns.admitConn(conn, getTenantName(conn.peer.Principal)) {
+		if limiter.conns.isRemoved(conn) {
+			// The connection was closed before its first request was served, which is no overload.
+			WriteError(writer, request, apierror.New(apierror.Unavailable, "the connection is closed"))
+			return
+		}
 		WriteError(writer, request, limiter.refuseCall(conn, pattern, pomonav1.Resource_RESOURCE_CONNECTIONS,
 			"the caller has its share of the server's %d connections", int64(limiter.conns.maxCount)))
 		return

@@ -32,6 +32,10 @@ func TestShedRoundReachesItsResearcherAndTheStatus(t *testing.T) {
 	f.startStudy(newStudyRequest("study", 10))
 	f.runRound("study", 1)
 
+	f.startStudy(newStudyRequest("opened", 10))
+	earlierOpen := &pomonav1.OpenAttemptRequest{Study: "opened", Incarnation: incarnation, RequestId: 1}
+	testutil.Must(f.aggregator.OpenAttempt(f.ctx, earlierOpen))
+
 	// These calls never finish, so the last one waits, and the measured capacity is zero.
 	for range 3 {
 		running.Go(func() {
@@ -54,6 +58,10 @@ func TestShedRoundReachesItsResearcherAndTheStatus(t *testing.T) {
 			return strings.HasPrefix(attempt.Reason, "the ledger is overloaded and shed the round; the bottleneck is ")
 		})
 	})
+	// A repeated call does not shed the round that its first copy has opened.
+	for range 2 {
+		testutil.Must(f.aggregator.OpenAttempt(f.ctx, earlierOpen))
+	}
 	shedWork := testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Nodes[0].ShedWork
 	if len(shedWork) != 1 || shedWork[0].Method != "OpenAttempt" || shedWork[0].Tenant != "study" {
 		t.Errorf("shed_work is %v, expected the rounds of the study", shedWork)

@@ -55,6 +55,15 @@ const (
 	// maxSmallCost separates the small pool from the large one.
 	maxSmallCost = minCostLimit / 2
 
+	// minRoundCallCount calls of rounds may run whatever they cost, so that one is sent while another is written.
+	// Above a peakLogPressure of singleCallPressure only one may, because leases and the clock wait behind them.
+	minRoundCallCount  = 2
+	singleCallPressure = 2
+	// peakDecay multiplies peakLogPressure at each update, which halves it in 0.7 s.
+	peakDecay = 0.9
+	// maxLogPressure bounds peakLogPressure, so that a stall of any length has no effect 1 s after its end.
+	maxLogPressure = 3
+
 	// maxQueueDelay bounds the wait of a call below PriorityFinishing.
 	maxQueueDelay = time.Second
 	// responseMargin lets a refusal reach its caller before the deadline does.
@@ -82,6 +91,8 @@ type Controller struct {
 	bottleneck pomonav1.Resource
 	backlog    Backlog
 	rounds     roundGate
+	// peakLogPressure is the decaying peak of the ratio of the log delay to targetLogDelay.
+	peakLogPressure float64
 }
 
 // NewController returns a controller whose limits stay fixed until [Controller.UpdateLimit] is called.
@@ -93,7 +104,8 @@ func newControllerForCores(coreCount int) *Controller {
 	return &Controller{
 		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
 		largePool:  newPool(newCostLimit(coreCount, 1), 1),
-		roundPool:  newPool(newCostLimit(coreCount, 4), 2),
+		roundPool:  newPool(newCostLimit(coreCount, 4), minRoundCallCount),
+		rounds:     roundGate{leadFraction: initialLeadFraction},
 		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
 	}
@@ -175,7 +187,7 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	defer controller.mutex.Unlock()
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
-	controller.roundPool.updateLimit(pressure)
+	controller.updateRounds(backlog.getLogDelay(), pressure)
 	controller.usage.decayCosts()
 	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {
@@ -186,5 +198,20 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	if pressure > 1 {
 		controller.bottleneck = resource
 	}
-	controller.rounds.updateRate(controller.roundPool.getLongestWait(), controller.roundPool.finishedCost)
+}
+
+// updateRounds adapts the round pool and the gate. The caller holds the mutex.
+//
+// A log's delay falls to zero whenever a large entry commits, although the disks, which every leader fills, are as
+// busy as before. So the pool follows the recent peak, or it would return to its idle limit between two entries.
+func (controller *Controller) updateRounds(logDelay time.Duration, pressure float64) {
+	pool := &controller.roundPool
+	logPressure := min(logDelay.Seconds()/targetLogDelay.Seconds(), maxLogPressure)
+	controller.peakLogPressure = max(controller.peakLogPressure*peakDecay, logPressure)
+	pool.minRunningCount = minRoundCallCount
+	if controller.peakLogPressure > singleCallPressure {
+		pool.minRunningCount = 1
+	}
+	pool.updateLimit(max(pressure, controller.peakLogPressure))
+	controller.rounds.updateCapacity(pool, controller.peakLogPressure > 1)
 }

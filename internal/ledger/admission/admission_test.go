@@ -220,7 +220,7 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 				releaseCount := 0
 				for slot := uint64(1); slot <= slotCount; slot++ {
 					time.Sleep(time.Until(startTime.Add(time.Duration(slot)*period + time.Duration(index)*period/studyCount)))
-					refusal, _ := node.AdmitRound(Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost})
+					refusal := node.AdmitRound(Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost})
 					if refusal != nil {
 						if slot < firstSlowSlot || slot > firstSlowSlot+slowSlotCount+recoveryPeriodCount {
 							t.Errorf("slot %d of study %d was shed without an overload", slot, index)
@@ -228,7 +228,10 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 						continue
 					}
 					time.Sleep(period / 2)
-					if err := node.runCall(Request{Priority: PriorityRound, Cost: cost}, 25*time.Second); err != nil {
+					callTime := time.Now()
+					err := node.runCall(Request{Priority: PriorityRound, Cost: cost}, 25*time.Second)
+					node.AddRoundCost(fmt.Sprint(index), cost, time.Since(callTime), true)
+					if err != nil {
 						t.Errorf("slot %d of study %d was opened and then failed: %v", slot, index, err)
 					} else if slot >= firstSlowSlot && slot < firstSlowSlot+slowSlotCount {
 						releaseCount++

@@ -31,10 +31,12 @@ type Backlog struct {
 	SyncDelay time.Duration
 }
 
+func (backlog Backlog) getLogDelay() time.Duration { return backlog.CommitDelay + backlog.ApplyDelay }
+
 // findBottleneck returns the resource whose delay is highest in relation to its target, and that ratio.
 func (backlog Backlog) findBottleneck() (resource pomonav1.Resource, pressure float64) {
 	cpuPressure := backlog.SchedulingDelay.Seconds() / targetSchedulingDelay.Seconds()
-	logPressure := (backlog.CommitDelay + backlog.ApplyDelay).Seconds() / targetLogDelay.Seconds()
+	logPressure := backlog.getLogDelay().Seconds() / targetLogDelay.Seconds()
 	switch {
 	case cpuPressure >= logPressure:
 		return pomonav1.Resource_RESOURCE_CPU, cpuPressure

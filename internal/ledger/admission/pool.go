@@ -59,7 +59,7 @@ type pool struct {
 	minRunningCount int
 
 	runningCount, waitingCount int
-	runningCost, finishedCost  float64
+	runningCost                float64
 	runningCountsByTenant      map[string]int
 	// hasSpareCapacity is set by each update that finds no backlog, and cleared by a start beyond the limit.
 	hasSpareCapacity bool
@@ -197,7 +197,6 @@ func (pool *pool) finishTicket(ticket *ticket) {
 	pool.runningCountsByTenant[ticket.Tenant]--
 	pool.runningCount--
 	pool.runningCost -= ticket.Cost
-	pool.finishedCost += ticket.Cost
 	if pool.startTickets(); pool.runningCount == 0 {
 		pool.runningCost, pool.virtualTime, pool.flows = 0, 0, nil
 	}

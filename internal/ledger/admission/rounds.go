@@ -12,13 +12,26 @@ import (
 )
 
 const (
-	// The rounds have a backlog while one of their calls has waited for backlogDelay.
+	// The rounds are delayed while one of their calls has waited for backlogDelay, or several are behind a log
+	// that exceeds targetLogDelay.
 	backlogDelay = 500 * time.Millisecond
-	// measurementDuration is how long a backlog lasts before it sheds rounds. It exceeds an election.
-	measurementDuration = 3 * time.Second
-	// The admitted rate is targetUtilization of the measured one, less what drains the backlog in drainDuration.
-	targetUtilization = 0.95
-	drainDuration     = 30 * time.Second
+	// They have a backlog once they have been delayed for minBacklogDuration longer than not. It exceeds an election.
+	minBacklogDuration = 3 * time.Second
+	// maxBacklogDuration ends a backlog 2 s after the last delay.
+	maxBacklogDuration = minBacklogDuration + 2*time.Second
+	// measurementDuration is the interval over which the rate of finished cost is measured.
+	measurementDuration = 10 * time.Second
+	// The open rounds may be queuePeriodFraction of a period of work ahead of the capacity. Any more is an excess,
+	// which is drained in drainPeriodFraction of a period.
+	queuePeriodFraction = 0.1
+	drainPeriodFraction = 0.25
+	// minUtilization of the capacity is admitted despite any excess, so that small studies keep their rounds.
+	minUtilization = 0.25
+	// initialLeadFraction is the gate's leadFraction until a round is released. Each release moves it by leadGain.
+	initialLeadFraction = 0.3
+	leadGain            = 0.1
+	// A study is forgotten studyRetention after it has missed two slots.
+	studyRetention = 30 * time.Second
 	// minAdmittedFraction of a study's slots is admitted however little the ledger finishes.
 	minAdmittedFraction = 0.125
 	// The admitted rate returns to the demand within recoveryPeriodCount mean periods after the last backlog.
@@ -37,7 +50,8 @@ type Round struct {
 	Period time.Duration
 	// NextSlotDelay is the time until the study's next slot.
 	NextSlotDelay time.Duration
-	// EstimatedCost is the total cost of the round's calls, until a round of the study has been measured.
+	// EstimatedCost is the cost of the round's calls after its reservation, whose size is not known yet. It applies
+	// until a round of the study has been measured.
 	EstimatedCost float64
 }
 
@@ -45,16 +59,26 @@ type Round struct {
 // calls in progress cannot refuse it in time, and the gate limits the rate of cost instead.
 //
 // While the calls of rounds have a backlog, the rate at which they finish is the node's capacity. The gate then
-// divides that rate among the studies with max-min fairness. The controller's mutex guards it.
+// divides that rate among the studies with max-min fairness, after it has subtracted what the rounds that are
+// already open will need. The controller's mutex guards it.
 type roundGate struct {
 	studies map[string]*studyDemand
 	// addedStudyCount spreads the studies' first credits.
 	addedStudyCount int
-	// backlogSamples covers up to drainDuration of the current backlog, oldest first.
-	backlogSamples []costSample
-	// admittedRate is in cost a second. It was measured at measurementTime.
-	admittedRate    float64
-	measurementTime time.Time
+	// lastReservationCost is the cost of the latest first reservation of a study. A new study is assumed to equal it.
+	lastReservationCost float64
+	// leadFraction is the mean time from the opening of a round to a unit of its cost, as a fraction of its period.
+	// It excludes the duration of the round's calls, so a backlog does not change it.
+	leadFraction float64
+	// samples covers the last measurementDuration, oldest first.
+	samples []costSample
+	// finishedCost is the total cost of the successful calls of rounds.
+	finishedCost float64
+	// backlogDuration rises while the rounds are delayed, and otherwise falls.
+	backlogDuration time.Duration
+	// capacity is the highest rate, in cost a second, measured since the last backlog, which was at backlogTime.
+	capacity    float64
+	backlogTime time.Time
 }
 
 type costSample struct {
@@ -66,6 +90,15 @@ type studyDemand struct {
 	period time.Duration
 	// roundCost is the cost of the last complete round, and openCost that of the open round so far.
 	roundCost, openCost float64
+	// Until hasReservationCost is set by the study's first call, roundCost includes assumedReservationCost.
+	hasReservationCost     bool
+	assumedReservationCost float64
+	// callDuration is the total duration of the open round's calls so far, and leadCostSeconds the sum of their
+	// costs, each multiplied by the rest of the time since the round opened.
+	callDuration    time.Duration
+	leadCostSeconds float64
+	// isOpen is set from the admission of a round until its release or the next decision.
+	isOpen bool
 	// credit grows by the admitted fraction in each slot, and an admitted round takes 1 of it.
 	credit float64
 	// The latest decision, which holds for all attempts in its slot.
@@ -76,16 +109,36 @@ type studyDemand struct {
 
 func (study *studyDemand) getRate() float64 { return study.roundCost / study.period.Seconds() }
 
-// AdmitRound returns nil, or the refusal of round. isFirstRefusal is set once for each slot that is shed.
-func (controller *Controller) AdmitRound(round Round) (refusal *pomonav1.Error, isFirstRefusal bool) {
+func (round Round) applyDefaults() Round {
 	if round.Period == 0 {
 		round.Period, round.NextSlotDelay = unscheduledPeriod, unscheduledPeriod
 	}
+	return round
+}
+
+func (study *studyDemand) isNewSlot(round Round) bool {
+	return round.Slot != study.slot || time.Since(study.decisionTime) >= round.Period ||
+		(round.Slot == 0 && !study.isShed)
+}
+
+// FindRefusal returns the refusal of round if [Controller.AdmitRound] has already shed its slot, or else nil.
+func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
+	round = round.applyDefaults()
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	if study := controller.rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
+		return controller.newRoundRefusal(round)
+	}
+	return nil
+}
+
+// AdmitRound returns nil, or the refusal of round. The decision holds for all attempts in its slot.
+func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
+	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	study := controller.rounds.getStudy(round)
-	isNewSlot := round.Slot != study.slot || time.Since(study.decisionTime) >= round.Period ||
-		(round.Slot == 0 && !study.isShed)
+	isNewSlot := study.isNewSlot(round)
 	if isNewSlot {
 		study.slot, study.decisionTime = round.Slot, time.Now()
 		study.credit += controller.rounds.computeAdmittedFraction(study)
@@ -93,25 +146,46 @@ func (controller *Controller) AdmitRound(round Round) (refusal *pomonav1.Error, 
 			study.credit--
 		}
 	}
-	if !study.isShed {
-		study.openCost = 0
-		return nil, false
+	if study.isOpen = !study.isShed; study.isOpen {
+		study.openCost, study.callDuration, study.leadCostSeconds = 0, 0, 0
+		return nil
 	}
 	if isNewSlot {
 		controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
 	}
+	return controller.newRoundRefusal(round)
+}
+
+// newRoundRefusal requires the mutex.
+func (controller *Controller) newRoundRefusal(round Round) *pomonav1.Error {
 	return apierror.NewOverloadDetail(controller.bottleneck, max(round.NextSlotDelay, RetryDelay),
-		"the ledger is overloaded and sheds rounds in turn, now that of study %q", round.Study), isNewSlot
+		"the ledger is overloaded and sheds rounds in turn, now that of study %q", round.Study)
 }
 
 // AddRoundCost records a successful call of the open round of a study. isLastCall is set for its release.
-func (controller *Controller) AddRoundCost(studyName string, cost float64, isLastCall bool) {
+func (controller *Controller) AddRoundCost(studyName string, cost float64, duration time.Duration, isLastCall bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if study := controller.rounds.studies[studyName]; study != nil {
-		if study.openCost += cost; isLastCall && study.openCost > cost {
-			study.roundCost, study.openCost = study.openCost, 0
-		}
+	gate := &controller.rounds
+	gate.finishedCost += cost
+	study := gate.studies[studyName]
+	if study == nil || !study.isOpen {
+		return
+	}
+	if !study.hasReservationCost && !isLastCall {
+		study.roundCost += cost - study.assumedReservationCost
+		study.hasReservationCost, gate.lastReservationCost = true, cost
+	}
+	study.isOpen = !isLastCall
+	study.openCost += cost
+	study.callDuration += duration
+	study.leadCostSeconds += cost * max(time.Since(study.decisionTime)-study.callDuration, 0).Seconds()
+	if !isLastCall {
+		return
+	}
+	gate.leadFraction += leadGain * (study.leadCostSeconds/study.openCost/study.period.Seconds() - gate.leadFraction)
+	if study.openCost > cost {
+		study.roundCost = study.openCost
 	}
 }
 
@@ -124,36 +198,62 @@ func (gate *roundGate) getStudy(round Round) *studyDemand {
 		// and not all of them in the same period.
 		gate.addedStudyCount++
 		_, credit := math.Modf(float64(gate.addedStudyCount) * math.Phi)
-		gate.studies[round.Study] = &studyDemand{period: round.Period, roundCost: round.EstimatedCost, credit: credit}
+		gate.studies[round.Study] = &studyDemand{
+			period: round.Period, credit: credit,
+			roundCost: round.EstimatedCost + gate.lastReservationCost, assumedReservationCost: gate.lastReservationCost,
+		}
 	}
 	return gate.studies[round.Study]
 }
 
-// updateRate takes the longest current wait of a round's call, and the total cost of those that have finished.
-func (gate *roundGate) updateRate(longestWait time.Duration, finishedCost float64) {
+// updateCapacity takes the pool of the rounds' calls, and whether the logs exceed their target delay.
+func (gate *roundGate) updateCapacity(pool *pool, isLogDelayed bool) {
 	now := time.Now()
 	maps.DeleteFunc(gate.studies, func(_ string, study *studyDemand) bool {
-		return now.Sub(study.decisionTime) > 2*study.period+drainDuration
+		return now.Sub(study.decisionTime) > 2*study.period+studyRetention
 	})
-	if longestWait < backlogDelay {
-		gate.backlogSamples = nil
-		return
+	if pool.getLongestWait() >= backlogDelay || (isLogDelayed && pool.runningCount+pool.waitingCount > 1) {
+		gate.backlogDuration = min(gate.backlogDuration+UpdateInterval, maxBacklogDuration)
+	} else {
+		gate.backlogDuration = max(gate.backlogDuration-UpdateInterval, 0)
 	}
-	gate.backlogSamples = append(gate.backlogSamples, costSample{finishedCost, now})
-	oldest := gate.backlogSamples[0]
-	duration := now.Sub(oldest.sampleTime)
-	if duration > drainDuration {
-		gate.backlogSamples = gate.backlogSamples[1:]
+	gate.samples = append(gate.samples, costSample{gate.finishedCost, now})
+	oldest := gate.samples[0]
+	duration := max(now.Sub(oldest.sampleTime), UpdateInterval)
+	if duration > measurementDuration {
+		gate.samples = gate.samples[1:]
 	}
-	if duration >= measurementDuration {
-		utilization := max(targetUtilization-longestWait.Seconds()/drainDuration.Seconds(), 0.5)
-		gate.admittedRate, gate.measurementTime = utilization*(finishedCost-oldest.finishedCost)/duration.Seconds(), now
+	rate := (gate.finishedCost - oldest.finishedCost) / duration.Seconds()
+	if gate.hasBacklog() {
+		gate.capacity, gate.backlogTime = rate, now
+	} else {
+		// After a stall, the calls that it delayed finish faster than the demand, which ends the shedding.
+		gate.capacity = max(gate.capacity, rate)
 	}
+}
+
+func (gate *roundGate) hasBacklog() bool { return gate.backlogDuration >= minBacklogDuration }
+
+// computeAdmittedRate returns the cost a second that new rounds may have. It counts the calls that the open rounds
+// have yet to send, because the queue shows those only when it is too late to shed.
+func (gate *roundGate) computeAdmittedRate() float64 {
+	if !gate.hasBacklog() {
+		return gate.capacity
+	}
+	// pendingRate would finish the remaining cost of each open round in one period.
+	var pendingRate float64
+	for _, study := range gate.studies {
+		if study.isOpen && time.Since(study.decisionTime) <= 2*study.period {
+			pendingRate += max(study.roundCost-study.openCost, 0) / study.period.Seconds()
+		}
+	}
+	excessRate := max(pendingRate-(gate.leadFraction+queuePeriodFraction)*gate.capacity, 0) / drainPeriodFraction
+	return max(gate.capacity-excessRate, minUtilization*gate.capacity)
 }
 
 // computeAdmittedFraction returns the fraction of its slots that study may use now.
 func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
-	sinceBacklog := time.Since(gate.measurementTime)
+	sinceBacklog := time.Since(gate.backlogTime)
 	if sinceBacklog >= maxRecoveryDuration {
 		return 1
 	}
@@ -168,7 +268,8 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
 	if recoveredFraction >= 1 {
 		return 1
 	}
-	remainingRate := gate.admittedRate + max(totalRate-gate.admittedRate, 0)*recoveredFraction*recoveredFraction
+	admittedRate := gate.computeAdmittedRate()
+	remainingRate := admittedRate + max(totalRate-admittedRate, 0)*recoveredFraction*recoveredFraction
 	slices.Sort(rates)
 	for index, rate := range rates {
 		if share := remainingRate / float64(len(rates)-index); share < rate {

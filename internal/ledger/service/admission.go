@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -197,9 +198,9 @@ func (service *Service) addDownloadCost(call *admission.Request, request *pomona
 }
 
 // recordRoundCost adds the cost of a successful call to its round, if it belongs to one.
-func (service *Service) recordRoundCost(message any, cost float64) {
+func (service *Service) recordRoundCost(message any, cost float64, duration time.Duration) {
 	if call, isOfRound := message.(interface{ GetAttempt() *pomonav1.AttemptID }); isOfRound && cost > 0 {
 		_, isRelease := message.(*pomonav1.ReleaseModelRequest)
-		service.admission.AddRoundCost(call.GetAttempt().GetStudy(), cost, isRelease)
+		service.admission.AddRoundCost(call.GetAttempt().GetStudy(), cost, duration, isRelease)
 	}
 }

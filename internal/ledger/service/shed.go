@@ -17,21 +17,31 @@ func (service *Service) openOrShedAttempt(
 	ctx context.Context, study *studyDefinition, open *statev1.OpenAttempt,
 ) (*statev1.DecisionResult, error) {
 	slot, period := open.Request.Slot, study.GetPeriod().AsDuration()
-	refusal, isFirstRefusal := service.admission.AdmitRound(admission.Round{
+	round := admission.Round{
 		Study:         open.Request.Study,
 		Slot:          slot,
 		Period:        period,
 		NextSlotDelay: min(time.Until(study.GetStartTime().AsTime().Add(time.Duration(slot)*period)), period),
 		// A round carries a sum and a model.
-		EstimatedCost: 3*roundCallCost + 2*float64(study.countWeightBytes())/requestBytesPerCost,
-	})
-	if refusal != nil && !isFirstRefusal {
+		EstimatedCost: 2*roundCallCost + 2*float64(study.countWeightBytes())/requestBytesPerCost,
+	}
+	if refusal := service.admission.FindRefusal(round); refusal != nil {
 		return &statev1.DecisionResult{}, apierror.FromDetail(refusal)
 	}
 	command := &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: open}}
 	opened, err := service.router.ProposeDecision(ctx, study.group, command)
-	if refusal == nil || err != nil {
+	if err != nil {
 		return opened, err
+	}
+	// An aggregator repeats a slow call at a second node. Only the call that created the attempt decides, or the
+	// second node could abort a round that the first has admitted. The repetition passes through the log again, so
+	// that its response does not precede that decision.
+	if opened.GetOutcome().GetOpenTimeUnixMs() != open.WallTimeUnixMs {
+		return service.router.ProposeDecision(ctx, study.group, command)
+	}
+	refusal := service.admission.AdmitRound(round)
+	if refusal == nil {
+		return opened, nil
 	}
 	command = &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: &statev1.Abort{
 		Subject: decision.MakeAttemptSubject(opened.OpenedAttempt.GetAttempt()),

@@ -1,0 +1,154 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// simulatedLeader is one of several controllers whose writes all reach the same disk.
+type simulatedLeader struct {
+	*Controller
+	disk  *simulatedNode
+	mutex sync.Mutex // guards writeTimes
+	// writeTimes has the start of each write in progress, oldest first.
+	writeTimes []time.Time
+}
+
+func (leader *simulatedLeader) measureBacklog() (backlog Backlog) {
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	if len(leader.writeTimes) > 0 {
+		backlog.CommitDelay = time.Since(leader.writeTimes[0])
+	}
+	return backlog
+}
+
+func (leader *simulatedLeader) runRoundCall(t *testing.T, study string, cost, megabytes float64, isLastCall bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	callTime := time.Now()
+	finishCall, err := leader.AdmitCall(ctx, Request{Priority: PriorityRound, Cost: cost})
+	if err != nil {
+		t.Errorf("a call of an open round of study %s failed: %v", study, err)
+		return
+	}
+	defer finishCall()
+	leader.mutex.Lock()
+	leader.writeTimes = append(leader.writeTimes, time.Now())
+	leader.mutex.Unlock()
+	time.Sleep(leader.disk.queueWrite(megabytes))
+	leader.mutex.Lock()
+	leader.writeTimes = leader.writeTimes[1:]
+	leader.mutex.Unlock()
+	leader.AddRoundCost(study, cost, time.Since(callTime), isLastCall)
+}
+
+type consortiumResult struct {
+	onTimeFraction, shedFraction float64
+	longestRound, p99DiskDelay   time.Duration
+}
+
+// simulateConsortium runs four slots of 150 studies on four leaders. They need 65 MB a second of disk.
+func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consortiumResult {
+	const studyCount, slotCount, period = 150, 4, 30 * time.Second
+	var leaders [4]*simulatedLeader
+	for index := range leaders {
+		leaders[index] = &simulatedLeader{Controller: newControllerForCores(8), disk: disk}
+	}
+	random, startTime := rand.New(rand.NewPCG(seed, 0)), time.Now()
+	var finishedStudyCount, shedCount, onTimeCount atomic.Int64
+	longestRounds := make([]time.Duration, studyCount)
+	for index := range studyCount {
+		study, leader := fmt.Sprint(index), leaders[random.IntN(len(leaders))]
+		offset := time.Duration(random.Int64N(int64(period)))
+		go func() {
+			defer finishedStudyCount.Add(1)
+			for slot := range uint64(slotCount) {
+				slotTime := startTime.Add(offset + time.Duration(slot)*period)
+				if time.Since(slotTime) > period/10 {
+					continue
+				}
+				time.Sleep(time.Until(slotTime))
+				round := Round{Study: study, Slot: slot + 1, Period: period, EstimatedCost: 1000}
+				if leader.AdmitRound(round) != nil {
+					shedCount.Add(1)
+					continue
+				}
+				time.Sleep(2 * time.Second)
+				leader.runRoundCall(t, study, 950, 4, false)
+				time.Sleep(13 * time.Second)
+				leader.runRoundCall(t, study, 550, 5, false)
+				leader.runRoundCall(t, study, 500, 4, true)
+				if time.Since(slotTime) <= period {
+					onTimeCount.Add(1)
+				}
+				longestRounds[index] = max(longestRounds[index], time.Since(slotTime))
+			}
+		}()
+	}
+	var diskDelays []time.Duration
+	for finishedStudyCount.Load() < studyCount {
+		time.Sleep(UpdateInterval)
+		diskDelays = append(diskDelays, disk.queueWrite(0))
+		for _, leader := range leaders {
+			backlog := leader.measureBacklog()
+			if len(diskDelays)%20 < 3 {
+				backlog.SchedulingDelay = 5 * targetSchedulingDelay
+			}
+			leader.UpdateLimit(backlog)
+		}
+	}
+	slices.Sort(diskDelays)
+	return consortiumResult{
+		onTimeFraction: float64(onTimeCount.Load()) / (studyCount * slotCount),
+		shedFraction:   float64(shedCount.Load()) / (studyCount * slotCount),
+		longestRound:   slices.Max(longestRounds),
+		p99DiskDelay:   diskDelays[len(diskDelays)*99/100],
+	}
+}
+
+func TestAdmittedRoundsAreOnTimeWithHalfOfTheRequiredDiskRate(t *testing.T) {
+	for seed := range uint64(5) {
+		synctest.Test(t, func(t *testing.T) {
+			result := simulateConsortium(t, &simulatedNode{costPerSecond: 32.5}, seed)
+			t.Logf("seed %d: onTimeFraction %.3f, shedFraction %.3f, longestRound %v, p99DiskDelay %v",
+				seed, result.onTimeFraction, result.shedFraction, result.longestRound, result.p99DiskDelay)
+			if result.onTimeFraction < 0.4 || result.longestRound > 45*time.Second ||
+				result.p99DiskDelay > 2*time.Second {
+				t.Error("expected onTimeFraction >= 0.4, longestRound <= 45s and p99DiskDelay <= 2s")
+			}
+		})
+	}
+}
+
+func TestJitterAndShortStallsShedNoRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const megabytesPerSecond = 400
+		disk := &simulatedNode{costPerSecond: megabytesPerSecond}
+		for _, stallTime := range []time.Duration{20 * time.Second, 50 * time.Second, 80 * time.Second} {
+			time.AfterFunc(stallTime, func() { disk.queueWrite(2 * megabytesPerSecond) })
+		}
+		if result := simulateConsortium(t, disk, 0); result.onTimeFraction != 1 {
+			t.Errorf("result is %+v, expected every round on time", result)
+		}
+	})
+}
+
+func TestSheddingEndsSoonAfterALongStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const megabytesPerSecond = 400
+		disk := &simulatedNode{costPerSecond: megabytesPerSecond}
+		time.AfterFunc(40*time.Second, func() { disk.queueWrite(6 * megabytesPerSecond) })
+		result := simulateConsortium(t, disk, 0)
+		if t.Logf("shedFraction is %.3f", result.shedFraction); result.shedFraction > 0.05 {
+			t.Error("expected a shedFraction of at most 0.05")
+		}
+	})
+}

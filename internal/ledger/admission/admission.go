@@ -187,7 +187,7 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	defer controller.mutex.Unlock()
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
-	controller.updateRounds(backlog.getLogDelay(), pressure)
+	controller.updateRounds(max(backlog.getLogDelay(), backlog.PeerDelay), pressure)
 	controller.usage.decayCosts()
 	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
 )
 
 // simulatedNode is a controller in front of a disk that finishes costPerSecond, in order of arrival.
@@ -264,6 +265,29 @@ func TestLogMeterMeasuresTheOldestPendingEntry(t *testing.T) {
 		commit, apply := meter.measureDelays([]replication.Status{status}, time.Unix(int64(second), 0))
 		if commit != step.expectedCommit || apply != step.expectedApply {
 			t.Errorf("delays are %v and %v after %+v", commit, apply, step)
+		}
+	}
+}
+
+func TestPeerMeterCountsOnlyActiveVotersThatLead(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		otherLeaderID uint64
+		isActive      bool
+		voters        []uint64
+		expectedDelay time.Duration
+	}{
+		"leader":   {2, true, []uint64{1, 2}, time.Second},
+		"follower": {3, true, []uint64{1, 2}, 0},
+		"inactive": {2, false, []uint64{1, 2}, 0},
+		"learner":  {2, true, []uint64{1}, 0},
+	} {
+		statuses := []replication.Status{{GroupID: 1, LastIndex: 9, Voters: testCase.voters}, {GroupID: 2}}
+		statuses[0].Followers = []replica.FollowerStatus{{NodeID: 2, MatchIndex: 8, IsActive: testCase.isActive}}
+		statuses[0].LeaderID, statuses[1].LeaderID = 1, testCase.otherLeaderID
+		var meter peerMeter
+		meter.measureDelay(statuses, time.Unix(0, 0))
+		if delay := meter.measureDelay(statuses, time.Unix(1, 0)); delay != testCase.expectedDelay {
+			t.Errorf("%s: delay is %v, expected %v", name, delay, testCase.expectedDelay)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Backlog struct {
 	// CommitDelay and ApplyDelay are the longest that an entry has been uncommitted, and committed but not
 	// applied, in the groups that the node leads.
 	CommitDelay, ApplyDelay time.Duration
+	// PeerDelay is the longest that another leader, as a follower in those groups, has not acknowledged an entry.
+	PeerDelay time.Duration
 	// SyncDelay is the duration of a sync of the node's own disk.
 	SyncDelay time.Duration
 }
@@ -60,9 +62,12 @@ type ReplicaHost interface {
 func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHost) {
 	var scheduler schedulerMeter
 	var logs logMeter
+	var peers peerMeter
 	for transport.Sleep(ctx, UpdateInterval) == nil {
 		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency()}
-		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(host.ListStatuses(), time.Now())
+		statuses, now := host.ListStatuses(), time.Now()
+		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(statuses, now)
+		backlog.PeerDelay = peers.measureDelay(statuses, now)
 		controller.UpdateLimit(backlog)
 	}
 }
@@ -118,6 +123,36 @@ func (meter *logMeter) measureDelays(statuses []replication.Status, now time.Tim
 	}
 	meter.lagsByGroup = lagsByGroup
 	return commit, apply
+}
+
+// peerMeter measures the lag of the followers that lead other groups. A log commits at the rate of its fastest
+// majority, but a leader applies only what its own disk has written, so the entries that other leaders queue on that
+// disk delay its groups. A node that leads no group delays nobody, and is ignored.
+type peerMeter struct{ lagsByFollower map[followerKey]indexLag }
+
+type followerKey struct {
+	groupID uint32
+	nodeID  uint64
+}
+
+func (meter *peerMeter) measureDelay(statuses []replication.Status, now time.Time) (delay time.Duration) {
+	isLeaderByNode := map[uint64]bool{}
+	for _, status := range statuses {
+		isLeaderByNode[status.LeaderID] = true
+	}
+	lagsByFollower := map[followerKey]indexLag{}
+	for _, status := range statuses {
+		for _, follower := range status.Followers {
+			if follower.IsActive && isLeaderByNode[follower.NodeID] && slices.Contains(status.Voters, follower.NodeID) {
+				key := followerKey{status.GroupID, follower.NodeID}
+				lag := meter.lagsByFollower[key]
+				delay = max(delay, lag.measureDelay(status.LastIndex, follower.MatchIndex, now))
+				lagsByFollower[key] = lag
+			}
+		}
+	}
+	meter.lagsByFollower = lagsByFollower
+	return delay
 }
 
 func (lag *indexLag) measureDelay(leadingIndex, trailingIndex uint64, now time.Time) time.Duration {

@@ -60,6 +60,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 ## Overload and networks
 
 - [Overload at the ledger](overload.md)
+- [Rounds on disks that are too slow](slow-disks.md)
 - [Retries while a group is down](retry-throttle.md)
 - [Bounding connections, memory and warnings at every server](server-limits.md)
 - [Noticing a connection that the network has dropped](silent-connections.md)

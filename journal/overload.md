@@ -73,5 +73,5 @@ Batches are now as short as the CPU allows, so a moderate load can use more CPU 
 
 ## What remains
 
-- Capped disks were tested only in a simulation of the controller, in `TestRoundsAreShedWholeAndInTurn`.
+- Capped disks needed [further changes](slow-disks.md).
 - A node sees another node's backlog only in the duration of its own calls, and then names the last resource that it was short of itself.

@@ -73,6 +73,6 @@ func (host *Host) startRequest(groupID uint32, deadline time.Time, done func([]b
 	select {
 	case host.loop.mailbox <- event{runner: runner, call: call}:
 	default:
-		done(nil, fmt.Errorf("%d events are waiting before a call to group %d: %w", mailboxCapacity, groupID, ErrOverloaded))
+		done(nil, fmt.Errorf("%d events precede a call to group %d: %w", mailboxCapacity, groupID, ErrOverloaded))
 	}
 }

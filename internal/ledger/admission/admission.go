@@ -42,6 +42,8 @@ type Request struct {
 	// Tenant is the hospital or other principal whose share the call uses.
 	Tenant   string
 	Priority Priority
+	// IsReservation is set for the first call of a round, which yields to the calls that end a reservation.
+	IsReservation bool
 	// Cost is the call's work, in multiples of the smallest call's. Only its ratio to other costs matters.
 	Cost float64
 	// UnreadBytes is the length of the call's body, if that has not been read.

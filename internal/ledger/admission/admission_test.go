@@ -221,7 +221,8 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 				releaseCount := 0
 				for slot := uint64(1); slot <= slotCount; slot++ {
 					time.Sleep(time.Until(startTime.Add(time.Duration(slot)*period + time.Duration(index)*period/studyCount)))
-					refusal := node.AdmitRound(Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost})
+					round := Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost}
+					refusal := node.AdmitRound(round)
 					if refusal != nil {
 						if slot < firstSlowSlot || slot > firstSlowSlot+slowSlotCount+recoveryPeriodCount {
 							t.Errorf("slot %d of study %d was shed without an overload", slot, index)

@@ -35,9 +35,17 @@ type ticket struct {
 
 func (ticket *ticket) isStarted() bool { return !ticket.startTime.IsZero() }
 
+func (ticket *ticket) getWeight() float64 {
+	if ticket.IsReservation {
+		return weightsByPriority[PriorityNew]
+	}
+	return weightsByPriority[ticket.Priority]
+}
+
 type flowKey struct {
-	tenant   string
-	priority Priority
+	tenant        string
+	priority      Priority
+	isReservation bool
 }
 
 // flow is the calls of one tenant and priority.
@@ -104,7 +112,7 @@ func (pool *pool) addTicket(added *ticket) (isAdded bool) {
 		pool.startTicket(added)
 		return true
 	}
-	key := flowKey{added.Tenant, added.Priority}
+	key := flowKey{added.Tenant, added.Priority, added.IsReservation}
 	if pool.flows == nil {
 		pool.flows = map[flowKey]*flow{}
 	}
@@ -163,7 +171,7 @@ func (pool *pool) startTickets() {
 		flow.waiting = flow.waiting[1:]
 		pool.waitingCount--
 		pool.virtualTime = flow.virtualTime
-		flow.virtualTime += ticket.Cost / weightsByPriority[ticket.Priority]
+		flow.virtualTime += ticket.Cost / ticket.getWeight()
 		pool.startTicket(ticket)
 		close(ticket.started)
 	}
@@ -185,7 +193,7 @@ func (pool *pool) findNextFlow(requiresIdleTenant bool) (next *flow) {
 
 // removeTicket removes a waiting call.
 func (pool *pool) removeTicket(removed *ticket) {
-	flow := pool.flows[flowKey{removed.Tenant, removed.Priority}]
+	flow := pool.flows[flowKey{removed.Tenant, removed.Priority, removed.IsReservation}]
 	flow.waiting = slices.DeleteFunc(flow.waiting, func(waiting *ticket) bool { return waiting == removed })
 	pool.waitingCount--
 	pool.startTickets()

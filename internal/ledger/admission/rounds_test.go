@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+const reservationCost = 950
+
 // simulatedLeader is one of several controllers whose writes all reach the same disk.
 type simulatedLeader struct {
 	*Controller
@@ -34,7 +36,8 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, study string, cost, me
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	callTime := time.Now()
-	finishCall, err := leader.AdmitCall(ctx, Request{Priority: PriorityRound, Cost: cost})
+	request := Request{Priority: PriorityRound, Cost: cost, IsReservation: cost == reservationCost}
+	finishCall, err := leader.AdmitCall(ctx, request)
 	if err != nil {
 		t.Errorf("a call of an open round of study %s failed: %v", study, err)
 		return
@@ -51,8 +54,8 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, study string, cost, me
 }
 
 type consortiumResult struct {
-	onTimeFraction, shedFraction float64
-	longestRound, p99DiskDelay   time.Duration
+	onTimeFraction, shedFraction     float64
+	longestReservation, p99DiskDelay time.Duration
 }
 
 // simulateConsortium runs four slots of 150 studies on four leaders. They need 65 MB a second of disk.
@@ -64,7 +67,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 	}
 	random, startTime := rand.New(rand.NewPCG(seed, 0)), time.Now()
 	var finishedStudyCount, shedCount, onTimeCount atomic.Int64
-	longestRounds := make([]time.Duration, studyCount)
+	longestReservations := make([]time.Duration, studyCount)
 	for index := range studyCount {
 		study, leader := fmt.Sprint(index), leaders[random.IntN(len(leaders))]
 		offset := time.Duration(random.Int64N(int64(period)))
@@ -82,14 +85,15 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 					continue
 				}
 				time.Sleep(2 * time.Second)
-				leader.runRoundCall(t, study, 950, 4, false)
+				leader.runRoundCall(t, study, reservationCost, 4, false)
+				reservationTime := time.Now()
 				time.Sleep(13 * time.Second)
 				leader.runRoundCall(t, study, 550, 5, false)
 				leader.runRoundCall(t, study, 500, 4, true)
 				if time.Since(slotTime) <= period {
 					onTimeCount.Add(1)
 				}
-				longestRounds[index] = max(longestRounds[index], time.Since(slotTime))
+				longestReservations[index] = max(longestReservations[index], time.Since(reservationTime))
 			}
 		}()
 	}
@@ -107,10 +111,10 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 	}
 	slices.Sort(diskDelays)
 	return consortiumResult{
-		onTimeFraction: float64(onTimeCount.Load()) / (studyCount * slotCount),
-		shedFraction:   float64(shedCount.Load()) / (studyCount * slotCount),
-		longestRound:   slices.Max(longestRounds),
-		p99DiskDelay:   diskDelays[len(diskDelays)*99/100],
+		onTimeFraction:     float64(onTimeCount.Load()) / (studyCount * slotCount),
+		shedFraction:       float64(shedCount.Load()) / (studyCount * slotCount),
+		longestReservation: slices.Max(longestReservations),
+		p99DiskDelay:       diskDelays[len(diskDelays)*99/100],
 	}
 }
 
@@ -118,11 +122,11 @@ func TestAdmittedRoundsAreOnTimeWithHalfOfTheRequiredDiskRate(t *testing.T) {
 	for seed := range uint64(5) {
 		synctest.Test(t, func(t *testing.T) {
 			result := simulateConsortium(t, &simulatedNode{costPerSecond: 32.5}, seed)
-			t.Logf("seed %d: onTimeFraction %.3f, shedFraction %.3f, longestRound %v, p99DiskDelay %v",
-				seed, result.onTimeFraction, result.shedFraction, result.longestRound, result.p99DiskDelay)
-			if result.onTimeFraction < 0.4 || result.longestRound > 45*time.Second ||
+			t.Logf("seed %d: onTimeFraction %.3f, shedFraction %.3f, longestReservation %v, p99DiskDelay %v",
+				seed, result.onTimeFraction, result.shedFraction, result.longestReservation, result.p99DiskDelay)
+			if result.onTimeFraction < 0.44 || result.longestReservation > 35*time.Second ||
 				result.p99DiskDelay > 2*time.Second {
-				t.Error("expected onTimeFraction >= 0.4, longestRound <= 45s and p99DiskDelay <= 2s")
+				t.Error("expected onTimeFraction >= 0.44, longestReservation <= 35s and p99DiskDelay <= 2s")
 			}
 		})
 	}

@@ -160,6 +160,7 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		call.Cost += computeSetCost(message.GetPatients().GetPatientSet())
 	case *pomonav1.ReserveAttemptRequest:
 		call.Cost += computeSetCost(message.GetPatientSet())
+		call.IsReservation = true
 	case *pomonav1.GetBudgetRequest:
 		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:

@@ -1,0 +1,43 @@
+# Rounds on disks that are too slow
+
+## Problem
+
+`consortium.json` ran on five ledger machines whose disks wrote 33 MiB/s, half of what it needs. 46% of the rounds were released, but
+only 33.5% on time, and a reservation lasted 54.4 s. 142 lease renewals failed, and 78 attempts failed after they had opened.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The gate saw only its own queue | Commits took 2 s from 20 s on, and shedding began at 30 s. The backlog was in the logs. | The logs' delay counts as a backlog. The round pool follows its recent peak, and runs one call at a time above 1 s. |
+| It ignored the rounds that were already open | Calls waited for up to 24 s while new rounds still opened | It subtracts the cost that open rounds have yet to send, beyond what is normal for their measured timing. |
+| An Open that takes 750 ms is hedged, and each node decided for itself | 50 of the 78 attempts were confirmed by one node and shed by another | Only the call that created the attempt decides. |
+| A log commits at the rate of its fastest majority, but a leader applies only what its own disk has | In one 5 s interval, the median commit took 0.6 s and the slowest 11.6 s | The lag of a follower that leads any group counts as log delay. |
+| A round queued three times | Reserve, commit and release each waited about 10 s | Commits and releases have eight times the weight of reservations. |
+
+## Measurements
+
+A copy with a quarter of the parameters, patients and transactions ran for 90 s: 150 studies of 24 clients, five replicas and four
+shards, on 12 cores, with each ledger process limited to 8.65 MB/s by a control group. Each row is one run and includes the rows
+above it. Other work kept the machine's load average at 50 to 100, so differences of a few points mean little.
+
+| Version | On time | Longest reservation | Failed renewals | Failed after Open |
+| --- | --- | --- | --- | --- |
+| Before | 32.4% | 59.1 s | 30 | 101 |
+| Log delay and open rounds, with only the creator deciding | 37.6% | 48.0 s | 19 | 92 |
+| A hedged Open passes through the log again; **invalid**, because the generator lagged | 43.3% | 48.7 s | 39 | 17 |
+| The lag of other leaders; the generator's lag had a p99 of 289 ms | 36.7% | 37.2 s | 5 | 3 |
+| Reservations yield (chosen) | 42.9% | 38.1 s | 6 | 32 |
+
+`TestAdmittedRoundsAreOnTimeWithHalfOfTheRequiredDiskRate` simulates four leaders and one disk. Its first seed went from 27.8 to 46.8%.
+
+## What failed
+
+- **Letting the hedged Open return at once.** It answered before the creator's abort, so clients still joined 75 shed rounds.
+- **Capacity as cost for each second in which a call ran.** Leaders share the disks, so each overestimated its part: 41.6% on time in the
+  simulation, against 44.4%.
+- **A byte limit in each group's proposal queue** was not built. The pool already runs one call for each leader, and a lease waits behind
+  the other groups' entries on the same disk, which such a limit does not see.
+
+## What remains
+
+A reservation that has waited 20 s leaves its clients too little time, which probably explains the 30 attempts of the last row that failed for
+missing uploads. Shedding those rounds instead would save their patient sets and their training.

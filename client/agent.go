@@ -59,6 +59,10 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 // times up to three more such calls on random groups of the admitted patients, and discards their gradients.
 // If all are too slow, it drops out and returns [ErrTrainerTooSlow].
 //
+// Without WithRehearsal, Run also drops out of each attempt in which trainer fails, or adds no finite gradient,
+// for most patients. With a sampling rate below 1 it decides from those groups, and in later attempts from up to
+// three calls of round 0 with at most four patients each.
+//
 // Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last
 // round evaluates: it then returns nil after the training rounds.
 func (agent *Agent) Run(

@@ -71,3 +71,8 @@ every existing program that samples. Timing only an empty sample, our first defa
 So the default repairs the second option. It runs after admission, which excludes denied and withdrawn patients and hides its
 duration behind the fixed upload time. It refuses only if two or three disjoint groups are all too slow, which one patient cannot
 cause. It still reads records: a trainer near the limit may miss its first attempt because of them. A rehearsal reads none.
+
+A trainer that failed for every patient passed that check quickly, and was charged in every round. The groups now count failures
+too. Leaving after a failed round would depend on the secret sample, so each later attempt calls the trainer on new groups of at
+most four patients. A fixed limit would make one patient decisive at a known count, so it is drawn between 50% and 75%. This is
+no formal guarantee: where many of a client's patients fail, one more changes the probability that it takes part.

@@ -60,13 +60,15 @@ func (agent *Agent) Run(
 		}
 	}
 
-	var check *speedCheck
+	var check *trainerCheck
+	if options.Rehearsal == nil {
+		check = newTrainerCheck(study, makeExclusive(trainer))
+	}
 	if options.Rehearsal != nil {
 		err = study.RehearseTraining(ctx, len(patients), makeExclusive(options.Rehearsal))
 	} else if spec.GetSamplingRate() < 1 && interval != 1 {
 		// The empty sample is the only synthetic input that every trainer has records for.
 		err = study.RehearseTraining(ctx, 0, ignoreFailure(makeExclusive(trainer)))
-		check = &speedCheck{study: study, trainer: makeExclusive(trainer)}
 	}
 	if err != nil {
 		return fmt.Errorf("study %q: %w", name, err)
@@ -128,7 +130,7 @@ func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient
 
 // runStages accepts a nil check.
 func (attempt *Attempt) runStages(
-	ctx context.Context, patients []patient.Index, trainer Trainer, check *speedCheck,
+	ctx context.Context, patients []patient.Index, trainer Trainer, check *trainerCheck,
 ) error {
 	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
 	var weights *model.Model
@@ -145,10 +147,8 @@ func (attempt *Attempt) runStages(
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if check != nil {
-		if err := check.checkTrainer(ctx, weights, update); err != nil {
-			return attempt.wrapError("train", err)
-		}
+	if err := check.checkTrainer(ctx, weights, update); err != nil {
+		return attempt.wrapError("train", err)
 	}
 	// The download may have used up the window.
 	if err := update.checkTrainingWindow(attempt.trainingTime); err != nil {
@@ -156,6 +156,9 @@ func (attempt *Attempt) runStages(
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
+	}
+	if err := check.checkUpdate(update); err != nil {
+		return attempt.wrapError("train", err)
 	}
 	upload, err := update.Seal(ctx, nil)
 	if err != nil {

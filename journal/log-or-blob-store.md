@@ -97,3 +97,45 @@ change, and rejection of a command that arrives after its values were collected.
 gets them from staging, recovery and snapshots that the simulation already checks. If decision groups' disks become the limit at
 4 MB or more, the next step is to send only values of several megabytes to a blob store. The `Blob` references in the
 commands leave room for it.
+
+## A quorum store on the rebuilt data path
+
+The log now stores a large entry by reference, so it also writes each value once. A 4 MB entry still delays the small commands
+behind it in its decision group. `experiments/quorumstore.patch`, against a2a478d, removes that delay:
+
+- The node that receives a masked sum, weights or optimizer state of 64 KiB or more sends it to the group's voters on the bulk
+  connections, and computes its SHA-256 meanwhile. Once a majority has synced it, the node proposes the command with the hash.
+  The value does not pass through the leader. Packages, unmasking records and patient sets stay in the log.
+- Each node has a second value store, with its own 48 MiB cache. A record has its key and checksum in its header, so a write takes
+  one sync and no index update. Queued values share a sync. A restart rebuilds the index by scanning the file.
+- A read uses the node's own copy. Without one, the node fetches the value from a voter, verifies its hash and stores it.
+- A write has a deadline 30 s ahead on the group's logical clock, from which the group rejects its command. Every 2 s a node deletes
+  the values that are past their deadline and unreferenced in its own replica. Collection therefore cannot race a late command.
+
+A commit or a release takes two syncs in sequence in both designs, and the store adds a network round trip.
+
+It lacks these for production, so its costs are a lower bound:
+
+- Repair. A node that missed a write or lost its disk gets a value only by reading it, and votes without it. Successive disk
+  replacements can lose a committed value.
+- Membership changes, snapshots, backups and restores do not carry the values, and the comparison of replicas does not read them.
+  The voters come from the cached placement, which may be stale.
+- Admission does not see the store's backlog, a retry writes its value again, and a value must fit in one frame of 64 MiB.
+- A corrupt record is treated as absent, with no alert. The scan at a restart reads the whole file, and could take bytes inside a
+  partly overwritten value for a record.
+- It has no cluster version gate, format version, fuzz test or simulation, and no fault workload was run on it.
+
+Scaled-down copies of `consortium.json` ran alternately on 8 cores that other jobs also used. They had five replicas, 4 MB models,
+a period of 10 s, 16 clients and 30,000 patients a study, and 300,000 patients in all.
+
+| Copy | Design | Ledger CPU, s | Disk writes a round, MB | Overhead p99, s | `direct_p99_ms` | Passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 studies, 4 shards, 2 decision groups, 100 transactions/s, 30 s, a2a478d | Log | 122, 106 | 51, 53 | 1.66, 1.61 | 234, 279 | 0 of 2 |
+| | Quorum store | 123, 130 | 57, 57 | 0.66, 0.96 | 80, 72 | 2 of 2 |
+| 12 studies, 16 shards, 4 decision groups, 200 transactions/s, 50 s, fdc6edb | Log | 242 | 55 | 0.81 | 128 | 0 of 1 |
+| | Quorum store | 231 | 50 | 0.94 | 131 | 0 of 1 |
+
+None of these runs had a violation; those that failed missed only latency limits. With two decision groups the store had a third of
+the transactions' p99, and with four the designs tied. The generator's lag was also higher in the log's first two runs (p99 21 and
+49 ms, against 10 and 7 ms), so other jobs may explain that difference. A copy with 30 studies and a period of 6 s ran only with the
+store, and was invalid for its lag.

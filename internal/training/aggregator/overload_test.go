@@ -134,8 +134,8 @@ func TestRetryIsNeverSkipped(t *testing.T) {
 	}
 }
 
+// This test is not parallel, because every test that sheds a round increments the global skippedSlotCounter.
 func TestOverloadedStudySkipsASlotAndResumes(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	// The test's study completes the count of late studies.
 	cluster.startAggregator(t, "only", func(started *aggregator) { started.overload.lateStudyCount.Store(minLateStudyCount - 1) })

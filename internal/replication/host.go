@@ -242,3 +242,6 @@ func (host *Host) ExcusePeer(nodeID uint64) error {
 	host.config.Logger.Warn("peer excused", "peer", nodeID)
 	return nil
 }
+
+// GetSyncLatency returns how long a sync of the node's disk currently takes.
+func (host *Host) GetSyncLatency() time.Duration { return host.syncLatency.GetEstimate(time.Now()) }

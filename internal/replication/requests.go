@@ -70,6 +70,15 @@ func (host *Host) Propose(ctx context.Context, groupID uint32, command []byte) (
 	return outcome.Result, outcome.Err
 }
 
+// ProposeUrgently is like [Host.Propose], but never returns [ErrOverloaded]. It is for small commands that must
+// continue under any load, and whose rate the caller bounds.
+func (host *Host) ProposeUrgently(ctx context.Context, groupID uint32, command []byte) ([]byte, error) {
+	outcome, err := changeCore(ctx, host, groupID, func(core *replica.Replica, done func(Outcome)) {
+		core.ProposeUrgently(command, done)
+	})
+	return outcome.Result, cmp.Or(err, outcome.Err)
+}
+
 // Query runs a linearizable query on the leader. Other replicas return a
 // [NotLeaderError].
 func (host *Host) Query(ctx context.Context, groupID uint32, query []byte) ([]byte, error) {

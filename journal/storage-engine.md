@@ -46,7 +46,7 @@ a caller could plant a valid frame in a command, which a later segment would fin
 
 A shared log usually frees segments in order, and rewrites the entries of quiet groups. Here every record states its group's whole
 range, and each segment's header repeats all states, so any segment without a live entry can go and nothing is rewritten. A quiet group
-checkpoints after 64 to 128 segments.
+checkpoints after 32 to 64 segments. With twice that, and the previous interval always kept, a lightly loaded node's log was still growing after five minutes, towards 2 GB.
 
 Installing a snapshot was one atomic write, and is now two. That is safe because a checkpoint is committed: a log that does not contain it
 has nothing that is needed, and a log that does is kept until the second write replaces its suffix.

@@ -22,9 +22,8 @@ type checkpointer struct {
 	bufferedBytes uint64
 	// busyTickCount counts the ticks at which QueueApply had work.
 	busyTickCount int64
-	// segmentNumber is the segment that the node's log had reached, and isOld is set once it has gone too far beyond.
-	segmentNumber uint64
-	isOld         bool
+	// isOld is set once the node's log has gone too many segments beyond the checkpoint.
+	isOld bool
 }
 
 func (replica *Replica) hasBacklog() bool {
@@ -36,9 +35,10 @@ func (replica *Replica) tickCheckpointer() {
 		replica.checkpointer.busyTickCount++
 	}
 	if replica.tickCount%trimTicks == 0 {
-		segmentCount := replica.storage.Log.GetSegmentNumber() - replica.checkpointer.segmentNumber
-		replica.checkpointer.isOld = replica.hasReached(segmentCount, replica.limits.CheckpointSegmentCount)
-		replica.trimDiskLog(keptCheckpointCount)
+		segmentCount := replica.storage.Log.GetSegmentNumber() - replica.retention.getLatest().segmentNumber
+		replica.checkpointer.isOld = !replica.checkpointer.isRunning &&
+			replica.hasReached(segmentCount, replica.limits.CheckpointSegmentCount)
+		replica.trimDiskLog()
 		replica.trimMemoryLog(replica.retention.nextTrimIndex)
 		replica.retention.nextTrimIndex = replica.applied.Index
 	}
@@ -107,11 +107,8 @@ func (replica *Replica) writeCheckpoint(buffer []byte) {
 		})
 		store, position = applier.store, applier.applied
 	}, func() {
-		mark, keptCount := logMark{position, replica.log.getOffset(position.Index)}, keptCheckpointCount
-		if replica.checkpointer.isOld {
-			keptCount = 1
-		}
-		replica.checkpointer = checkpointer{isRunning: true, segmentNumber: replica.storage.Log.GetSegmentNumber()}
+		mark := logMark{position, replica.log.getOffset(position.Index), replica.storage.Log.GetSegmentNumber()}
+		replica.checkpointer = checkpointer{isRunning: true}
 		checkpoint := storage.Checkpoint{
 			Position: position, Membership: replica.log.getMembership(position.Index), Generation: replica.checkpoint.Generation,
 		}
@@ -121,7 +118,7 @@ func (replica *Replica) writeCheckpoint(buffer []byte) {
 			replica.checkpoint, replica.checkpointer.isRunning = checkpoint, false
 			replica.counters.Checkpoints++
 			replica.retention.checkpoints = append(replica.retention.checkpoints, mark)
-			replica.trimDiskLog(keptCount)
+			replica.trimDiskLog()
 			replica.trimMemoryLog(0)
 		})
 	})

@@ -94,7 +94,7 @@ type Limits struct {
 var DefaultLimits = Limits{
 	CheckpointBytes:        32 << 20,
 	CheckpointEntryCount:   20_000,
-	CheckpointSegmentCount: 64,
+	CheckpointSegmentCount: 32,
 	PendingBytes:           96 << 20,
 	MessageBytes:           1 << 20,
 	HashInterval:           3 * time.Minute,

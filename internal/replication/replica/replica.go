@@ -135,7 +135,8 @@ func New(config Config) *Replica {
 	replica.log.replaceSuffix(checkpoint.Position.Index, entries)
 	replica.hardState = state.HardState
 	if state.Previous != checkpoint.Position {
-		replica.retention.checkpoints = []logMark{{Position: state.Previous}, {Position: checkpoint.Position}}
+		latest := replica.retention.getLatest()
+		replica.retention.checkpoints = []logMark{{Position: state.Previous, segmentNumber: latest.segmentNumber}, latest}
 	}
 	if lastIndex := replica.log.getLast().Index; replica.hardState.CommitIndex > lastIndex {
 		storage.Fail("log of group %d is corrupt: commit index %d exceeds last index %d",
@@ -153,8 +154,9 @@ func New(config Config) *Replica {
 func (replica *Replica) resetToCheckpoint(checkpoint storage.Checkpoint) {
 	replica.checkpoint, replica.applied = checkpoint, checkpoint.Position
 	replica.log = newMemoryLog(checkpoint.Position, checkpoint.Membership)
-	replica.checkpointer = checkpointer{segmentNumber: replica.storage.Log.GetSegmentNumber()}
-	replica.retention = retention{checkpoints: []logMark{{Position: checkpoint.Position}}}
+	replica.checkpointer = checkpointer{}
+	mark := logMark{Position: checkpoint.Position, segmentNumber: replica.storage.Log.GetSegmentNumber()}
+	replica.retention = retention{checkpoints: []logMark{mark}}
 }
 
 // AddSeedPeers adds nodes to ask for the membership during recovery.

@@ -15,14 +15,14 @@ const (
 	// up to these multiples of CheckpointBytes.
 	memoryRetentionFactor = 2
 	diskRetentionFactor   = 16
-	// The disk keeps the log since the previous checkpoint, so that a follower that restarts needs no snapshot.
-	keptCheckpointCount = 2
 )
 
 // logMark is a position in the log, with the total size of the entries up to it.
 type logMark struct {
 	wire.Position
 	offset uint64
+	// segmentNumber is the segment that the node's log had reached.
+	segmentNumber uint64
 }
 
 // retention decides how much of the log is kept. A follower that needs entries
@@ -37,10 +37,13 @@ type retention struct {
 
 func (retention *retention) getDiskStart() wire.Position { return retention.checkpoints[0].Position }
 
+func (retention *retention) getLatest() logMark {
+	return retention.checkpoints[len(retention.checkpoints)-1]
+}
+
 // countBytesSinceCheckpoint returns the size of the entries after the checkpoint, up to lastIndex.
 func (replica *Replica) countBytesSinceCheckpoint(lastIndex uint64) uint64 {
-	checkpoints := replica.retention.checkpoints
-	return replica.log.getOffset(lastIndex) - checkpoints[len(checkpoints)-1].offset
+	return replica.log.getOffset(lastIndex) - replica.retention.getLatest().offset
 }
 
 // visitFollowerIndexes calls visit with the last index of each active follower, if this replica leads.
@@ -72,13 +75,18 @@ func (replica *Replica) trimMemoryLog(trimIndex uint64) {
 	replica.log.discardPrefix(trimIndex)
 }
 
-// trimDiskLog keeps the log from the last keptCount checkpoints on, and what peers still need.
-func (replica *Replica) trimDiskLog(keptCount int) {
+// trimDiskLog keeps what peers still need. It also keeps the log since the previous checkpoint, so that
+// a follower that restarts needs no snapshot, unless that would keep too many segments in use.
+func (replica *Replica) trimDiskLog() {
 	// The installation of a transfer must be the only write to the log.
 	if replica.receiver != nil {
 		return
 	}
-	checkpoints := replica.retention.checkpoints
+	checkpoints, keptCount := replica.retention.checkpoints, 1
+	previous := checkpoints[max(0, len(checkpoints)-2)]
+	if replica.storage.Log.GetSegmentNumber()-previous.segmentNumber < 2*replica.limits.CheckpointSegmentCount {
+		keptCount = 2
+	}
 	droppedCount, lastOffset := max(0, len(checkpoints)-keptCount), checkpoints[len(checkpoints)-1].offset
 	retainAfter := func(index uint64) {
 		for position, start := range checkpoints[:droppedCount] {

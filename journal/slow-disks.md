@@ -26,8 +26,13 @@ above it. Other work kept the machine's load average at 50 to 100, so difference
 | A hedged Open passes through the log again; **invalid**, because the generator lagged | 43.3% | 48.7 s | 39 | 17 |
 | The lag of other leaders; the generator's lag had a p99 of 289 ms | 36.7% | 37.2 s | 5 | 3 |
 | Reservations yield (chosen) | 42.9% | 38.1 s | 6 | 32 |
+| The same again | 39.6% | 36.1 s | 16 | 11 |
 
 `TestAdmittedRoundsAreOnTimeWithHalfOfTheRequiredDiskRate` simulates four leaders and one disk. Its first seed went from 27.8 to 46.8%.
+Without the limit, the fourth version released all 224 rounds of a 45 s run on time.
+
+After a disk fault of 10 s, rounds were shed for another 25 s. The recovery now grows with the square of the recent backlogs' duration.
+That change came after the runs above.
 
 ## What failed
 
@@ -39,5 +44,5 @@ above it. Other work kept the machine's load average at 50 to 100, so difference
 
 ## What remains
 
-A reservation that has waited 20 s leaves its clients too little time, which probably explains the 30 attempts of the last row that failed for
+A reservation that has waited 20 s leaves its clients too little time, which probably explains the 30 attempts of the fifth row that failed for
 missing uploads. Shedding those rounds instead would save their patient sets and their training.

@@ -38,6 +38,12 @@ const (
 	// A round's calls arrive up to a period after it opens, so a faster rise would not be measured in time.
 	recoveryPeriodCount = 3
 	maxRecoveryDuration = 2 * time.Minute
+	// A short backlog is more likely a fault than a lack of capacity. So the recovery also takes at most the square
+	// of the recent backlogs' duration, divided by recoveryScale: 7 s after 10 s of backlog, and 60 s after 30 s.
+	recoveryScale = 15 * time.Second
+	// That duration is at most maxOverloadDuration, and falls overloadDecayDivisor times more slowly than it rises.
+	maxOverloadDuration  = time.Minute
+	overloadDecayDivisor = 4
 	// unscheduledPeriod stands for the period of a study whose rounds run back to back.
 	unscheduledPeriod = 2 * time.Second
 )
@@ -76,6 +82,8 @@ type roundGate struct {
 	finishedCost float64
 	// backlogDuration rises while the rounds are delayed, and otherwise falls.
 	backlogDuration time.Duration
+	// overloadDuration is the duration of the recent backlogs, and recoveryLimit the bound that the last one set.
+	overloadDuration, recoveryLimit time.Duration
 	// capacity is the highest rate, in cost a second, measured since the last backlog, which was at backlogTime.
 	capacity    float64
 	backlogTime time.Time
@@ -226,7 +234,11 @@ func (gate *roundGate) updateCapacity(pool *pool, isLogDelayed bool) {
 	rate := (gate.finishedCost - oldest.finishedCost) / duration.Seconds()
 	if gate.hasBacklog() {
 		gate.capacity, gate.backlogTime = rate, now
+		gate.overloadDuration = min(gate.overloadDuration+UpdateInterval, maxOverloadDuration)
+		limit := time.Duration(float64(gate.overloadDuration) * gate.overloadDuration.Seconds() / recoveryScale.Seconds())
+		gate.recoveryLimit = min(max(limit, minBacklogDuration), maxRecoveryDuration)
 	} else {
+		gate.overloadDuration = max(gate.overloadDuration-UpdateInterval/overloadDecayDivisor, 0)
 		// After a stall, the calls that it delayed finish faster than the demand, which ends the shedding.
 		gate.capacity = max(gate.capacity, rate)
 	}
@@ -254,7 +266,7 @@ func (gate *roundGate) computeAdmittedRate() float64 {
 // computeAdmittedFraction returns the fraction of its slots that study may use now.
 func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
 	sinceBacklog := time.Since(gate.backlogTime)
-	if sinceBacklog >= maxRecoveryDuration {
+	if sinceBacklog >= gate.recoveryLimit {
 		return 1
 	}
 	var rates []float64
@@ -264,7 +276,8 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
 			rates, totalRate, totalCost = append(rates, other.getRate()), totalRate+other.getRate(), totalCost+other.roundCost
 		}
 	}
-	recoveredFraction := sinceBacklog.Seconds() / min(recoveryPeriodCount*totalCost/totalRate, maxRecoveryDuration.Seconds())
+	recoverySeconds := min(recoveryPeriodCount*totalCost/totalRate, gate.recoveryLimit.Seconds())
+	recoveredFraction := sinceBacklog.Seconds() / recoverySeconds
 	if recoveredFraction >= 1 {
 		return 1
 	}

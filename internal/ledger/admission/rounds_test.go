@@ -156,3 +156,28 @@ func TestSheddingEndsSoonAfterALongStall(t *testing.T) {
 		}
 	})
 }
+
+func TestSheddingEndsWithinTenSecondsOfAShortFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startSimulatedNode(t, 1)
+		countRefusals := func(slot uint64) (refusalCount int) {
+			for index := range 20 {
+				if node.AdmitRound(Round{Study: fmt.Sprint(index), Slot: slot, Period: time.Minute, EstimatedCost: 1}) != nil {
+					refusalCount++
+				}
+			}
+			return refusalCount
+		}
+		// The disk stalls for 10 s. The calls time out, so no measurement shows that it is fast again.
+		node.queueWrite(10)
+		for range 3 {
+			go func() { _ = node.runCall(Request{Priority: PriorityRound}, 10*time.Second) }()
+		}
+		if time.Sleep(9 * time.Second); countRefusals(1) == 0 {
+			t.Error("no round was shed during the stall")
+		}
+		if time.Sleep(11 * time.Second); countRefusals(2) > 0 {
+			t.Error("a round was shed 10 s after the stall")
+		}
+	})
+}

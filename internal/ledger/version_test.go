@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -138,6 +139,14 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			if isRemoved {
 				testutil.Must(operator.ExcuseNode(ctx, excuse))
 				testutil.Must(operator.ListStudies(ctx, &pomonav1.ListStudiesRequest{}))
+				// Only now has the catalog a leader, which tries to raise the version every 200 ms.
+				const observationTime = 1500 * time.Millisecond
+				time.Sleep(observationTime)
+				waitForRefusal("4 (unreachable)")
+				oldNode = serveAsFirstVersion(t, cluster, 4)
+				time.Sleep(observationTime)
+				waitForRefusal("4 (version 1)")
+				oldNode.Close()
 				testutil.Must(operator.UpdateNodes(ctx, &pomonav1.UpdateNodesRequest{RemovedNodeIds: []uint64{4}, BaseVersion: 1}))
 			} else {
 				cluster.StartNodes(4)

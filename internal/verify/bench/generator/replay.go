@@ -96,10 +96,12 @@ func (transport *tracingTransport) sendRepeatedRequest(
 
 // sendDuplicate repeats an attempt's first accepted upload at once. A replay one period later finds the
 // attempt closed, and so cannot show a double addition.
-func (pending *pendingUpload) sendDuplicate(ctx context.Context, upload *client.Upload) {
+func (pending *pendingUpload) sendDuplicate(ctx context.Context, upload *client.Upload, receipt *client.Receipt) {
 	if !pending.attempt.claimDuplicate() {
 		return
 	}
+	// With a receipt, only the relay has the vector. A copy that bypasses the relay may then be its first addition.
+	pending.isUploadAccepted.Store(receipt == nil)
 	pending.isDuplicate = true
 	defer func() { pending.isDuplicate = false }()
 	if _, err := upload.Submit(ctx); err == nil {

@@ -30,7 +30,7 @@ type requestTrace struct {
 	// hasUnansweredUpload means that a try may have been added to the sum without the client learning so.
 	hasUnansweredUpload bool
 	isUploadAccepted    atomic.Bool
-	// isDuplicate is set while an accepted upload is being sent a second time.
+	// isDuplicate is set while a submitted upload is being sent a second time.
 	isDuplicate  bool
 	lastJoinTime time.Duration
 }
@@ -55,7 +55,7 @@ func (transport *tracingTransport) RoundTrip(request *http.Request) (*http.Respo
 	if !isUpload(request) {
 		trace.lastJoinTime = transport.generator.getTime()
 	} else if trace.isDuplicate {
-		return transport.sendRepeatedRequest(trace.attempt, request, true)
+		return transport.sendRepeatedRequest(trace.attempt, request, trace.isUploadAccepted.Load())
 	}
 	request = request.Clone(request.Context())
 	if isUpload(request) && trace.stopAfterHalf != nil {

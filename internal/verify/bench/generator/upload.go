@@ -93,7 +93,7 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 	}
 	sendTime := generator.getTime()
 	if err == nil {
-		pending.sendDuplicate(ctx, upload)
+		pending.sendDuplicate(ctx, upload, receipt)
 	}
 	if receipt != nil {
 		attempt.recordRelayedUpload(member, receipt.GetSumID(), *plaintext)

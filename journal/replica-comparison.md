@@ -24,3 +24,16 @@ The sizes are estimates from the formats, for one node of the consortium. Only t
 - Only the replica stops. If the node did, one defect in three groups could take three nodes, and every quorum with them.
 - A false alarm stops a sound replica, so the flushed key space must not depend on when checkpoints ran. The simulation compares
   every 3 s, in parts of 512 bytes, and fails on any mismatch. It follows that a new stored layout must begin at a log index, not at a restart.
+
+## A seeded divergence
+
+One run on three ledger processes with default limits and 100,000 patients: for 420 s, four studies with a round every 5 s and
+50 direct transactions a second. An overlay build of node 3, a follower of shard 1, subtracted one unit from one balance, once.
+
+| Step | Result |
+| --- | --- |
+| From the wrong balance until the replica stopped | 163 s, at the next comparison. The limit is 300 s |
+| `pomona status` | Exit code 1: "the replica of shard 1 on node 3 has diverged and stopped". The node's six other replicas ran on |
+| SIGKILL, and a restart with the correct binary | Still stopped and named 25 s later |
+| Data directory moved aside, and a restart | Ready in 1.5 s. No mismatch in the remaining 3 minutes |
+| The history | Every check passed: 336 of 336 rounds on time, 21,086 transactions, no failed request |

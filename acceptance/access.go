@@ -128,8 +128,12 @@ func checkAccessLog(analysis *analysis, report reporter) {
 		}
 		return patient
 	}
+	isCounted := map[Withdrawal]bool{} // a token that one file repeats is one patient of one call
 	for _, withdrawal := range analysis.Withdrawals {
-		missingCounts[access{accessWithdrawal, getPerson(withdrawal.Patient), true}]++
+		if !isCounted[withdrawal] {
+			missingCounts[access{accessWithdrawal, getPerson(withdrawal.Patient), true}]++
+		}
+		isCounted[withdrawal] = true
 	}
 	for _, read := range analysis.listBudgetReads() {
 		if !read.isBatched() {

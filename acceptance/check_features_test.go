@@ -134,6 +134,9 @@ var featureDefects = []recordDefect{
 	{"noisy-rounds", "only 0 resumptions", func(r *Record) { r.Versions[2].Study = noisyStudy }},
 	{"access-log", "ENROLLMENT", deleteAccessRecord(accessEnrollment)},
 	{"access-log", "WITHDRAWAL", deleteAccessRecord(accessWithdrawal)},
+	{"access-log", "WITHDRAWAL", func(r *Record) {
+		r.Withdrawals = append(r.Withdrawals, Withdrawal{newInterval(2), withdrawnPatient})
+	}},
 	{"access-log", "STATEMENT_READ", deleteAccessRecord(accessStatement)},
 	{"access-log", "MERGE", modifyAfterMerge(deleteAccessRecord(accessMerge))},
 	{"access-log", "key has 0 records", deleteAccessRecord(accessTransaction)},

@@ -252,6 +252,7 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 		"with Python rounds":     addPythonStudy,
 		"with a merge":           addValidMerge,
 		"with later prior spend": addPriorStatements,
+		"a file repeats a token": func(r *Record) { r.Withdrawals = slices.Repeat(r.Withdrawals, 2) },
 		"time without a majority does not count": func(r *Record) {
 			addLateAttemptRead(r)
 			r.Faults[0].MajorityAtRisk = true

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The other tests were written with the code, so they can share its wrong assumptions. `acceptance/` and this entry were
-written by two models in turn, which had not read the implementation. They had the consortium's request, the README, `docs/`, the `.proto`
+written by several models in turn, which had not read the implementation. They had the consortium's request, the README, `docs/`, the `.proto`
 files, `go doc` of `client`, the Python docstrings and the commands' help.
 The check imports no internal package and does not use `pomona-bench`.
 
@@ -24,6 +24,16 @@ The check imports no internal package and does not use `pomona-bench`.
 | A key has one admitted set and one outcome. A repeated call succeeds, and another request is a conflict. A patient with room is admitted. | Ledger | `transactions` |
 | Withdrawal denies every later reservation, at every hospital, for good. | Ledger | `withdrawal` |
 | A study spends at most `max_allowance_share`. | Ledger | `study-cap` |
+| No study or transaction passes a policy's ceiling. | Allowances | `study-cap`, `ceilings` |
+| Prior spend that is stated later counts by the documented rules, in every later read and reservation. An excess is reported. | Token files | `prior-spend`, and every check of budgets |
+| A file withdraws its tokens, also those that another hospital enrolls later. | Allowances | `withdrawal` |
+| After a merge the duplicate is denied, and the kept token bears both spends, the overlap and either withdrawal. | Merges | `merges`, and every check of budgets |
+| A round of nearly pure noise is charged, repeats the weights and pauses the study. An ordinary round does not. | Noisy rounds | `noisy-rounds`, `sums`, `progress` |
+| The access log has every acknowledged enrollment, withdrawal, merge and statement read, and each transaction once with its patients. | Audit | `access-log` |
+| Only auditors get a patient's studies, the access log and the salts. | Audit, API | `auditor-only` |
+| A hospital's accounts bound its uploads' charges from both sides, through crashes, and reconcile with the ledger. | Accounts | `accounts` |
+| A restore understates no spend, undoes no withdrawal or merge, keeps recorded outcomes and continues the audit log. | Backup | `restore`, `progress` |
+| The cluster version is 2, and never falls. | Runbook | `version` |
 | A statement's parts add up exactly. | Audit | `statements` |
 | The audit log has each decision once, in a chain that only grows. | Audit | `audit` |
 | A receipt verifies with its model, and not with another. | Audit | `progress` |
@@ -39,11 +49,13 @@ These promises are **not checked**:
 - Durability across power loss. SIGKILL keeps the page cache, so a missing fsync would pass.
 - What an aggregator or trustee holds in memory, and everything about dishonest parties. The check sees that uploads are
   masked, and not that trustees withhold their shares until the commit.
-- The permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse` and changes of the manifest.
+- Changes of a ceiling, `strict_account`, prior spend under another policy, merges of more than two tokens, two of the three
+  reasons for rejecting a round, backups in S3, and a restore with spend in an unrecorded gap.
+- Most permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse` and changes of the manifest.
 - The balance of studies over aggregators, skipped slots under overload, and upgrades between releases.
 - Of the daemon and Python: the masks, secret sampling, linear layers, and stopping at `--rounds`.
 - The 2 s within which a certificate is reloaded. The check looks after 4 s or more.
-- Clock jumps, slow links and disks, and any figure of speed or scale. It has 1,016 patients and 100 parameters.
+- Clock jumps, slow links and disks, and any figure of speed or scale. It has 281,000 patients and 12 clients.
 
 ## Method
 
@@ -65,6 +77,16 @@ metadata and then a budget, and one in four also lists that round's attempts. Th
 patient to a file before it submits. A survivor's last attempt on version r − 1 is its part in round r, and enters the same
 account as the Go clients' admissions. Each hospital's gradients have their own coordinate, and the other 96 measure the noise.
 
+**Large cohorts and models.** One study names 40,000 of 280,000 further patients. Its cohort moves by 1% in each round, by 0.1% in
+each retry, and entirely in every 50th round. In 240 s it passes the 128 rounds after which statements are folded. `ListBudgets`
+must match every balance to the unit. Three more analysts send transactions of up to 3 and up to 3,000 patients. Another study has
+1.7M parameters, so its sums and models exceed one log entry. Its model is also downloaded in random ranges from random nodes.
+Its sums and steps are checked in every coordinate, and its masks and noise in the first 101.
+
+**Restore.** Backups are taken during the first half of the faults. At the end the check exports the logs, kills every server,
+restores the newest backup into empty directories, and compares every balance and transaction. The gap's charge is an upper
+bound: at seed 642001474 it left a margin of at least 8.3 in Rényi value, so the check would miss a smaller omission.
+
 **Renewal.** Renewing a certificate that has a year left proves little, because open connections keep the old one. So the
 scenario restarts every server and daemon with a certificate of 12 s, runs `certificate issue` after 6 s, and waits past the
 expiry. It then reads each server's certificate in a handshake, and each daemon's from its metric.
@@ -84,11 +106,15 @@ bound every budget read from both sides, and the final balances must match to th
 
 ## Can it fail?
 
-`go test ./acceptance` makes 85 modifications of a valid record, at least one for each message, and requires that message.
+`go test ./acceptance` makes 150 modifications of a valid record, at least one for each message, and requires that message.
 
 A real record with 264 Python rounds was also modified in four ways. One patient fewer in one attempt failed `exactly-once`,
 `committed` and `rounds`. One survivor fewer failed those and `python`. Noise 5% too low failed `python`, and a revocation
 moved 3 s earlier failed `approvals`.
+
+The record of seed 642001474 was modified too. One other patient in one update of the large cohort failed `exactly-once` and
+`rounds`. Three more rounds in a merged token's statement failed `committed`, one access record fewer failed `access-log`,
+and an account that was one unit too low failed `accounts`.
 
 The recording was tested once with a fault outside the promises: a temporary change gave *all* nodes an old disk. Seven
 checks failed: `committed`, `withdrawal`, `transactions`, `gate`, `rounds`, `audit` and `progress`.
@@ -153,9 +179,42 @@ trains one patient twice, 20 s of `python-clients` at seed 31 passed before, and
 `committed` and `rounds`. The real package passes. The defect was limited to clients with more than 105 patients, because for
 fewer than about 100 the daemon's own bound on the sum's norm refuses it.
 
+### After the ledger was rebuilt
+
+Each ran on 8 cores of a shared machine with a load average of 20 to 75. The first has the earlier load and 23 checks, and the others have 31.
+
+| Seed | Commit | Replicas | Duration | Scenarios | Charged rounds (Python) | Transactions | Budget reads | Holds ended after | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 498261862 | 3ca3a5a | 3 | 200 s | 21 | 701 (223) | 15,514 | 88,159 | 5.7 s | 0 |
+| 101 | fdc6edb | 3 | 40 s | 3 | 193 (32) | 2,141 | 19,503 | 5.5 s | 2 of `auditor-only`, and a false one |
+| 642001474 | fdc6edb | 5 | 240 s | 20 | 998 (184) | 11,129 | 116,419 | 7.7 s | 2 of `auditor-only` |
+| 677595768 | 5e2d955 | 3 | 240 s | 22 | 1,017 (201) | 11,835 | 114,630 | 5.8 s | 0 |
+| 545276058 | 4d10503 | 3 | 300 s | 27 | 1,247 (270) | 11,280 | 126,086 | 5.1 s | A false one |
+
+Seed 545276058 had only the scenarios that fail or change ledger nodes. Runs with five replicas skip `shard-outage`.
+
+The violation was in an error's form. A call by the wrong role was refused, but without the `Error` detail that
+`error.proto` promises, so `GetErrorReason` returned the same as for success. It was fixed before 5e2d955.
+
+Two reports were errors of the new checks. Seed 101 expected a receipt not to verify with the previous version, which after a
+rejected round is the same file. Seed 545276058 put one token twice in a withdrawal file, and expected two access records of that
+one call. Its saved record passes the corrected check, which still requires a record for each call. No seed was run twice.
+
+### Review of the implementers' changes to the check
+
+| Change | Verdict |
+| --- | --- |
+| Reads of merged tokens left the general checks | Weaker. Their statements and their spend by study were unchecked, as were the amounts of any read during a merge. They are back in those checks. |
+| A merge's overlap had only a lower bound, and `withheld` none | Weaker: the ledger could have exhausted any merged person. Both are now bounded from the manual. |
+| Any denial of a merged token was accepted | Weaker. A kept token with room must again be admitted after the merge, and must be denied if either token has withdrawn. |
+| A repeated reservation may be `STALE` | Follows the API, but also accepted a refusal before the commit was sent. That now fails. |
+| The auditor reads the statements | No other role's were read. Hospitals' now are. |
+| Every ceiling is 1, and every study allows noisy rounds | Right for the earlier load. New policies and studies have ceilings and the noise check. |
+| `trainer.py` ignores the synthetic rows | As strict: an unrecorded real patient would fail `exactly-once`. |
+
 ## Findings
 
-One promise was violated. After a renewal, a daemon used the new certificate, but its
+Before the rebuild, one promise was violated. After a renewal, a daemon used the new certificate, but its
 `pomona_certificate_expiry_timestamp_seconds` followed the old one and fell to 0. The expiry alert would have kept firing
 until a restart. Commit e516b59 fixed it.
 

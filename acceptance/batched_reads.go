@@ -50,7 +50,18 @@ func (run *run) readLatestMetadata(ctx context.Context, study string) (version u
 	if err != nil {
 		return 0, err
 	}
-	appendLocked(run, &run.metadataReads, ModelRead{Interval{start, run.getTime()}, batchedSource, study, response.Model.Version, true, hex.EncodeToString(response.Model.Sha256)})
+	appendLocked(
+		run,
+		&run.metadataReads,
+		ModelRead{
+			Interval{start, run.getTime()},
+			batchedSource,
+			study,
+			response.Model.Version,
+			true,
+			hex.EncodeToString(response.Model.Sha256),
+		},
+	)
 	return response.Model.Version, nil
 }
 
@@ -60,7 +71,12 @@ func (run *run) readReleasedRound(ctx context.Context, study string, version uin
 	if err == nil && !slices.ContainsFunc(reads, func(read AttemptRead) bool {
 		return read.ID.Study == study && read.ID.Round == version && read.State == stateReleased
 	}) {
-		run.reportIncident("version %d of %s was readable, and a later ListAttempts has no released attempt for it: %+v", version, study, reads)
+		run.reportIncident(
+			"version %d of %s was readable, and a later ListAttempts has no released attempt for it: %+v",
+			version,
+			study,
+			reads,
+		)
 	}
 	appendLocked(run, &run.record.AttemptReads, reads...)
 	return err

@@ -109,7 +109,11 @@ func countEvents(analysis *analysis) []eventCount {
 			return len(charged.survivors) < len(analysis.contributions[charged.ID])
 		}), false},
 		{"charged Python rounds", len(analysis.listPythonRounds()), hasPython},
-		{"charged Python rounds without a client", countMatches(analysis.listPythonRounds(), func(charged round) bool { return len(charged.survivors) < hospitalCount }), false},
+		{
+			"charged Python rounds without a client",
+			countMatches(analysis.listPythonRounds(), func(charged round) bool { return len(charged.survivors) < hospitalCount }),
+			false,
+		},
 		{"charged rounds of the large cohort", countRounds(largeCohortStudy), hasFullLoad},
 		{"charged rounds of the large model", countRounds(largeModelStudy), hasFullLoad},
 		{"charged rounds of nearly pure noise", countRounds(noisyStudy), hasFullLoad},
@@ -124,14 +128,22 @@ func countEvents(analysis *analysis) []eventCount {
 		{"committed transactions of over 1,000 patients", countTransactions(func(transaction *Transaction) bool {
 			return transaction.Final.isCharged() && len(transaction.Named) > 1000
 		}), hasFullLoad},
-		{"expired transactions", countTransactions(func(transaction *Transaction) bool { return transaction.Final.State == stateExpired }), false},
+		{
+			"expired transactions",
+			countTransactions(func(transaction *Transaction) bool { return transaction.Final.State == stateExpired }),
+			false,
+		},
 		{"transactions with a failed call", countTransactions(func(transaction *Transaction) bool {
 			return slices.ContainsFunc(transaction.Calls, func(call Call) bool { return call.Error != "" })
 		}), false},
 		{"transactions with a refused call", countTransactions(func(transaction *Transaction) bool {
 			return slices.ContainsFunc(transaction.Calls, func(call Call) bool { return call.Reason != 0 })
 		}), true},
-		{"patients with less than 0.01 left", countMatches(analysis.FinalBudgets, func(read BudgetRead) bool { return read.Remaining < unitsPerRenyi/100 }), false},
+		{
+			"patients with less than 0.01 left",
+			countMatches(analysis.FinalBudgets, func(read BudgetRead) bool { return read.Remaining < unitsPerRenyi/100 }),
+			false,
+		},
 		{"withdrawals", len(analysis.Withdrawals), true},
 		{"merges", len(analysis.Merges), hasFullLoad},
 		{"persons charged after their merge", countMatches(analysis.Merges, analysis.isChargedAfterMerge), false},

@@ -31,9 +31,17 @@ func newInterval(startSecond int) Interval {
 func newBudgetRead(startSecond int, patient uint32, roundCount, directUnits uint64) BudgetRead {
 	committed := priorUnits + roundCount*roundUnits + directUnits
 	return BudgetRead{
-		Interval: newInterval(startSecond), Patient: patient, Committed: committed, Remaining: capacityUnits - committed, Prior: priorUnits,
-		Spend: map[string]uint64{"study": roundCount * roundUnits, directSource: directUnits}, RoundCounts: map[string]uint64{"study": roundCount},
-		Withdrawn: patient == withdrawnPatient,
+		Interval:  newInterval(startSecond),
+		Patient:   patient,
+		Committed: committed,
+		Remaining: capacityUnits - committed,
+		Prior:     priorUnits,
+		Spend: map[string]uint64{
+			"study":      roundCount * roundUnits,
+			directSource: directUnits,
+		},
+		RoundCounts: map[string]uint64{"study": roundCount},
+		Withdrawn:   patient == withdrawnPatient,
 	}
 }
 
@@ -51,9 +59,21 @@ func addRound(record *Record, random *rand.Rand, number uint64) {
 	sum := make([]uint32, parameterCount+1)
 	for patient := range uint32(3) {
 		contribution := &Contribution{
-			ID: id, Client: fmt.Sprintf("hospital-%d/client", patient), SlotUnixNano: int64(number),
-			Join: newInterval(startSecond), Send: newInterval(startSecond + 2), Accepted: true, Admitted: []uint32{patient}, SampledCount: 1,
-			Sigma: 200, Sensitivity: 100, Scale: 99, Encoded: make([]uint32, len(sum)), Uploads: [][]uint32{nil},
+			ID:           id,
+			Client:       fmt.Sprintf("hospital-%d/client", patient),
+			SlotUnixNano: int64(number),
+			Join: newInterval(
+				startSecond,
+			),
+			Send:         newInterval(startSecond + 2),
+			Accepted:     true,
+			Admitted:     []uint32{patient},
+			SampledCount: 1,
+			Sigma:        200,
+			Sensitivity:  100,
+			Scale:        99,
+			Encoded:      make([]uint32, len(sum)),
+			Uploads:      [][]uint32{nil},
 		}
 		for index := range sum {
 			word := uint32(int32(200 * random.NormFloat64()))
@@ -65,9 +85,16 @@ func addRound(record *Record, random *rand.Rand, number uint64) {
 	}
 	version.SumSHA256 = hashWords(sum)
 	record.Versions = append(record.Versions, version)
-	record.ModelReads = append(record.ModelReads, ModelRead{newInterval(startSecond + 4), "ledger-1", "study", number, true, hashWords(version.Weights)})
+	record.ModelReads = append(
+		record.ModelReads,
+		ModelRead{newInterval(startSecond + 4), "ledger-1", "study", number, true, hashWords(version.Weights)},
+	)
 	record.FinalAttempts = append(record.FinalAttempts, AttemptRead{newInterval(200), Outcome{stateReleased, []uint64{roundUnits}, 3}, id})
-	record.AuditLogs[0] = append(record.AuditLogs[0], AuditEntry{Subject: id.String(), State: stateCommitted}, AuditEntry{Subject: id.String(), State: stateReleased})
+	record.AuditLogs[0] = append(
+		record.AuditLogs[0],
+		AuditEntry{Subject: id.String(), State: stateCommitted},
+		AuditEntry{Subject: id.String(), State: stateReleased},
+	)
 }
 
 // newValidRecord has a withdrawal at second 1, a transaction at 2, rounds at 10 and 20, and an
@@ -76,20 +103,31 @@ func newValidRecord() *Record {
 	reserved, committed := Outcome{stateReserved, []uint64{transactionUnits}, 0}, Outcome{stateCommitted, []uint64{transactionUnits}, 1}
 	expiredID, enrolled := AttemptID{"study", 3, 1}, Patient{PriorUnits: priorUnits}
 	record := &Record{
-		Policies:    []Policy{{Epsilon: 2000 + math.Log(0.5) - math.Log(2e-6), Delta: 1e-6, Order: 2, CapacityUnits: capacityUnits, CeilingShare: 1}},
-		Patients:    map[uint32]Patient{0: enrolled, 1: enrolled, 2: enrolled, withdrawnPatient: enrolled},
-		Studies:     map[string]Study{"study": {NoiseMultiplier: 2, SamplingRate: 1, MaxAllowanceShare: 0.1, LearningRate: 1, Period: time.Second}},
+		Policies: []Policy{
+			{Epsilon: 2000 + math.Log(0.5) - math.Log(2e-6), Delta: 1e-6, Order: 2, CapacityUnits: capacityUnits, CeilingShare: 1},
+		},
+		Patients: map[uint32]Patient{0: enrolled, 1: enrolled, 2: enrolled, withdrawnPatient: enrolled},
+		Studies: map[string]Study{
+			"study": {NoiseMultiplier: 2, SamplingRate: 1, MaxAllowanceShare: 0.1, LearningRate: 1, Period: time.Second},
+		},
 		Withdrawals: []Withdrawal{{newInterval(1), withdrawnPatient}},
-		Transactions: []*Transaction{{
-			Key: "key", Named: []uint32{0, 1, withdrawnPatient}, Uncharged: []uint32{1}, ReserveMultiplier: 10, CommitMultiplier: 10, Final: committed,
-			Calls: []Call{
-				{Interval: newInterval(2), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
-				{Interval: newInterval(3), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
-				{Interval: newInterval(4), Kind: callCommit, Outcome: committed},
-				{Interval: newInterval(5), Kind: callReserve, Error: "stale", Reason: reasonStale},
-				{Interval: newInterval(6), Kind: callConflict, Error: "conflict", Reason: reasonConflict},
+		Transactions: []*Transaction{
+			{
+				Key:               "key",
+				Named:             []uint32{0, 1, withdrawnPatient},
+				Uncharged:         []uint32{1},
+				ReserveMultiplier: 10,
+				CommitMultiplier:  10,
+				Final:             committed,
+				Calls: []Call{
+					{Interval: newInterval(2), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
+					{Interval: newInterval(3), Kind: callReserve, Outcome: reserved, Admitted: []uint32{0, 1}},
+					{Interval: newInterval(4), Kind: callCommit, Outcome: committed},
+					{Interval: newInterval(5), Kind: callReserve, Error: "stale", Reason: reasonStale},
+					{Interval: newInterval(6), Kind: callConflict, Error: "conflict", Reason: reasonConflict},
+				},
 			},
-		}},
+		},
 		BudgetReads:     []BudgetRead{newBudgetRead(15, 0, 1, transactionUnits), newBatchedRead(15, 1)},
 		AttemptReads:    []AttemptRead{{newInterval(30), Outcome{State: stateReserved}, expiredID}},
 		FinalAttempts:   []AttemptRead{{newInterval(200), Outcome{State: stateExpired}, expiredID}},
@@ -98,9 +136,18 @@ func newValidRecord() *Record {
 		Renewals:        []Renewal{{"ledger-1", 100, 200, 200}},
 		AuditHeads:      []AuditHead{{0, 2, "1"}},
 		AuditLogs:       [][]AuditEntry{{{Subject: "key", State: stateCommitted}, {Subject: expiredID.String(), State: stateExpired}}},
-		AggregatorCrash: 100 * time.Second, HoldsEnded: 105 * time.Second,
+		AggregatorCrash: 100 * time.Second,
+		HoldsEnded:      105 * time.Second,
 		FinalBudgets: []BudgetRead{
-			newBudgetRead(200, 0, 2, transactionUnits), newBudgetRead(200, 1, 2, 0), newBudgetRead(200, 2, 2, 0), newBudgetRead(200, withdrawnPatient, 0, 0),
+			newBudgetRead(
+				200,
+				0,
+				2,
+				transactionUnits,
+			),
+			newBudgetRead(200, 1, 2, 0),
+			newBudgetRead(200, 2, 2, 0),
+			newBudgetRead(200, withdrawnPatient, 0, 0),
 		},
 	}
 	random := rand.New(rand.NewPCG(1, 1))

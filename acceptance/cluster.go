@@ -188,7 +188,11 @@ func (cluster *cluster) addServer(ctx context.Context, role string, index int) e
 		content = fmt.Appendf(nil, "relay_addresses = [%q]\n%s", cluster.servers[roleRelay][index].address, content)
 	}
 	cluster.servers[role] = append(cluster.servers[role], added)
-	if err := os.WriteFile(path, fmt.Appendf(nil, "proxy = %q\nmetrics_address = %q\n%s", proxyURL, added.metricsAddress, content), 0o600); err != nil {
+	if err := os.WriteFile(
+		path,
+		fmt.Appendf(nil, "proxy = %q\nmetrics_address = %q\n%s", proxyURL, added.metricsAddress, content),
+		0o600,
+	); err != nil {
 		return err
 	}
 	if role == roleLedger && index < initialNodeCount {

@@ -117,7 +117,13 @@ func drawToken(random *rand.Rand) (token client.Token) {
 }
 
 // enrollGroup gives each patient a prior spend that leaves up to maxRoomUnits, or none if that is 0.
-func (run *run) enrollGroup(ctx context.Context, random *rand.Rand, policy *pomonav1.Policy, count int, maxRoomUnits uint64) ([]uint32, error) {
+func (run *run) enrollGroup(
+	ctx context.Context,
+	random *rand.Rand,
+	policy *pomonav1.Policy,
+	count int,
+	maxRoomUnits uint64,
+) ([]uint32, error) {
 	enrollment := client.Enrollment{Policy: policy.Name, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
 	for position := range count {
 		enrollment.Tokens[position] = drawToken(random)
@@ -176,7 +182,13 @@ func (run *run) withdrawPatients(ctx context.Context) {
 		token, start := run.population.tokens[patient], run.getTime()
 		for {
 			// The call outlives ctx, so that no withdrawal has an unknown result.
-			_, err := drawElement(random, run.hospitals).WithdrawConsent(context.WithoutCancel(ctx), &pomonav1.WithdrawConsentRequest{Token: token[:]})
+			_, err := drawElement(
+				random,
+				run.hospitals,
+			).WithdrawConsent(
+				context.WithoutCancel(ctx),
+				&pomonav1.WithdrawConsentRequest{Token: token[:]},
+			)
 			if !run.recordError(err) {
 				appendLocked(run, &run.record.Withdrawals, Withdrawal{Interval{start, run.getTime()}, patient})
 				break

@@ -33,7 +33,11 @@ func findPython(ctx context.Context, interpreter string) error {
 		return errors.New("-python is empty")
 	}
 	if err := exec.CommandContext(ctx, interpreter, "-c", "import pomona.torch").Run(); err != nil {
-		return fmt.Errorf("-python %s cannot import pomona.torch (%w); 'make python-environment' installs its dependencies", interpreter, err)
+		return fmt.Errorf(
+			"-python %s cannot import pomona.torch (%w); 'make python-environment' installs its dependencies",
+			interpreter,
+			err,
+		)
 	}
 	return nil
 }
@@ -55,7 +59,16 @@ func (run *run) listPythonPatients(index int) []uint32 {
 
 func (run *run) approvePythonStudy(ctx context.Context, daemon *server) error {
 	hash := run.approvals[pythonStudy].SpecHash
-	return run.cluster.runCommand(ctx, "agent", "approve", pythonStudy, "--hash", hex.EncodeToString(hash[:]), "--config", run.cluster.getPath(daemon.name+".toml"))
+	return run.cluster.runCommand(
+		ctx,
+		"agent",
+		"approve",
+		pythonStudy,
+		"--hash",
+		hex.EncodeToString(hash[:]),
+		"--config",
+		run.cluster.getPath(daemon.name+".toml"),
+	)
 }
 
 // startPythonClients starts one program for each daemon. Together they use each interface of the package.
@@ -69,14 +82,27 @@ func (run *run) startPythonClients(ctx context.Context) error {
 			tokens.WriteString(hex.EncodeToString(token[:]) + "\n")
 		}
 		program := &server{
-			name: name, role: rolePython,
+			name: name,
+			role: rolePython,
 			command: []string{
-				cluster.python, cluster.getPath("trainer.py"), [hospitalCount]string{"loop", "torch", "loop", "vectorized"}[index], pythonStudy, strconv.Itoa(index),
-				cluster.getPath(name + ".tokens"), cluster.getPath(name + ".events"),
+				cluster.python,
+				cluster.getPath("trainer.py"),
+				[hospitalCount]string{"loop", "torch", "loop", "vectorized"}[index],
+				pythonStudy,
+				strconv.Itoa(index),
+				cluster.getPath(name + ".tokens"),
+				cluster.getPath(name + ".events"),
 			},
-			environment: []string{"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "POMONA_AGENT_SOCKET=" + cluster.getPath("data", daemon.name, "agent.sock")},
+			environment: []string{
+				"OMP_NUM_THREADS=1",
+				"OPENBLAS_NUM_THREADS=1",
+				"POMONA_AGENT_SOCKET=" + cluster.getPath("data", daemon.name, "agent.sock"),
+			},
 		}
-		if err := errors.Join(os.WriteFile(cluster.getPath(name+".tokens"), []byte(tokens.String()), 0o600), run.approvePythonStudy(ctx, daemon)); err != nil {
+		if err := errors.Join(
+			os.WriteFile(cluster.getPath(name+".tokens"), []byte(tokens.String()), 0o600),
+			run.approvePythonStudy(ctx, daemon),
+		); err != nil {
 			return err
 		}
 		cluster.servers[rolePython] = append(cluster.servers[rolePython], program)
@@ -118,7 +144,12 @@ func (run *run) stopPythonClients(ctx context.Context) error {
 			}
 			observed -= run.monotonicStart
 			if current == nil || current.WeightsSHA256 != digest {
-				current = &PythonAttempt{Interval: Interval{Start: observed}, Client: formatDaemonClient(index), Coordinate: index, WeightsSHA256: digest}
+				current = &PythonAttempt{
+					Interval:      Interval{Start: observed},
+					Client:        formatDaemonClient(index),
+					Coordinate:    index,
+					WeightsSHA256: digest,
+				}
 				run.record.PythonAttempts = append(run.record.PythonAttempts, current)
 			}
 			current.End, current.Patients = observed, append(current.Patients, patients[position])
@@ -128,7 +159,15 @@ func (run *run) stopPythonClients(ctx context.Context) error {
 }
 
 func (cluster *cluster) readUsedRoundCount(ctx context.Context, index int) (int, error) {
-	output, err := exec.CommandContext(ctx, cluster.binary, "agent", "approvals", "--json", "--config", cluster.getPath(fmt.Sprintf("agent-%d.toml", index))).Output()
+	output, err := exec.CommandContext(
+		ctx,
+		cluster.binary,
+		"agent",
+		"approvals",
+		"--json",
+		"--config",
+		cluster.getPath(fmt.Sprintf("agent-%d.toml", index)),
+	).Output()
 	var result struct {
 		Approvals []struct {
 			UsedRoundCount int `json:"used_round_count"`
@@ -154,7 +193,10 @@ func (injector *injector) waitForPythonClients(ctx context.Context) error {
 		defer run.mutex.Unlock()
 		for index := range run.cluster.servers[roleAgent] {
 			name := formatDaemonClient(index)
-			if !slices.ContainsFunc(run.record.Versions[firstIndex:], func(version Version) bool { return slices.Contains(version.Survivors, name) }) {
+			if !slices.ContainsFunc(
+				run.record.Versions[firstIndex:],
+				func(version Version) bool { return slices.Contains(version.Survivors, name) },
+			) {
 				return fmt.Errorf("%s is a survivor of no new version", name)
 			}
 		}
@@ -188,7 +230,14 @@ func (injector *injector) revokeApproval(ctx context.Context) error {
 	}
 	index := injector.random.IntN(len(daemons))
 	sleepFor(ctx, drawDuration(injector.random, 0, 400*time.Millisecond))
-	if err := run.cluster.runCommand(ctx, "agent", "revoke", pythonStudy, "--config", run.cluster.getPath(daemons[index].name+".toml")); err != nil {
+	if err := run.cluster.runCommand(
+		ctx,
+		"agent",
+		"revoke",
+		pythonStudy,
+		"--config",
+		run.cluster.getPath(daemons[index].name+".toml"),
+	); err != nil {
 		return err
 	}
 	start := run.getTime()

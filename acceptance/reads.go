@@ -45,7 +45,11 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 			if kind == 0 {
 				response, err := node.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, Limit: 1})
 				if !run.recordError(err) {
-					appendLocked(run, &run.record.AuditHeads, AuditHead{group, response.Head.RecordCount, hex.EncodeToString(response.Head.LastSha256)})
+					appendLocked(
+						run,
+						&run.record.AuditHeads,
+						AuditHead{group, response.Head.RecordCount, hex.EncodeToString(response.Head.LastSha256)},
+					)
 				}
 			} else if kind < 4 {
 				_, err := run.readModel(ctx, node, nodeName, &pomonav1.GetModelRequest{Study: study})
@@ -60,7 +64,12 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 	_ = readers.Wait()
 }
 
-func (run *run) readBudget(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, node string, patient uint32) (BudgetRead, error) {
+func (run *run) readBudget(
+	ctx context.Context,
+	ledger pomonav1connect.LedgerServiceClient,
+	node string,
+	patient uint32,
+) (BudgetRead, error) {
 	token, start := run.population.tokens[patient], run.getTime()
 	response, err := ledger.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:], IncludeStatement: node != batchedSource})
 	if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_UNKNOWN_PATIENT {
@@ -83,7 +92,12 @@ func (run *run) readBudget(ctx context.Context, ledger pomonav1connect.LedgerSer
 	return read, nil
 }
 
-func (run *run) readModel(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, source string, request *pomonav1.GetModelRequest) (Version, error) {
+func (run *run) readModel(
+	ctx context.Context,
+	ledger pomonav1connect.LedgerServiceClient,
+	source string,
+	request *pomonav1.GetModelRequest,
+) (Version, error) {
 	start := run.getTime()
 	response, err := ledger.GetModel(ctx, request)
 	if err != nil {
@@ -97,12 +111,22 @@ func (run *run) recordModel(
 ) (Version, error) {
 	model, err := client.DecodeModel(response.Weights)
 	if digest := sha256.Sum256(response.Weights); err != nil || !slices.Equal(digest[:], response.Model.Sha256) {
-		err = fmt.Errorf("%s served version %d of %s, which does not match its sha256 or decode: %v", source, response.Model.Version, request.Study, err) //nolint:errorlint // err may be nil
+		err = fmt.Errorf(
+			"%s served version %d of %s, which does not match its sha256 or decode: %v",
+			source,
+			response.Model.Version,
+			request.Study,
+			err,
+		) //nolint:errorlint // err may be nil
 		run.reportIncident("%v", err)
 		return Version{}, err
 	}
 	weightHash := hashWords(model.GetWeights())
-	appendLocked(run, &run.record.ModelReads, ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, weightHash})
+	appendLocked(
+		run,
+		&run.record.ModelReads,
+		ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, weightHash},
+	)
 	run.mutex.Lock()
 	run.weightHashes[hex.EncodeToString(response.Model.Sha256)] = weightHash
 	run.mutex.Unlock()
@@ -120,7 +144,12 @@ func (run *run) getNextVersion(study string) uint64 {
 func (run *run) readNewVersions(ctx context.Context, study string) error {
 	for {
 		number := run.getNextVersion(study)
-		version, err := run.readModel(ctx, run.operator, "operator", &pomonav1.GetModelRequest{Study: study, Version: &number, IncludeSurvivors: true})
+		version, err := run.readModel(
+			ctx,
+			run.operator,
+			"operator",
+			&pomonav1.GetModelRequest{Study: study, Version: &number, IncludeSurvivors: true},
+		)
 		if err != nil {
 			return err
 		}
@@ -143,7 +172,10 @@ func (run *run) listAttempts(ctx context.Context, study string, firstRound uint6
 			return nil, err
 		}
 		for _, outcome := range response.Attempts {
-			reads = append(reads, AttemptRead{Interval{start, run.getTime()}, convertOutcome(outcome), convertAttemptID(outcome.GetAttempt())})
+			reads = append(
+				reads,
+				AttemptRead{Interval{start, run.getTime()}, convertOutcome(outcome), convertAttemptID(outcome.GetAttempt())},
+			)
 		}
 		if len(response.Attempts) < int(request.Limit) {
 			return reads, nil
@@ -239,7 +271,16 @@ func (run *run) verifyReceipt(ctx context.Context, study string) error {
 		if err := cluster.runCommand(ctx, "model", "download", study, "--version", fmt.Sprint(version), "--output", path); err != nil {
 			return err
 		}
-		err := cluster.runCommand(ctx, "audit", "verify-receipt", receiptPath, "--model", path, "--manifest", cluster.getPath("manifest.json"))
+		err := cluster.runCommand(
+			ctx,
+			"audit",
+			"verify-receipt",
+			receiptPath,
+			"--model",
+			path,
+			"--manifest",
+			cluster.getPath("manifest.json"),
+		)
 		if version == latest && err != nil {
 			return err
 		} else if version != latest && err == nil && study != noisyStudy { // whose versions are the same file
@@ -270,7 +311,10 @@ func (run *run) readAuditLogs(ctx context.Context) error {
 	for group := range uint32(decisionGroupCount) {
 		var entries []AuditEntry
 		for {
-			response, err := run.operator.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: uint64(len(entries))})
+			response, err := run.operator.ListAuditRecords(
+				ctx,
+				&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: uint64(len(entries))},
+			)
 			if err != nil {
 				return err
 			}
@@ -284,7 +328,15 @@ func (run *run) readAuditLogs(ctx context.Context) error {
 					subject = convertAttemptID(attempt).String()
 				}
 				digest := sha256.Sum256(serialized)
-				entries = append(entries, AuditEntry{hex.EncodeToString(digest[:]), hex.EncodeToString(record.PreviousSha256), subject, record.Outcome.GetState()})
+				entries = append(
+					entries,
+					AuditEntry{
+						hex.EncodeToString(digest[:]),
+						hex.EncodeToString(record.PreviousSha256),
+						subject,
+						record.Outcome.GetState(),
+					},
+				)
 			}
 			if len(response.Records) == 0 || uint64(len(entries)) >= response.Head.RecordCount {
 				break

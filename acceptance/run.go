@@ -61,13 +61,31 @@ func newRun(options options, directory string) *run {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an unknown clock
 	run := &run{
-		start: time.Now(), monotonicStart: time.Duration(now.Nano()), duration: options.duration,
-		approvals: map[string]client.Approval{}, admissions: make(chan string), uploads: make(chan string),
-		record:       &Record{FormatVersion: recordFormatVersion, Seed: options.seed, Patients: map[uint32]Patient{}, UsedRoundCounts: map[string]int{}},
-		nextVersions: map[string]uint64{}, errorMessages: map[string]bool{}, weightHashes: map[string]string{},
-		lateTokens: map[uint32]client.Token{}, largeModel: largeModel{vectors: map[vectorID][]uint32{}},
+		start:          time.Now(),
+		monotonicStart: time.Duration(now.Nano()),
+		duration:       options.duration,
+		approvals:      map[string]client.Approval{},
+		admissions:     make(chan string),
+		uploads:        make(chan string),
+		record: &Record{
+			FormatVersion:   recordFormatVersion,
+			Seed:            options.seed,
+			Patients:        map[uint32]Patient{},
+			UsedRoundCounts: map[string]int{},
+		},
+		nextVersions:  map[string]uint64{},
+		errorMessages: map[string]bool{},
+		weightHashes:  map[string]string{},
+		lateTokens:    map[uint32]client.Token{},
+		largeModel:    largeModel{vectors: map[vectorID][]uint32{}},
 	}
-	run.cluster = &cluster{binary: options.binary, python: options.python, directory: directory, replicaCount: options.replicaCount, reportIncident: run.reportIncident}
+	run.cluster = &cluster{
+		binary:         options.binary,
+		python:         options.python,
+		directory:      directory,
+		replicaCount:   options.replicaCount,
+		reportIncident: run.reportIncident,
+	}
 	return run
 }
 

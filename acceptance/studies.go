@@ -50,9 +50,19 @@ func (run *run) createStudies(ctx context.Context) error {
 	}
 	for name, study := range run.record.Studies {
 		spec := &pomonav1.StudySpec{
-			Name: name, RoundCount: 100_000, ClipNorm: 1, NoiseMultiplier: study.NoiseMultiplier, SamplingRate: study.SamplingRate,
-			MaxCohortSize: 1000, MaxAllowanceShare: study.MaxAllowanceShare, ClientCount: clientCount,
-			Period: durationpb.New(study.Period), JoinTimeout: durationpb.New(time.Second), UploadTimeout: durationpb.New(2500 * time.Millisecond),
+			Name:              name,
+			RoundCount:        100_000,
+			ClipNorm:          1,
+			NoiseMultiplier:   study.NoiseMultiplier,
+			SamplingRate:      study.SamplingRate,
+			MaxCohortSize:     1000,
+			MaxAllowanceShare: study.MaxAllowanceShare,
+			ClientCount:       clientCount,
+			Period: durationpb.New(
+				study.Period,
+			),
+			JoinTimeout:   durationpb.New(time.Second),
+			UploadTimeout: durationpb.New(2500 * time.Millisecond),
 			Optimizer: &pomonav1.OptimizerSpec{
 				LearningRate: study.LearningRate, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
 			},
@@ -160,7 +170,14 @@ func (trainer *trainingClient) contributeUpdate(ctx context.Context, random *ran
 		return err
 	}
 	appendLocked(run, &run.record.ModelReads, ModelRead{
-		Interval: Interval{start, run.getTime()}, Source: trainer.name, Study: id.Study, Version: id.Round - 1, SHA256: hashWords(model.GetWeights()),
+		Interval: Interval{
+			start,
+			run.getTime(),
+		},
+		Source:  trainer.name,
+		Study:   id.Study,
+		Version: id.Round - 1,
+		SHA256:  hashWords(model.GetWeights()),
 	})
 	start = run.getTime()
 	update, err := attempt.Join(ctx, trainer.listPatients(id))

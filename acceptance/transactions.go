@@ -121,7 +121,10 @@ func (run *run) retryCalls(ctx context.Context, random *rand.Rand, transaction *
 func (run *run) sendCall(ctx context.Context, ledger pomonav1connect.LedgerServiceClient, transaction *Transaction, call *Call) error {
 	switch call.Kind {
 	case callCommit:
-		request := &pomonav1.CommitBudgetRequest{Key: transaction.Key, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: transaction.CommitMultiplier}}
+		request := &pomonav1.CommitBudgetRequest{
+			Key:       transaction.Key,
+			Mechanism: &pomonav1.Mechanism{NoiseMultiplier: transaction.CommitMultiplier},
+		}
 		if len(transaction.Uncharged) > 0 {
 			request.UnchargedPatients = client.SelectPatients(transaction.Uncharged)
 		}

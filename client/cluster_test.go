@@ -104,7 +104,13 @@ func (cluster testCluster) addParticipants(t *testing.T, wrapFirst func(http.Rou
 }
 
 // submitStudy creates a study in which each round subtracts the mean gradient from zero weights.
-func (cluster testCluster) submitStudy(t *testing.T, name string, roundCount uint64, samplingRate float64, uploadTimeout time.Duration) client.Approval {
+func (cluster testCluster) submitStudy(
+	t *testing.T,
+	name string,
+	roundCount uint64,
+	samplingRate float64,
+	uploadTimeout time.Duration,
+) client.Approval {
 	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}})
 	testutil.RequireNoError(t, err)
 	approval, err := cluster.operator.SubmitStudy(t.Context(), &pomonav1.StudySpec{
@@ -162,9 +168,14 @@ func runStudy(t *testing.T, participants []participant, approval client.Approval
 }
 
 func TestLibraryOnCluster(t *testing.T) {
-	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{HospitalCount: hospitalCount}})}
+	cluster := testCluster{
+		Cluster: clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{HospitalCount: hospitalCount}}),
+	}
 	cluster.operator = cluster.openLedger(t, "admin")
-	_, err := cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
+	_, err := cluster.operator.CreatePolicy(
+		t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
+	)
 	testutil.RequireNoError(t, err)
 
 	t.Run("enrollment", cluster.testEnrollment)
@@ -181,21 +192,35 @@ func (cluster testCluster) testEnrollment(t *testing.T) {
 	tokens := makeTokens(t.Name(), 1<<15+1)
 	lastPosition := len(tokens) - 1
 	var progress []int
-	enrollment := client.Enrollment{Policy: policyName, Tokens: tokens, PriorSpendUnits: make([]uint64, len(tokens)), ReportProgress: func(doneCount int) { progress = append(progress, doneCount) }}
+	enrollment := client.Enrollment{
+		Policy:          policyName,
+		Tokens:          tokens,
+		PriorSpendUnits: make([]uint64, len(tokens)),
+		ReportProgress:  func(doneCount int) { progress = append(progress, doneCount) },
+	}
 
 	validToken := tokens[lastPosition]
 	tokens[lastPosition] = client.Token{}
 	_, err := hospital.EnrollTokens(t.Context(), enrollment)
 	expectReason(t, err, pomonav1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
 	tokens[lastPosition] = validToken
-	_, err = hospital.EnrollTokens(t.Context(), client.Enrollment{Policy: policyName, Tokens: tokens[lastPosition:], PriorSpendUnits: []uint64{7}})
+	_, err = hospital.EnrollTokens(
+		t.Context(),
+		client.Enrollment{Policy: policyName, Tokens: tokens[lastPosition:], PriorSpendUnits: []uint64{7}},
+	)
 	testutil.RequireNoError(t, err)
 
 	enrollment.PriorSpendUnits[lastPosition] = 6
 	result, err := hospital.EnrollTokens(t.Context(), enrollment)
 	testutil.RequireNoError(t, err)
 	if result.EnrolledCount != len(tokens)-1 || !slices.Equal(result.ConflictPositions, []int{lastPosition}) {
-		t.Errorf("enrolled %d with conflicts %v, expected %d and [%d]", result.EnrolledCount, result.ConflictPositions, len(tokens)-1, lastPosition)
+		t.Errorf(
+			"enrolled %d with conflicts %v, expected %d and [%d]",
+			result.EnrolledCount,
+			result.ConflictPositions,
+			len(tokens)-1,
+			lastPosition,
+		)
 	}
 	if len(progress) != 2 || progress[1] != len(tokens) {
 		t.Errorf("progress is %v, expected 2 calls that end with %d", progress, len(tokens))
@@ -217,14 +242,24 @@ func (cluster testCluster) testDirectTransaction(t *testing.T) {
 	_, err = hospital.WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[2][:]})
 	testutil.RequireNoError(t, err)
 
-	reserved, err := hospital.ReserveBudget(t.Context(), &pomonav1.ReserveBudgetRequest{Key: "query", Patients: client.SelectTokens(tokens), Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10}})
+	reserved, err := hospital.ReserveBudget(
+		t.Context(),
+		&pomonav1.ReserveBudgetRequest{
+			Key:       "query",
+			Patients:  client.SelectTokens(tokens),
+			Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10},
+		},
+	)
 	testutil.RequireNoError(t, err)
 	admitted, err := client.DecodePatientSet(reserved.GetAdmittedPatientSet())
 	testutil.RequireNoError(t, err)
 	if expected := slices.Sorted(slices.Values(enrolled.Patients[:2])); !slices.Equal(admitted, expected) {
 		t.Errorf("admitted %v, expected %v", admitted, expected)
 	}
-	committed, err := hospital.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "query", UnchargedPatients: client.SelectPatients(enrolled.Patients[1:2])})
+	committed, err := hospital.CommitBudget(
+		t.Context(),
+		&pomonav1.CommitBudgetRequest{Key: "query", UnchargedPatients: client.SelectPatients(enrolled.Patients[1:2])},
+	)
 	testutil.RequireNoError(t, err)
 	for position, expected := range []uint64{committed.GetTransaction().GetCostUnits()[0], 0, 0} {
 		if actual := cluster.getCommittedUnits(t, tokens[position]); actual != expected {

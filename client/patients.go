@@ -32,7 +32,9 @@ func SelectTokens(tokens []Token) *pomonav1.PatientSelection {
 
 // SelectPatients returns the patients of a direct transaction, by index.
 func SelectPatients(patients []PatientIndex) *pomonav1.PatientSelection {
-	return &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(patient.NewSet(patients...))}}
+	return &pomonav1.PatientSelection{
+		Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(patient.NewSet(patients...))},
+	}
 }
 
 // DecodePatientSet returns the members of a response's patient set, in ascending order.
@@ -85,13 +87,22 @@ type EnrollmentResult struct {
 func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (*EnrollmentResult, error) {
 	tokens, priorSpends := enrollment.Tokens, enrollment.PriorSpendUnits
 	if len(priorSpends) != 0 && len(priorSpends) != len(tokens) {
-		return nil, apierror.New(apierror.InvalidArgument, "PriorSpendUnits has %d values, expected 0 or one for each of %d tokens", len(priorSpends), len(tokens))
+		return nil, apierror.New(
+			apierror.InvalidArgument,
+			"PriorSpendUnits has %d values, expected 0 or one for each of %d tokens",
+			len(priorSpends),
+			len(tokens),
+		)
 	}
 	result := &EnrollmentResult{Patients: make([]PatientIndex, len(tokens))}
 	var mutex sync.Mutex // guards result and doneCount
 	doneCount := 0
 	err := processTokenBatches(ctx, tokens, func(ctx context.Context, start, end int) error {
-		request := &pomonav1.EnrollPatientsRequest{Hospital: enrollment.Hospital, Policy: enrollment.Policy, Tokens: patient.JoinTokens(tokens[start:end])}
+		request := &pomonav1.EnrollPatientsRequest{
+			Hospital: enrollment.Hospital,
+			Policy:   enrollment.Policy,
+			Tokens:   patient.JoinTokens(tokens[start:end]),
+		}
 		if len(priorSpends) != 0 {
 			request.PriorSpendUnits = slices.Clone(priorSpends[start:end])
 		}
@@ -135,7 +146,11 @@ func (ledger *Ledger) ResolveTokens(ctx context.Context, tokens []Token) ([]Pati
 			return err
 		}
 		if unknown := response.GetUnknownPositions(); len(unknown) > 0 {
-			return apierror.New(apierror.UnknownPatient, "the token at position %d is not enrolled by the caller's hospital", start+int(unknown[0]))
+			return apierror.New(
+				apierror.UnknownPatient,
+				"the token at position %d is not enrolled by the caller's hospital",
+				start+int(unknown[0]),
+			)
 		}
 		return copyIndexes(patients[start:end], response.GetPatientIndexes())
 	})

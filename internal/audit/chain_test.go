@@ -14,10 +14,13 @@ func TestRoundIsVerifiedByTheCommitteeOfItsTime(t *testing.T) {
 	ledger := newFakeLedger(t)
 	receipt, changeTime := ledger.encodeReceipt(ledger.outcomesByGroup[0][1]), time.Now().UTC().Truncate(time.Second).AddDate(0, 0, -30)
 	// Trustee 0 signed both rounds, which have no quorum in the new committee.
-	testutil.RequireNoError(t, ledger.Deployment.AdoptManifest(identitytest.SignSuccessor(t, ledger.Deployment, func(draft *identity.Draft) {
-		identitytest.ReplaceTrustee(0, "spare.example:7402")(draft)
-		draft.DraftTime = changeTime
-	})))
+	testutil.RequireNoError(
+		t,
+		ledger.Deployment.AdoptManifest(identitytest.SignSuccessor(t, ledger.Deployment, func(draft *identity.Draft) {
+			identitytest.ReplaceTrustee(0, "spare.example:7402")(draft)
+			draft.DraftTime = changeTime
+		})),
+	)
 	verifyWithOpenTime := func(openTime time.Time) error {
 		for _, outcome := range ledger.outcomesByGroup[0] {
 			outcome.OpenTimeUnixMs = openTime.UnixMilli()

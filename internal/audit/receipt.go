@@ -45,7 +45,13 @@ func VerifyReceipt(encoded []byte, manifest *identity.Manifest) (*pomonav1.Recei
 		return nil, err
 	}
 	// A receipt does not date its round, which precedes the attestation.
-	if err := verifyCertificate(receipt.Attempt, receipt.Certificate, manifest, time.Time{}, time.UnixMilli(receipt.Attestation.GetTimeUnixMs())); err != nil {
+	if err := verifyCertificate(
+		receipt.Attempt,
+		receipt.Certificate,
+		manifest,
+		time.Time{},
+		time.UnixMilli(receipt.Attestation.GetTimeUnixMs()),
+	); err != nil {
 		return nil, err
 	}
 	return receipt, nil

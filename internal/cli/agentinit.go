@@ -35,7 +35,11 @@ agent.toml, the approvals and the account.`,
 			if err != nil {
 				return err
 			}
-			principal := identity.Principal{Role: identity.RoleClient, Hospital: hospital.Identity.GetPrincipal().Hospital, Name: arguments[0]}
+			principal := identity.Principal{
+				Role:     identity.RoleClient,
+				Hospital: hospital.Identity.GetPrincipal().Hospital,
+				Name:     arguments[0],
+			}
 			credential, err := authority.IssueCredential(principal, identity.IssueOptions{})
 			if err != nil {
 				return err

@@ -34,7 +34,11 @@ func (app *application) newAuditExportCommand() *cobra.Command {
 		Args:    requireArguments(),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, _ []string) error {
 			writer := bufio.NewWriter(app.stdout)
-			if err := audit.FetchLog(ctx, session, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(writer, line) }); err != nil {
+			if err := audit.FetchLog(
+				ctx,
+				session,
+				func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(writer, line) },
+			); err != nil {
 				return err
 			}
 			return writer.Flush()
@@ -127,7 +131,12 @@ func (app *application) printAuditSummary(conclusion string, summary audit.Summa
 }
 
 func addManifestFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "manifest", "", "trust this manifest `FILE` instead of the configuration's, so that no credentials are needed")
+	command.Flags().StringVar(
+		path,
+		"manifest",
+		"",
+		"trust this manifest `FILE` instead of the configuration's, so that no credentials are needed",
+	)
 }
 
 // loadManifest returns the manifest at path, or the configuration's if path is empty.
@@ -188,9 +197,17 @@ func (app *application) newVerifyReceiptCommand() *cobra.Command {
 				return err
 			}
 		}
-		study, version, modelHash := receipt.GetAttempt().GetStudy(), receipt.GetAttempt().GetRound(), hex.EncodeToString(receipt.GetModelSha256())
+		study, version, modelHash := receipt.GetAttempt().GetStudy(), receipt.GetAttempt().GetRound(), hex.EncodeToString(
+			receipt.GetModelSha256(),
+		)
 		return app.printResult(map[string]any{"study": study, "version": version, "sha256": modelHash}, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Version %d of study %s, with SHA-256 %s, was released after its round was charged.\n", version, study, modelHash)
+			fmt.Fprintf(
+				writer,
+				"Version %d of study %s, with SHA-256 %s, was released after its round was charged.\n",
+				version,
+				study,
+				modelHash,
+			)
 		})
 	}
 	addManifestFlag(command, &manifestPath)

@@ -77,7 +77,10 @@ func readOperator(manifestPath, authorityKeyPath string) (*identity.Deployment, 
 	if hospital := authority.GetHospital(); hospital != "" {
 		return nil, fmt.Errorf("--ca-key %s is the key of hospital %q, expected the operator's", authorityKeyPath, hospital)
 	}
-	return &identity.Deployment{ManifestStore: identity.NewManifestStore(manifest), Authorities: map[string]*identity.Authority{"": authority}}, nil
+	return &identity.Deployment{
+		ManifestStore: identity.NewManifestStore(manifest),
+		Authorities:   map[string]*identity.Authority{"": authority},
+	}, nil
 }
 
 func printInventory(writer io.Writer, directory string, inventory *provision.Inventory) {
@@ -94,9 +97,19 @@ func printInventory(writer io.Writer, directory string, inventory *provision.Inv
 		}
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", server.Name, server.Address, cmp.Or(server.Zone, "-"), commands)
 	}
-	fmt.Fprintf(writer, "\n%s, %s, %s of each, and %s.\n", formatCount(inventory.ShardCount, "shard"), formatCount(inventory.DecisionGroupCount, "decision group"),
-		formatCount(inventory.ReplicaCount, "replica"), formatCount(inventory.TrusteeCount, "trustee"))
-	fmt.Fprintf(writer, "Copy %s to each machine, and start each server with --config NAME.toml.\n", provision.GetMachineDirectory(directory, "HOST"))
+	fmt.Fprintf(
+		writer,
+		"\n%s, %s, %s of each, and %s.\n",
+		formatCount(inventory.ShardCount, "shard"),
+		formatCount(inventory.DecisionGroupCount, "decision group"),
+		formatCount(inventory.ReplicaCount, "replica"),
+		formatCount(inventory.TrusteeCount, "trustee"),
+	)
+	fmt.Fprintf(
+		writer,
+		"Copy %s to each machine, and start each server with --config NAME.toml.\n",
+		provision.GetMachineDirectory(directory, "HOST"),
+	)
 	if slices.ContainsFunc(inventory.Servers, func(server provision.Server) bool { return server.IsStandby }) {
 		fmt.Fprintln(writer, "For a node that replaces another, run 'pomona node replace' instead of 'pomona node add'.")
 	}

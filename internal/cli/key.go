@@ -62,13 +62,28 @@ Keep the .key file, and send the .json file to whoever drafts the manifest. No k
 				return err
 			}
 			party, detail := entry.DescribeEntry()
-			return app.printResult(map[string]string{"party": party, "detail": detail, "key": keyPath, "entry": entryPath}, func(writer io.Writer) {
-				fmt.Fprintf(writer, "Created %s: %s\nKeep %s, and send %s to whoever drafts the manifest.\n", party, detail, keyPath, entryPath)
-			})
+			return app.printResult(
+				map[string]string{"party": party, "detail": detail, "key": keyPath, "entry": entryPath},
+				func(writer io.Writer) {
+					fmt.Fprintf(
+						writer,
+						"Created %s: %s\nKeep %s, and send %s to whoever drafts the manifest.\n",
+						party,
+						detail,
+						keyPath,
+						entryPath,
+					)
+				},
+			)
 		},
 	}
 	create.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` for the files")
-	create.Flags().StringSliceVar(&addresses, "address", nil, "for a trustee, the `HOST:PORT` that aggregators dial; repeat it for several processes")
+	create.Flags().StringSliceVar(
+		&addresses,
+		"address",
+		nil,
+		"for a trustee, the `HOST:PORT` that aggregators dial; repeat it for several processes",
+	)
 	requireFlags(create, "dir")
 	return newGroupCommand("key", "Generate a party's own keys", create)
 }
@@ -85,7 +100,9 @@ func generatePartyKey(party string, addresses []string) (stem string, keyPEM []b
 			err = errors.Join(err, identity.ValidateAddress("--address", address))
 		}
 		keys := identity.GenerateTrusteeKeys()
-		return trusteeKeyName, keys.EncodePEM(), identity.Entry{Trustee: new(keys.ToEntry(principal.Name, principal.Hospital, addresses...))}, err
+		return trusteeKeyName, keys.EncodePEM(), identity.Entry{
+			Trustee: new(keys.ToEntry(principal.Name, principal.Hospital, addresses...)),
+		}, err
 	case len(addresses) > 0:
 		return "", nil, entry, errors.New("--address applies only to a trustee")
 	case (identity.Role(role) == identity.RoleOperator && !hasHospital) || (identity.Role(role) == identity.RoleHospital && hospital != ""):
@@ -113,7 +130,10 @@ func addAuthorityFlag(command *cobra.Command, path *string) {
 }
 
 func readAuthority(manifest *identity.Manifest, keyPath string) (*identity.Authority, error) {
-	authority, err := parseKeyFile(keyPath, func(keyPEM []byte) (*identity.Authority, error) { return identity.FindAuthority(manifest, keyPEM) })
+	authority, err := parseKeyFile(
+		keyPath,
+		func(keyPEM []byte) (*identity.Authority, error) { return identity.FindAuthority(manifest, keyPEM) },
+	)
 	if err != nil {
 		return nil, fmt.Errorf("--ca-key: %w", err)
 	}

@@ -36,7 +36,16 @@ type draftSummary struct {
 
 func (app *application) printDraft(draft *identity.Draft) error {
 	quorumErr := draft.CheckQuorums()
-	summary := draftSummary{draft.DeploymentID, draft.TokenEncoding, draft.Sequence, draft.ComputeDigest(), draft.DraftTime, draft.ListChanges(), []string{}, quorumErr == nil}
+	summary := draftSummary{
+		draft.DeploymentID,
+		draft.TokenEncoding,
+		draft.Sequence,
+		draft.ComputeDigest(),
+		draft.DraftTime,
+		draft.ListChanges(),
+		[]string{},
+		quorumErr == nil,
+	}
 	for _, signature := range draft.Signatures {
 		summary.Signers = append(summary.Signers, signature.Trustee)
 	}
@@ -135,7 +144,13 @@ The key's .signed file remembers the last draft, because signing two with the sa
 					return err
 				}
 				if pinned.GetDigest() != draft.PreviousDigest {
-					return fmt.Errorf("the draft follows manifest %d with digest %s, but the pinned one is %d with digest %s", draft.Previous.Sequence, draft.PreviousDigest, pinned.Sequence, pinned.GetDigest())
+					return fmt.Errorf(
+						"the draft follows manifest %d with digest %s, but the pinned one is %d with digest %s",
+						draft.Previous.Sequence,
+						draft.PreviousDigest,
+						pinned.Sequence,
+						pinned.GetDigest(),
+					)
 				}
 			}
 			keys, err := parseKeyFile(keyPath, identity.ParseTrusteeKeys)
@@ -156,7 +171,12 @@ The key's .signed file remembers the last draft, because signing two with the sa
 	}
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the trustee's keys")
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the reviewed draft")
-	command.Flags().BoolVar(&isAbandoning, "abandon-previous", false, "sign although this key signed another draft with this number, which never got a quorum or is over 7 days old")
+	command.Flags().BoolVar(
+		&isAbandoning,
+		"abandon-previous",
+		false,
+		"sign although this key signed another draft with this number, which never got a quorum or is over 7 days old",
+	)
 	addManifestFlag(command, &manifestPath)
 	requireFlags(command, "key", "digest")
 	return command
@@ -179,7 +199,11 @@ func recordSignature(path string, draft *identity.Draft, isAbandoning bool) erro
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 		if sequence >= draft.Sequence {
-			return fmt.Errorf("this key has signed another draft, number %d with digest %s: pass --abandon-previous only if that one cannot be published", sequence, digest)
+			return fmt.Errorf(
+				"this key has signed another draft, number %d with digest %s: pass --abandon-previous only if that one cannot be published",
+				sequence,
+				digest,
+			)
 		}
 	}
 	return config.WriteSyncedFile(path, []byte(record), privateFileMode)
@@ -243,7 +267,10 @@ other hospitals, and not only from the operator.`,
 				return err
 			}
 			if digestText == "" && isMissingFile(manifestPath) {
-				return newUsageError("--digest is missing, and %s does not exist yet: get the digest from the other hospitals", manifestPath)
+				return newUsageError(
+					"--digest is missing, and %s does not exist yet: get the digest from the other hospitals",
+					manifestPath,
+				)
 			}
 			if digestText != "" {
 				if err := checkDigestFlag(digestText, offered.GetDigest()); err != nil {

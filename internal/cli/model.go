@@ -58,7 +58,13 @@ func (result *evaluationResult) formatMetrics() string {
 }
 
 func newModelResult(model *pomonav1.ModelVersion) modelResult {
-	return modelResult{Version: model.GetVersion(), SHA256: hex.EncodeToString(model.GetSha256()), SizeBytes: model.GetSizeBytes(), IsPinned: model.GetPinned(), Evaluation: newEvaluationResult(model.GetEvaluation())}
+	return modelResult{
+		Version:    model.GetVersion(),
+		SHA256:     hex.EncodeToString(model.GetSha256()),
+		SizeBytes:  model.GetSizeBytes(),
+		IsPinned:   model.GetPinned(),
+		Evaluation: newEvaluationResult(model.GetEvaluation()),
+	}
 }
 
 func (app *application) newModelListCommand() *cobra.Command {
@@ -113,7 +119,14 @@ func (app *application) newModelDownloadCommand() *cobra.Command {
 			return err
 		}
 		return app.printResult(result, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Saved version %d to %s (%d bytes, SHA-256 %s).\n", result.Version, result.Path, result.SizeBytes, result.SHA256)
+			fmt.Fprintf(
+				writer,
+				"Saved version %d to %s (%d bytes, SHA-256 %s).\n",
+				result.Version,
+				result.Path,
+				result.SizeBytes,
+				result.SHA256,
+			)
 			if result.Evaluation != nil {
 				fmt.Fprintf(writer, "Its evaluation gave %s.\n", result.Evaluation.formatMetrics())
 			}
@@ -150,7 +163,10 @@ func (app *application) newModelPinCommand(name, summary string, isPinned bool) 
 			if err != nil {
 				return err
 			}
-			if _, err := session.PinModel(ctx, &pomonav1.PinModelRequest{Study: arguments[0], Version: version, Pinned: isPinned}); err != nil {
+			if _, err := session.PinModel(
+				ctx,
+				&pomonav1.PinModelRequest{Study: arguments[0], Version: version, Pinned: isPinned},
+			); err != nil {
 				return err
 			}
 			return app.printResult(map[string]any{"study": arguments[0], "version": version, "pinned": isPinned}, func(writer io.Writer) {

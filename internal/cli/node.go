@@ -96,16 +96,29 @@ old node needs a leader. If one has none because its replicas await the old node
 	})
 }
 
-func (app *application) newNodeRetireCommand(name, summary string, newRequest func(nodeIDs []uint64) *pomonav1.UpdateNodesRequest) *cobra.Command {
-	return app.completeUpdateCommand(&cobra.Command{Use: name + " ID...", Short: summary, Args: cobra.MinimumNArgs(1)}, func(arguments []string) (*pomonav1.UpdateNodesRequest, error) {
-		nodeIDs, err := parseAll(arguments, parseNodeID)
-		return newRequest(nodeIDs), err
-	})
+func (app *application) newNodeRetireCommand(
+	name, summary string,
+	newRequest func(nodeIDs []uint64) *pomonav1.UpdateNodesRequest,
+) *cobra.Command {
+	return app.completeUpdateCommand(
+		&cobra.Command{Use: name + " ID...", Short: summary, Args: cobra.MinimumNArgs(1)},
+		func(arguments []string) (*pomonav1.UpdateNodesRequest, error) {
+			nodeIDs, err := parseAll(arguments, parseNodeID)
+			return newRequest(nodeIDs), err
+		},
+	)
 }
 
 // completeUpdateCommand makes command send a change of the nodes, and wait for the rebalancing.
-func (app *application) completeUpdateCommand(command *cobra.Command, parseRequest func(arguments []string) (*pomonav1.UpdateNodesRequest, error)) *cobra.Command {
-	waitDuration := command.Flags().Duration("wait", time.Hour, "how long to wait until the replicas have moved; they move on after that, and 0s returns at once")
+func (app *application) completeUpdateCommand(
+	command *cobra.Command,
+	parseRequest func(arguments []string) (*pomonav1.UpdateNodesRequest, error),
+) *cobra.Command {
+	waitDuration := command.Flags().Duration(
+		"wait",
+		time.Hour,
+		"how long to wait until the replicas have moved; they move on after that, and 0s returns at once",
+	)
 	command.RunE = app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 		request, err := parseRequest(arguments)
 		if err != nil {
@@ -126,9 +139,14 @@ func (app *application) completeUpdateCommand(command *cobra.Command, parseReque
 		}
 		ctx, cancel := context.WithTimeout(ctx, *waitDuration)
 		defer cancel()
-		status, err := ledgerclient.WaitForStatus(ctx, session, &pomonav1.GetStatusRequest{}, func(status *pomonav1.GetStatusResponse) error {
-			return ledgerclient.CheckRebalanced(status, response.PlacementVersion)
-		})
+		status, err := ledgerclient.WaitForStatus(
+			ctx,
+			session,
+			&pomonav1.GetStatusRequest{},
+			func(status *pomonav1.GetStatusResponse) error {
+				return ledgerclient.CheckRebalanced(status, response.PlacementVersion)
+			},
+		)
 		if err != nil {
 			return fmt.Errorf("the change is recorded and continues, but %w", err)
 		}
@@ -166,7 +184,10 @@ A node keeps the excuse until its process exits.`,
 			if err != nil {
 				return err
 			}
-			result := map[string][]uint64{"informed_node_ids": response.InformedNodeIds, "unreachable_node_ids": append([]uint64{}, response.UnreachableNodeIds...)}
+			result := map[string][]uint64{
+				"informed_node_ids":    response.InformedNodeIds,
+				"unreachable_node_ids": append([]uint64{}, response.UnreachableNodeIds...),
+			}
 			return app.printResult(result, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Nodes %v excuse node %d. Replace it with 'pomona node replace'.\n", response.InformedNodeIds, nodeID)
 				if len(response.UnreachableNodeIds) > 0 {

@@ -24,9 +24,14 @@ const (
 )
 
 func (app *application) newPatientsCommand() *cobra.Command {
-	return newGroupCommand("patients", "Enroll patients, and record withdrawals of consent", app.newPatientsImportCommand(), app.newPatientsWithdrawCommand(),
+	return newGroupCommand(
+		"patients",
+		"Enroll patients, and record withdrawals of consent",
+		app.newPatientsImportCommand(),
+		app.newPatientsWithdrawCommand(),
 		app.newPatientsMergeCommand(),
-		app.newPatientsReconcileCommand())
+		app.newPatientsReconcileCommand(),
+	)
 }
 
 type importOptions struct {
@@ -113,7 +118,14 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 		return err
 	}
 	if err := app.printResult(result, func(writer io.Writer) {
-		fmt.Fprintf(writer, "Rows:\t%d\nNewly enrolled:\t%d\nAlready enrolled:\t%d\nRepeated rows:\t%d\n", result.RowCount, result.EnrolledCount, result.ExistingCount, result.RepeatedCount)
+		fmt.Fprintf(
+			writer,
+			"Rows:\t%d\nNewly enrolled:\t%d\nAlready enrolled:\t%d\nRepeated rows:\t%d\n",
+			result.RowCount,
+			result.EnrolledCount,
+			result.ExistingCount,
+			result.RepeatedCount,
+		)
 		if result.RaisedPriorSpendCount > 0 {
 			fmt.Fprintf(writer, "Prior spend raised:\t%d\n", result.RaisedPriorSpendCount)
 		}
@@ -135,7 +147,12 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	return err
 }
 
-func (session *session) enrollRows(ctx context.Context, input *tokenInput, options importOptions, progress *progressPrinter) (*importResult, error) {
+func (session *session) enrollRows(
+	ctx context.Context,
+	input *tokenInput,
+	options importOptions,
+	progress *progressPrinter,
+) (*importResult, error) {
 	result := &importResult{ConflictLines: []int{}}
 	patients := patient.NewSet()
 	err := input.processBatches(ctx, importBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {

@@ -45,7 +45,12 @@ type mechanismFlags struct {
 
 func (mechanism *mechanismFlags) addFlags(command *cobra.Command) {
 	mechanism.flags = command.Flags()
-	mechanism.flags.Float64Var(&mechanism.noiseMultiplier, "noise-multiplier", 0, "ratio `Z` of the noise's standard deviation to one patient's L2 sensitivity")
+	mechanism.flags.Float64Var(
+		&mechanism.noiseMultiplier,
+		"noise-multiplier",
+		0,
+		"ratio `Z` of the noise's standard deviation to one patient's L2 sensitivity",
+	)
 	mechanism.flags.Float64Var(&mechanism.samplingRate, "sampling-rate", 1, "rate `Q` of a Poisson sample that stays secret")
 }
 
@@ -57,14 +62,22 @@ func (mechanism *mechanismFlags) parseMechanism() (*pomonav1.Mechanism, error) {
 		}
 		return nil, nil
 	}
-	if err := cmp.Or(accounting.ValidateNoiseMultiplier(mechanism.noiseMultiplier), accounting.ValidateSamplingRate(mechanism.samplingRate)); err != nil {
+	if err := cmp.Or(
+		accounting.ValidateNoiseMultiplier(mechanism.noiseMultiplier),
+		accounting.ValidateSamplingRate(mechanism.samplingRate),
+	); err != nil {
 		return nil, newFlagError(err)
 	}
 	return &pomonav1.Mechanism{NoiseMultiplier: mechanism.noiseMultiplier, SamplingRate: mechanism.samplingRate}, nil
 }
 
 func (app *application) newPrivacyCommand() *cobra.Command {
-	return newGroupCommand("privacy", "Compute costs and capacities, without a cluster", app.newPrivacyCostCommand(), app.newPrivacyCapacityCommand())
+	return newGroupCommand(
+		"privacy",
+		"Compute costs and capacities, without a cluster",
+		app.newPrivacyCostCommand(),
+		app.newPrivacyCapacityCommand(),
+	)
 }
 
 func (app *application) newPrivacyCostCommand() *cobra.Command {

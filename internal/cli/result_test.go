@@ -22,7 +22,8 @@ func TestPrintStatusFailsWhenNotReady(t *testing.T) {
 		}},
 		{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION, LeaderNodeId: 1},
 	}}))
-	if expected := "the cluster is not ready\n  shard 2 has no leader\n  decision group 0 has no aggregator"; err == nil || err.Error() != expected {
+	if expected := "the cluster is not ready\n  shard 2 has no leader\n  decision group 0 has no aggregator"; err == nil ||
+		err.Error() != expected {
 		t.Errorf("error %v, expected %q", err, expected)
 	}
 	if expected := regexp.MustCompile(`shard 2 +none +1:0 2:7 3:unreachable`); !expected.MatchString(stdout.String()) {
@@ -37,14 +38,18 @@ func TestPrintStatusNamesUnreachableNodeOfReadyCluster(t *testing.T) {
 		Nodes:  []*pomonav1.NodeStatus{{Id: 1, Reachable: true}, {Id: 2}, {Id: 3, Address: "c:1"}},
 		Groups: []*pomonav1.GroupStatus{{LeaderNodeId: 1, Replicas: []*pomonav1.ReplicaStatus{{NodeId: 1, Reachable: true}, {NodeId: 3}}}},
 	}))
-	if output := stdout.String(); err != nil || strings.Count(output, "is unreachable") != 1 || !strings.Contains(output, "node 3 at c:1 is unreachable:") {
+	if output := stdout.String(); err != nil || strings.Count(output, "is unreachable") != 1 ||
+		!strings.Contains(output, "node 3 at c:1 is unreachable:") {
 		t.Errorf("error %v, output %q; expected no error, and a line for node 3 alone", err, output)
 	}
 }
 
 func TestSaveModelRefusesAnotherHash(t *testing.T) {
 	directory, hash := t.TempDir(), sha256.Sum256([]byte("weights"))
-	err := saveModel(&pomonav1.GetModelResponse{Model: &pomonav1.ModelVersion{Sha256: hash[:]}, Weights: []byte("weighty")}, filepath.Join(directory, "model"))
+	err := saveModel(
+		&pomonav1.GetModelResponse{Model: &pomonav1.ModelVersion{Sha256: hash[:]}, Weights: []byte("weighty")},
+		filepath.Join(directory, "model"),
+	)
 	if entries, _ := os.ReadDir(directory); err == nil || len(entries) != 0 {
 		t.Errorf("error %v, files %v; expected an error and no file", err, entries)
 	}

@@ -49,7 +49,9 @@ func (app *application) openSession(ctx context.Context) (*session, error) {
 }
 
 // runWithSession adapts a command that calls the ledger to cobra's RunE.
-func (app *application) runWithSession(run func(ctx context.Context, session *session, arguments []string) error) func(*cobra.Command, []string) error {
+func (app *application) runWithSession(
+	run func(ctx context.Context, session *session, arguments []string) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		session, err := app.openSession(command.Context())
 		if err != nil {

@@ -52,10 +52,17 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 	}
 	isDue := study.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING && time.Since(spec.GetStartTime().AsTime()) >= 0
 	return studyResult{
-		Name: study.GetName(), Hash: hex.EncodeToString(spec.Hash[:]), Owner: study.GetOwner(),
-		State: health.FormatEnum(study.GetState(), "STUDY_STATE_"), StateReason: study.GetStateReason(),
-		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: spec.GetRoundCount(),
-		LatestVersion: study.GetLatestVersion(), Aggregator: study.GetAggregatorName(), AllowNoisyRounds: study.GetAllowNoisyRounds(), spec: spec,
+		Name:              study.GetName(),
+		Hash:              hex.EncodeToString(spec.Hash[:]),
+		Owner:             study.GetOwner(),
+		State:             health.FormatEnum(study.GetState(), "STUDY_STATE_"),
+		StateReason:       study.GetStateReason(),
+		ChargedRoundCount: health.CountChargedRounds(study),
+		RoundCount:        spec.GetRoundCount(),
+		LatestVersion:     study.GetLatestVersion(),
+		Aggregator:        study.GetAggregatorName(),
+		AllowNoisyRounds:  study.GetAllowNoisyRounds(),
+		spec:              spec,
 		WaitsForHospitals: isDue && study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0,
 	}, nil
 }
@@ -161,7 +168,10 @@ on the file's comments, layout or location.`,
 				return err
 			}
 			hash := hex.EncodeToString(spec.Hash[:])
-			return app.printResult(map[string]string{"name": spec.GetName(), "hash": hash}, func(writer io.Writer) { fmt.Fprintln(writer, hash) })
+			return app.printResult(
+				map[string]string{"name": spec.GetName(), "hash": hash},
+				func(writer io.Writer) { fmt.Fprintln(writer, hash) },
+			)
 		},
 	}
 }
@@ -186,7 +196,15 @@ func (app *application) newStudyListCommand() *cobra.Command {
 			err = app.printResult(map[string]any{"studies": studies}, func(writer io.Writer) {
 				fmt.Fprintln(writer, "STUDY\tSTATE\tROUNDS\tOWNER")
 				for _, study := range studies {
-					fmt.Fprintf(writer, "%s\t%s\t%d/%d\t%s\n", study.Name, study.State, study.ChargedRoundCount, study.RoundCount, study.Owner)
+					fmt.Fprintf(
+						writer,
+						"%s\t%s\t%d/%d\t%s\n",
+						study.Name,
+						study.State,
+						study.ChargedRoundCount,
+						study.RoundCount,
+						study.Owner,
+					)
 				}
 			})
 			if unavailable := response.GetUnavailableDecisionGroups(); err == nil && len(unavailable) > 0 {

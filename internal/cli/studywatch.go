@@ -131,7 +131,9 @@ func (watcher *studyWatcher) printEndedAttempts(ctx context.Context, roundCount 
 		}
 		for _, outcome := range response.GetAttempts() {
 			switch outcome.GetState() {
-			case pomonav1.OutcomeState_OUTCOME_STATE_OPEN, pomonav1.OutcomeState_OUTCOME_STATE_RESERVED, pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED:
+			case pomonav1.OutcomeState_OUTCOME_STATE_OPEN,
+				pomonav1.OutcomeState_OUTCOME_STATE_RESERVED,
+				pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED:
 				return nil
 			}
 			event := newAttemptEvent(outcome)
@@ -183,7 +185,13 @@ func (event attemptEvent) formatLine(roundCount uint64) string {
 		line += "; " + event.Evaluation.formatMetrics()
 	}
 	if event.attemptCounts != nil {
-		line += fmt.Sprintf("; %s charged, %d denied; %d of %d clients", formatCount(event.ChargedCount, "patient"), event.DeniedCount, event.SurvivorCount, event.ClientCount)
+		line += fmt.Sprintf(
+			"; %s charged, %d denied; %d of %d clients",
+			formatCount(event.ChargedCount, "patient"),
+			event.DeniedCount,
+			event.SurvivorCount,
+			event.ClientCount,
+		)
 	}
 	return line
 }

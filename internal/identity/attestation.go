@@ -38,12 +38,20 @@ func (manifest *Manifest) VerifyAttestation(purpose string, message []byte, atte
 	if err != nil {
 		return Principal{}, err
 	}
-	if !ed25519.Verify(certificate.PublicKey.ToEd25519(), formatAttestedMessage(purpose, message, attestation.Time), attestation.Signature) {
+	if !ed25519.Verify(
+		certificate.PublicKey.ToEd25519(),
+		formatAttestedMessage(purpose, message, attestation.Time),
+		attestation.Signature,
+	) {
 		return Principal{}, errors.New("the signature does not match the contents")
 	}
 	return certificate.Principal, nil
 }
 
 func formatAttestedMessage(purpose string, message []byte, signingTime time.Time) []byte {
-	return slices.Concat([]byte("pomona attestation\x00"+purpose+"\x00"), binary.BigEndian.AppendUint64(nil, uint64(signingTime.UnixMilli())), message)
+	return slices.Concat(
+		[]byte("pomona attestation\x00"+purpose+"\x00"),
+		binary.BigEndian.AppendUint64(nil, uint64(signingTime.UnixMilli())),
+		message,
+	)
 }

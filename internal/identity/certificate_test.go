@@ -37,7 +37,14 @@ func TestOnlyTheResponsibleAuthorityVerifies(t *testing.T) {
 			testutil.RequireErrorText(t, err, "")
 			certificate, err := deployment.GetManifest().VerifyCertificate(credential.certificateDER, time.Now())
 			if (err == nil) != (issuer == expectedIssuer) || (err == nil && certificate.Principal != principal) {
-				t.Errorf("%s issued by %q: certificate %v, error %v; expected only issuer %q to verify", principal, issuer, certificate, err, expectedIssuer)
+				t.Errorf(
+					"%s issued by %q: certificate %v, error %v; expected only issuer %q to verify",
+					principal,
+					issuer,
+					certificate,
+					err,
+					expectedIssuer,
+				)
 			}
 		}
 	}
@@ -112,7 +119,8 @@ func TestKeyFilesRoundTrip(t *testing.T) {
 
 	keys, err := ParseTrusteeKeys(deployment.TrusteeKeys[1].EncodePEM())
 	testutil.RequireErrorText(t, err, "")
-	if expected := manifest.Trustees[1]; keys.SigningKey.GetPublicKey() != expected.SigningKey || keys.ExchangeKey.GetPublicKey() != expected.ExchangeKey {
+	if expected := manifest.Trustees[1]; keys.SigningKey.GetPublicKey() != expected.SigningKey ||
+		keys.ExchangeKey.GetPublicKey() != expected.ExchangeKey {
 		t.Errorf("parsed trustee keys differ from the manifest's %+v", expected)
 	}
 	_, err = ParseTrusteeKeys(issued.EncodePrivateKeyPEM())
@@ -175,7 +183,13 @@ func FuzzParseCredential(f *testing.F) {
 	}
 	f.Add(local.GetCredential().EncodeCertificatePEM(), local.GetCredential().EncodePrivateKeyPEM())
 	f.Fuzz(func(t *testing.T, certificatePEM, privateKeyPEM []byte) {
-		if credential, err := ParseCredential(local.GetManifest(), certificatePEM, privateKeyPEM, time.Now()); err == nil && credential.GetPrincipal() != local.GetPrincipal() {
+		if credential, err := ParseCredential(
+			local.GetManifest(),
+			certificatePEM,
+			privateKeyPEM,
+			time.Now(),
+		); err == nil &&
+			credential.GetPrincipal() != local.GetPrincipal() {
 			t.Errorf("principal is %s, expected %s, the only one issued", credential.GetPrincipal(), local.GetPrincipal())
 		}
 		if _, err := ParseAuthority(local.GetManifest(), certificatePEM, privateKeyPEM); err == nil {

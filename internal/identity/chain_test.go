@@ -29,7 +29,10 @@ func signDraft(t testing.TB, draft *Draft, signers ...*TrusteeKeys) *Manifest {
 // draftReplacement replaces trustee-3 with "spare", at hospital-4.
 func draftReplacement(t testing.TB, manifest *Manifest, now time.Time) (*Draft, *TrusteeKeys) {
 	draft, keys := manifest.DraftSuccessor(now), GenerateTrusteeKeys()
-	if err := errors.Join(draft.RemoveParty("trustee/hospital-3/trustee-3"), draft.AddEntry(Entry{Trustee: new(keys.ToEntry("spare", "hospital-4", "spare.example:7402"))})); err != nil {
+	if err := errors.Join(
+		draft.RemoveParty("trustee/hospital-3/trustee-3"),
+		draft.AddEntry(Entry{Trustee: new(keys.ToEntry("spare", "hospital-4", "spare.example:7402"))}),
+	); err != nil {
 		t.Fatal(err)
 	}
 	return draft, keys
@@ -122,7 +125,13 @@ func TestStoreMovesOnlyToDescendants(t *testing.T) {
 		expectedError error
 	}{{third, nil}, {second, nil}, {first, nil}, {fork, ErrForkedChain}, {fork.previous, ErrForkedChain}, {newTestDeployment(t).GetManifest(), ErrForkedChain}} {
 		if err := deployment.AdoptManifest(step.offered); !errors.Is(err, step.expectedError) || deployment.GetManifest() != third {
-			t.Errorf("step %d: error is %v at sequence %d, expected %v at 3", index, err, deployment.GetManifest().Sequence, step.expectedError)
+			t.Errorf(
+				"step %d: error is %v at sequence %d, expected %v at 3",
+				index,
+				err,
+				deployment.GetManifest().Sequence,
+				step.expectedError,
+			)
 		}
 	}
 	if tenure.Err() == nil {
@@ -134,7 +143,13 @@ func TestRevocationOfAKeySparesThePrincipalsOtherKeys(t *testing.T) {
 	deployment := newTestDeployment(t)
 	const principal = "client/hospital-0/agent"
 	stolen, renewed := issueCredential(t, deployment, principal, IssueOptions{}), issueCredential(t, deployment, principal, IssueOptions{})
-	manifest := revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{principal, stolen.privateKey.GetPublicKey()}, time.Now())
+	manifest := revokePrincipal(
+		t,
+		deployment,
+		deployment.GetManifest(),
+		Revocation{principal, stolen.privateKey.GetPublicKey()},
+		time.Now(),
+	)
 	_, err := manifest.VerifyClientKey(signNewKey(stolen))
 	testutil.RequireErrorText(t, err, "is revoked in manifest 2")
 	request, err := EncodeRequest(stolen.principal, stolen.privateKey, nil)
@@ -161,7 +176,11 @@ func TestAttestationIsVerifiedByTheManifestOfItsTime(t *testing.T) {
 
 func TestListChangesNamesEveryDifference(t *testing.T) {
 	deployment := newTestDeployment(t)
-	draft, _ := draftReplacement(t, revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{Principal: "auditor/a"}, time.Now()), time.Now())
+	draft, _ := draftReplacement(
+		t,
+		revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{Principal: "auditor/a"}, time.Now()),
+		time.Now(),
+	)
 	draft.Revocations = []Revocation{{Principal: "auditor/b"}}
 	for _, hospital := range []string{"", "hospital-1", "lake"} {
 		authority, err := NewAuthority(DeploymentID{}, hospital)

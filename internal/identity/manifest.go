@@ -323,8 +323,15 @@ func (manifest *Manifest) validateTrustees() error {
 			}
 		}
 		for otherIndex, other := range manifest.Trustees[:index] {
-			if other.Name == trustee.Name || other.Hospital == trustee.Hospital || other.SigningKey == trustee.SigningKey || other.ExchangeKey == trustee.ExchangeKey {
-				return fmt.Errorf("trustees[%d] (%s) shares its name, hospital or a key with trustees[%d] (%s)", index, trustee.GetPrincipal(), otherIndex, other.GetPrincipal())
+			if other.Name == trustee.Name || other.Hospital == trustee.Hospital || other.SigningKey == trustee.SigningKey ||
+				other.ExchangeKey == trustee.ExchangeKey {
+				return fmt.Errorf(
+					"trustees[%d] (%s) shares its name, hospital or a key with trustees[%d] (%s)",
+					index,
+					trustee.GetPrincipal(),
+					otherIndex,
+					other.GetPrincipal(),
+				)
 			}
 		}
 	}

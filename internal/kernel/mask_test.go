@@ -85,7 +85,23 @@ func TestMasksMatchDefinitionAtEveryBoundary(t *testing.T) {
 	seeds := drawSlice(3*SeedSize, func() byte { return byte(random.Uint32()) })
 	original := drawSlice(2*chunkLength+2*guardLength, random.Uint32)
 	// The larger offsets make the counter carry out of each of its first five bytes.
-	offsets := []int{0, 1, 2, 3, 4, 63, 64, 127, 128, 129, 4<<8 - 5, 4<<16 - 5, 4<<24 - 5, min(4<<32, math.MaxInt/2) - 5, min(4<<40, math.MaxInt/2) - 5*MaskAlignment}
+	offsets := []int{
+		0,
+		1,
+		2,
+		3,
+		4,
+		63,
+		64,
+		127,
+		128,
+		129,
+		4<<8 - 5,
+		4<<16 - 5,
+		4<<24 - 5,
+		min(4<<32, math.MaxInt/2) - 5,
+		min(4<<40, math.MaxInt/2) - 5*MaskAlignment,
+	}
 	masked := make([][]uint32, len(offsets))
 	for index, offset := range offsets {
 		masked[index] = slices.Clone(original)

@@ -63,7 +63,9 @@ func startFixture(t testing.TB, topology localcluster.Topology) *fixture {
 		tokens:     makeTokens(0, patientCount),
 	}
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("standard", capacityUnits)))
-	f.indexes = testutil.Must(f.hospital.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(f.tokens)})).PatientIndexes
+	f.indexes = testutil.Must(
+		f.hospital.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(f.tokens)}),
+	).PatientIndexes
 	return f
 }
 
@@ -133,7 +135,11 @@ func newStudyRequest(name string, parameterCount int) *pomonav1.CreateStudyReque
 // startStudy creates a study, and keeps its lease until the returned function is called.
 func (f *fixture) startStudy(request *pomonav1.CreateStudyRequest) (stopRenewing func()) {
 	testutil.Must(f.researcher.CreateStudy(f.ctx, request))
-	renewal := &pomonav1.RenewLeaseRequest{DecisionGroup: studyspec.GetDecisionGroup(request.Spec.Name, f.Configs[0].Ledger.DecisionGroupCount), Incarnation: incarnation, Address: "127.0.0.1:1"}
+	renewal := &pomonav1.RenewLeaseRequest{
+		DecisionGroup: studyspec.GetDecisionGroup(request.Spec.Name, f.Configs[0].Ledger.DecisionGroupCount),
+		Incarnation:   incarnation,
+		Address:       "127.0.0.1:1",
+	}
 	testutil.Must(f.aggregator.RenewLease(f.ctx, renewal))
 	ctx, cancel := context.WithCancel(f.ctx)
 	go func() {
@@ -146,11 +152,15 @@ func (f *fixture) startStudy(request *pomonav1.CreateStudyRequest) (stopRenewing
 }
 
 func (f *fixture) openAttempt(study string, requestID uint64) *pomonav1.AttemptID {
-	return testutil.Must(f.aggregator.OpenAttempt(f.ctx, &pomonav1.OpenAttemptRequest{Study: study, Incarnation: incarnation, RequestId: requestID})).Attempt
+	return testutil.Must(
+		f.aggregator.OpenAttempt(f.ctx, &pomonav1.OpenAttemptRequest{Study: study, Incarnation: incarnation, RequestId: requestID}),
+	).Attempt
 }
 
 func (f *fixture) reserveAttempt(attempt *pomonav1.AttemptID, indexes ...patient.Index) *pomonav1.ReserveAttemptResponse {
-	return testutil.Must(f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(indexes...)}))
+	return testutil.Must(
+		f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(indexes...)}),
+	)
 }
 
 func newCommitRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav1.CommitAttemptRequest {
@@ -170,7 +180,12 @@ func newCommitRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav1
 }
 
 func newReleaseRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav1.ReleaseModelRequest {
-	return &pomonav1.ReleaseModelRequest{Attempt: attempt, Weights: encodeWeights(parameterCount, float32(attempt.Round)), OptimizerState: []byte("state"), SumSha256: make([]byte, sha256.Size)}
+	return &pomonav1.ReleaseModelRequest{
+		Attempt:        attempt,
+		Weights:        encodeWeights(parameterCount, float32(attempt.Round)),
+		OptimizerState: []byte("state"),
+		SumSha256:      make([]byte, sha256.Size),
+	}
 }
 
 func (f *fixture) getBudget(position int) *pomonav1.GetBudgetResponse {
@@ -185,8 +200,15 @@ func (f *fixture) checkBudget(position int, expectedCommittedUnits, expectedRese
 		budget = f.getBudget(position)
 		return !budget.Provisional
 	})
-	if budget.CommittedUnits != expectedCommittedUnits || budget.ReservedUnits != expectedReservedUnits || budget.RemainingUnits != capacityUnits-expectedCommittedUnits-expectedReservedUnits {
-		f.t.Errorf("patient %d has budget %v, expected committed_units %d and reserved_units %d", position, budget, expectedCommittedUnits, expectedReservedUnits)
+	if budget.CommittedUnits != expectedCommittedUnits || budget.ReservedUnits != expectedReservedUnits ||
+		budget.RemainingUnits != capacityUnits-expectedCommittedUnits-expectedReservedUnits {
+		f.t.Errorf(
+			"patient %d has budget %v, expected committed_units %d and reserved_units %d",
+			position,
+			budget,
+			expectedCommittedUnits,
+			expectedReservedUnits,
+		)
 	}
 }
 
@@ -194,9 +216,12 @@ func (f *fixture) checkBudget(position int, expectedCommittedUnits, expectedRese
 func (f *fixture) waitUntilSettled() {
 	f.t.Helper()
 	testutil.WaitUntil(f.t, "every hold is settled", func() bool {
-		return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups, func(group *pomonav1.GroupStatus) bool {
-			return group.LeaderNodeId == 0 || group.ReservationCount+group.UnsettledDecisionCount > 0
-		})
+		return !slices.ContainsFunc(
+			testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups,
+			func(group *pomonav1.GroupStatus) bool {
+				return group.LeaderNodeId == 0 || group.ReservationCount+group.UnsettledDecisionCount > 0
+			},
+		)
 	})
 }
 

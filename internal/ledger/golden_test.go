@@ -65,7 +65,9 @@ func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
 	}
 	for _, position := range []int{0, 1, patientCount - 1, patientCount} {
 		digest := makeTokens(position, 1)[0].GetDigest()
-		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest[:], IncludeStatement: true}}}
+		query := &statev1.ShardQuery{
+			Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest[:], IncludeStatement: true}},
+		}
 		queries = append(queries, goldenQuery{fmt.Sprint("balance-", position), sharding.MakeShardID(0), query, &statev1.ShardResult{}})
 	}
 	for name, query := range map[string]string{
@@ -87,9 +89,13 @@ func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
 func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64) (_ []goldenQuery, keySpaces []byte) {
 	var storesByGroup sync.Map
 	host := testutil.Must(replication.Open(replication.Config{
-		StorageConfig: replication.StorageConfig{DataDirectory: directory, NodeID: 1, DeploymentID: string(testutil.Must(os.ReadFile(filepath.Join(directory, deploymentFileName))))},
-		Limits:        replication.Limits{CheckpointEntryCount: checkpointEntryCount},
-		Logger:        slog.New(slog.DiscardHandler),
+		StorageConfig: replication.StorageConfig{
+			DataDirectory: directory,
+			NodeID:        1,
+			DeploymentID:  string(testutil.Must(os.ReadFile(filepath.Join(directory, deploymentFileName)))),
+		},
+		Limits: replication.Limits{CheckpointEntryCount: checkpointEntryCount},
+		Logger: slog.New(slog.DiscardHandler),
 		GetOpenFunc: func(groupID uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
 				storesByGroup.Store(groupID, store)
@@ -133,7 +139,14 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	}
 	f := startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
 	directory := f.Configs[0].Server.DataDirectory
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, deploymentFileName), []byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()), 0o600))
+	testutil.RequireNoError(
+		t,
+		os.WriteFile(
+			filepath.Join(directory, deploymentFileName),
+			[]byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()),
+			0o600,
+		),
+	)
 	request := newStudyRequest(goldenStudy, 10)
 	request.Spec.RoundCount, request.Spec.NoiseMultiplier, request.Spec.RetainedVersionCount = 100, 20, 2
 	stopRenewing := f.startStudy(request)
@@ -149,7 +162,16 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	queryDirectory(t, directory, 1)
 	killUnderLoad := f.startNodeProcess(filepath.Join(directory, "../../ledger-1.toml"))
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("second", 2*capacityUnits)))
-	testutil.Must(f.hospital.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "second", Tokens: patient.JoinTokens(makeTokens(patientCount, 1)), PriorSpendUnits: []uint64{7}}))
+	testutil.Must(
+		f.hospital.EnrollPatients(
+			f.ctx,
+			&pomonav1.EnrollPatientsRequest{
+				Policy:          "second",
+				Tokens:          patient.JoinTokens(makeTokens(patientCount, 1)),
+				PriorSpendUnits: []uint64{7},
+			},
+		),
+	)
 	testutil.Must(f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "committed"}))
 	f.runRound(goldenStudy, goldenRoundCount)
 	attempt := f.openAttempt(goldenStudy, goldenRoundCount+1)
@@ -165,7 +187,10 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	queries, keySpaces := queryDirectory(t, replayedDirectory, 0)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, keySpaceFileName), keySpaces, 0o600))
 	for _, golden := range queries {
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, answerDirectory, golden.name), statestore.Marshal(golden.result), 0o600))
+		testutil.RequireNoError(
+			t,
+			os.WriteFile(filepath.Join(directory, answerDirectory, golden.name), statestore.Marshal(golden.result), 0o600),
+		)
 	}
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
@@ -192,7 +217,10 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		}
 		for _, golden := range queries {
 			expected := golden.result.ProtoReflect().New().Interface()
-			testutil.RequireNoError(t, proto.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, answerDirectory, golden.name))), expected))
+			testutil.RequireNoError(
+				t,
+				proto.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, answerDirectory, golden.name))), expected),
+			)
 			if decisions, found := expected.(*statev1.DecisionResult); found && decisions.Statistics != nil {
 				// The first release stored the lease's address, but did not return it.
 				decisions.Statistics.AggregatorAddresses = []string{"127.0.0.1:1"}
@@ -202,14 +230,25 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		}
 		// A renumbered field would change the stored answers too, so these values are literal.
 		shard := results["shard"].(*statev1.ShardResult).Statistics
-		checkEqual(t, "patient_count, and whether a hold exists", []any{shard.GetPatientCount(), shard.GetHoldCount() > 0}, []any{uint64(patientCount + 1), true})
+		checkEqual(
+			t,
+			"patient_count, and whether a hold exists",
+			[]any{shard.GetPatientCount(), shard.GetHoldCount() > 0},
+			[]any{uint64(patientCount + 1), true},
+		)
 		checkEqual(t, "attempt count", len(results["attempts"].(*statev1.DecisionResult).Attempts.GetAttempts()), goldenRoundCount+1)
 		checkEqual(t, "weights", results["latest-model"].(*statev1.DecisionResult).Model.GetWeights(), encodeWeights(10, goldenRoundCount))
 		spec := testutil.Must(studyspec.Parse(results["studies"].(*statev1.DecisionResult).Studies[0].Spec))
 		checkEqual(t, "noise_multiplier", spec.GetNoiseMultiplier(), 20)
 
 		placement, policies := &statev1.PlacementCacheRecord{}, &statev1.PolicyCacheRecord{}
-		testutil.RequireNoError(t, errors.Join(cachefile.Read(filepath.Join(directory, "placement.cache"), 1, placement), cachefile.Read(filepath.Join(directory, "policies.cache"), 1, policies)))
+		testutil.RequireNoError(
+			t,
+			errors.Join(
+				cachefile.Read(filepath.Join(directory, "placement.cache"), 1, placement),
+				cachefile.Read(filepath.Join(directory, "policies.cache"), 1, policies),
+			),
+		)
 		checkEqual(t, "cached placement", placement.Placement, results["placement"].(*statev1.CatalogResult).Placement)
 		checkEqual(t, "cached policies", policies.Policies, results["policies"].(*statev1.CatalogResult).Policies)
 	}

@@ -98,10 +98,17 @@ func Init(configuration *config.Config) error {
 func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) error {
 	nodeID := configuration.Ledger.NodeID
 	if node, _ := configuration.Ledger.FindNode(nodeID); node.IsStandby {
-		return fmt.Errorf("node %d is a standby in ledger.nodes, which needs no init: start it with 'pomona ledger run', and then run 'pomona node add'", nodeID)
+		return fmt.Errorf(
+			"node %d is a standby in ledger.nodes, which needs no init: start it with 'pomona ledger run', and then run 'pomona node add'",
+			nodeID,
+		)
 	}
 	if nodeCount := len(configuration.Ledger.ListInitialNodes()); nodeCount < configuration.Ledger.ReplicaCount {
-		return fmt.Errorf("ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d", nodeCount, configuration.Ledger.ReplicaCount)
+		return fmt.Errorf(
+			"ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d",
+			nodeCount,
+			configuration.Ledger.ReplicaCount,
+		)
 	}
 	initial := newInitialPlacement(configuration.Ledger)
 	votersByGroup := map[uint32][]uint64{}
@@ -176,7 +183,15 @@ func runNode(
 		Logger:     logger,
 	})
 	policies := policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
-	members := &membership.Manager{NodeID: configuration.Ledger.NodeID, Host: host, Router: groups, Placements: placements, Policies: policies, Logger: logger, Stopping: ctx.Done()}
+	members := &membership.Manager{
+		NodeID:     configuration.Ledger.NodeID,
+		Host:       host,
+		Router:     groups,
+		Placements: placements,
+		Policies:   policies,
+		Logger:     logger,
+		Stopping:   ctx.Done(),
+	}
 	running.Go(func() { members.Run(backgroundCtx) })
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
@@ -184,7 +199,10 @@ func runNode(
 	mux := http.NewServeMux()
 	mux.Handle(service.NewHandler(
 		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller))
-	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests}, transport.NewHandlerOptions())
+	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(
+		peerService{groups, policies, members, manifests},
+		transport.NewHandlerOptions(),
+	)
 	peerPrefix := router.GetPeerPathPrefix(configuration.Ledger.RestoreID)
 	mux.Handle(peerPrefix+peerPath, http.StripPrefix(peerPrefix, peerHandler))
 	mux.Handle(peerPrefix+keyspaceexport.Path, keyspaceexport.Handler{Host: host, Logger: logger})
@@ -202,7 +220,15 @@ func runNode(
 		return err
 	}
 	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory)
-	logger.Info("ledger node is listening", "node", configuration.Ledger.NodeID, "address", server.GetAddress(), "placement_version", placements.GetPlacement().Version)
+	logger.Info(
+		"ledger node is listening",
+		"node",
+		configuration.Ledger.NodeID,
+		"address",
+		server.GetAddress(),
+		"placement_version",
+		placements.GetPlacement().Version,
+	)
 
 	// Leaders hand over while the node still serves, so that no group waits for an
 	// election, and again afterwards, in case one was handed back meanwhile.
@@ -225,7 +251,12 @@ func runNode(
 			return fmt.Errorf("ledger node %d stopped; keep its data directory and start a newer release: %w",
 				configuration.Ledger.NodeID, err)
 		}
-		return fmt.Errorf("ledger node %d stopped, because its storage in %s failed; free or replace the disk and start it again, and it will recover from its peers: %w", configuration.Ledger.NodeID, configuration.Server.DataDirectory, err)
+		return fmt.Errorf(
+			"ledger node %d stopped, because its storage in %s failed; free or replace the disk and start it again, and it will recover from its peers: %w",
+			configuration.Ledger.NodeID,
+			configuration.Server.DataDirectory,
+			err,
+		)
 	}
 }
 
@@ -250,7 +281,12 @@ func getStorageConfig(configuration *config.Config) replication.StorageConfig {
 	}
 }
 
-func openHost(configuration *config.Config, dialer *transport.Dialer, placements *placementcache.Cache, logger *slog.Logger) (*replication.Host, error) {
+func openHost(
+	configuration *config.Config,
+	dialer *transport.Dialer,
+	placements *placementcache.Cache,
+	logger *slog.Logger,
+) (*replication.Host, error) {
 	return replication.Open(replication.Config{
 		StorageConfig: getStorageConfig(configuration),
 		GetOpenFunc: func(groupID uint32) statestore.OpenFunc {

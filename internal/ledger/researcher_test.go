@@ -19,17 +19,21 @@ import (
 // researcherFieldsByMessage lists all that a researcher may read about a study. None of it is a
 // roster, an exact count or a budget. An Evaluation comes from the noised sum.
 var researcherFieldsByMessage = map[protoreflect.Name]string{
-	"GetStudyResponse": "study", "ListStudiesResponse": "studies", "ListAttemptsResponse": "attempts",
-	"GetModelResponse": "model weights", "ListModelsResponse": "models", "GetReceiptResponse": "receipt",
-	"Study":               "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state ceiling_shares allow_noisy_rounds",
-	"Outcome":             "attempt state reason open_time_unix_ms model_sha256 evaluation",
-	"AttemptID":           "study round attempt",
-	"ModelVersion":        "version sha256 size_bytes pinned evaluation",
-	"Evaluation":          "loss accuracy auroc patient_count noise",
-	"Receipt":             "format_version attempt study_sha256 model_sha256 certificate decision_group position record_sha256 attestation",
-	"SurvivorCertificate": "digest signatures record_hash",
-	"TrusteeSignature":    "trustee signature",
-	"Attestation":         "certificate time_unix_ms signature",
+	"GetStudyResponse":     "study",
+	"ListStudiesResponse":  "studies",
+	"ListAttemptsResponse": "attempts",
+	"GetModelResponse":     "model weights",
+	"ListModelsResponse":   "models",
+	"GetReceiptResponse":   "receipt",
+	"Study":                "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state ceiling_shares allow_noisy_rounds",
+	"Outcome":              "attempt state reason open_time_unix_ms model_sha256 evaluation",
+	"AttemptID":            "study round attempt",
+	"ModelVersion":         "version sha256 size_bytes pinned evaluation",
+	"Evaluation":           "loss accuracy auroc patient_count noise",
+	"Receipt":              "format_version attempt study_sha256 model_sha256 certificate decision_group position record_sha256 attestation",
+	"SurvivorCertificate":  "digest signatures record_hash",
+	"TrusteeSignature":     "trustee signature",
+	"Attestation":          "certificate time_unix_ms signature",
 }
 
 func TestResearcherReadsOnlyListedFields(t *testing.T) {

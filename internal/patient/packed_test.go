@@ -37,7 +37,8 @@ func comparePackedSet(t rapid.TB, packed PackedSet, expected *Set) {
 	for batch := range packed.IterateBatches(&buffer) {
 		members = append(members, batch...)
 	}
-	if !slices.Equal(members, expected.ToArray()) || packed.CountMembers() != expected.GetCardinality() || packed.IsEmpty() != expected.IsEmpty() {
+	if !slices.Equal(members, expected.ToArray()) || packed.CountMembers() != expected.GetCardinality() ||
+		packed.IsEmpty() != expected.IsEmpty() {
 		t.Fatalf("set has %d members and count %d, expected %d", len(members), packed.CountMembers(), expected.GetCardinality())
 	}
 	if !packed.IsEmpty() && packed.GetMaximum() != expected.Maximum() {
@@ -189,6 +190,11 @@ func TestFilterBitmapsVisitsEachOfManyBlocksOnce(t *testing.T) {
 		clear(bitmap[100*(firstIndex/BlockSlotCount):])
 	})
 	if !filtered.Unpack().Equals(expected) || slices.Min(visitCounts[:]) != 1 || slices.Max(visitCounts[:]) != 1 {
-		t.Errorf("%d members remain after visits %v, expected %d after one of each block", filtered.CountMembers(), visitCounts, expected.GetCardinality())
+		t.Errorf(
+			"%d members remain after visits %v, expected %d after one of each block",
+			filtered.CountMembers(),
+			visitCounts,
+			expected.GetCardinality(),
+		)
 	}
 }

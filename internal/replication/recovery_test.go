@@ -105,7 +105,15 @@ func TestFollowerWithLostLogWaitsWhileLeaderIsDown(t *testing.T) {
 			if newLeaderID, _ := cluster.findLeader(testGroup); newLeaderID != 0 {
 				t.Fatalf("node %d leads without the committed entries", newLeaderID)
 			}
-			if err := cluster.getHost(damagedID).ReadLocal(testGroup, func(statestore.StateMachine) {}); !errors.Is(err, replication.ErrRecovering) {
+			if err := cluster.getHost(
+				damagedID,
+			).ReadLocal(
+				testGroup,
+				func(statestore.StateMachine) {},
+			); !errors.Is(
+				err,
+				replication.ErrRecovering,
+			) {
 				t.Errorf("ReadLocal returned %v, expected ErrRecovering", err)
 			}
 			cluster.start(leaderID)
@@ -139,7 +147,10 @@ func TestExcusedPeerLetsGroupRestartWithoutIt(t *testing.T) {
 	cluster.start(1)
 	cluster.start(2)
 	for nodeID := uint64(1); nodeID <= 2; nodeID++ {
-		cluster.waitUntil("only node 3 has not replied", func() bool { return slices.Equal(cluster.getStatus(nodeID).AwaitedPeers, []uint64{3}) })
+		cluster.waitUntil(
+			"only node 3 has not replied",
+			func() bool { return slices.Equal(cluster.getStatus(nodeID).AwaitedPeers, []uint64{3}) },
+		)
 		testutil.RequireNoError(t, cluster.getHost(nodeID).ExcusePeer(3))
 	}
 	cluster.checkKeys(20)
@@ -207,7 +218,8 @@ func TestLongUnappliedLogDoesNotStarveHeartbeats(t *testing.T) {
 	}
 	cluster.waitUntil("an entry of the new term is committed", func() bool {
 		status := cluster.getStatus(1)
-		return status.LeaderID != 0 && status.CommitIndex == status.LastIndex && cluster.getStatus(status.LeaderID).CommitIndex == status.LastIndex
+		return status.LeaderID != 0 && status.CommitIndex == status.LastIndex &&
+			cluster.getStatus(status.LeaderID).CommitIndex == status.LastIndex
 	})
 	before := cluster.getStatus(1)
 	time.Sleep(3 * time.Second)
@@ -243,7 +255,9 @@ func TestDeadVoterIsReplacedLearnerFirst(t *testing.T) {
 	cluster := startCluster(t, 3, smallLimits)
 	cluster.writeKeys(0, 60)
 	cluster.crash(3)
-	leaderID := cluster.callLeader(func(ctx context.Context, leader *replication.Host) error { return leader.AddLearner(ctx, testGroup, 4) })
+	leaderID := cluster.callLeader(
+		func(ctx context.Context, leader *replication.Host) error { return leader.AddLearner(ctx, testGroup, 4) },
+	)
 	leader := cluster.getHost(leaderID)
 	if err := leader.PromoteLearner(t.Context(), testGroup, 4); !errors.Is(err, replication.ErrMembershipChange) {
 		t.Errorf("promoting a learner that has not started returned %v, expected ErrMembershipChange", err)

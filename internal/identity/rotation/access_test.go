@@ -43,7 +43,12 @@ var expectedRolesByServer = map[identity.Role]map[string]string{
 		"ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
 		"POST /pomona.v1.RelayService/LocateStudies": "client",
 	},
-	identity.RoleTrustee: {"GetNonce": "aggregator", "AddClientKeys": "aggregator", "PrepareRound": "aggregator", "RevealShares": "aggregator"},
+	identity.RoleTrustee: {
+		"GetNonce":      "aggregator",
+		"AddClientKeys": "aggregator",
+		"PrepareRound":  "aggregator",
+		"RevealShares":  "aggregator",
+	},
 }
 
 // listCalls returns "METHOD PATH" of every call that any server has.
@@ -120,7 +125,13 @@ func TestEveryCallAgainstEveryCertificate(t *testing.T) {
 		draft.AddRevocation(identity.Revocation{Principal: principal.String(), Key: revoked.PublicKey})
 		for kind, credential := range credentialsByKind {
 			for server := range addressesByServer {
-				client := transport.NewDialer(identity.NewIdentity(deployment.ManifestStore, credential), nil).NewControlClient(transport.Peer{Role: server}, transport.WithFailureTimeout(time.Minute))
+				client := transport.NewDialer(
+					identity.NewIdentity(deployment.ManifestStore, credential),
+					nil,
+				).NewControlClient(
+					transport.Peer{Role: server},
+					transport.WithFailureTimeout(time.Minute),
+				)
 				t.Cleanup(client.CloseIdleConnections)
 				clients[clientKey{kind, caller, server}] = client
 			}
@@ -163,7 +174,12 @@ func TestEveryCallAgainstEveryCertificate(t *testing.T) {
 		}
 	}
 
-	outsider := transport.NewDialer(identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent"), nil).NewControlClient(transport.Peer{Role: identity.RoleRelay})
+	outsider := transport.NewDialer(
+		identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent"),
+		nil,
+	).NewControlClient(
+		transport.Peer{Role: identity.RoleRelay},
+	)
 	defer outsider.CloseIdleConnections()
 	for _, call := range listCalls() {
 		if status := sendEmptyCall(t, outsider, addressesByServer[identity.RoleRelay], call); status != http.StatusForbidden {

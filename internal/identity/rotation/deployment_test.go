@@ -51,16 +51,32 @@ func (consortium *consortium) openLedger(configPath string) *client.Ledger {
 func (consortium *consortium) submitStudy() {
 	consortium.operator = consortium.openLedger("operator/cluster/admin.toml")
 	consortium.approval = testutil.Must(consortium.openLedger("ada/ada.toml").SubmitStudy(consortium.t.Context(), &pomonav1.StudySpec{
-		Name: studyName, RoundCount: 1000, ClipNorm: 1, NoiseMultiplier: 50, SamplingRate: 1, MaxAllowanceShare: 1, MaxCohortSize: 100, ClientCount: 5,
-		RetainedVersionCount: 1000, JoinTimeout: durationpb.New(500 * time.Millisecond), UploadTimeout: durationpb.New(3 * time.Second),
-		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
+		Name:                 studyName,
+		RoundCount:           1000,
+		ClipNorm:             1,
+		NoiseMultiplier:      50,
+		SamplingRate:         1,
+		MaxAllowanceShare:    1,
+		MaxCohortSize:        100,
+		ClientCount:          5,
+		RetainedVersionCount: 1000,
+		JoinTimeout:          durationpb.New(500 * time.Millisecond),
+		UploadTimeout:        durationpb.New(3 * time.Second),
+		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
 	}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{8}}})), client.AllowNoisyRounds()))
 }
 
 // startAgent trains with the files that "pomona agent init" wrote, until the test ends.
 func (consortium *consortium) startAgent(hospital string) {
 	t := consortium.t
-	enrolled := testutil.Must(consortium.openLedger(hospital+"/admin.toml").EnrollTokens(t.Context(), client.Enrollment{Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(hospital))}}))
+	enrolled := testutil.Must(
+		consortium.openLedger(
+			hospital+"/admin.toml",
+		).EnrollTokens(
+			t.Context(),
+			client.Enrollment{Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(hospital))}},
+		),
+	)
 	agent := testutil.Must(client.NewAgent(consortium.loadConfig(hospital + "/agent/agent.toml")))
 	var running sync.WaitGroup
 	t.Cleanup(func() {
@@ -69,9 +85,14 @@ func (consortium *consortium) startAgent(hospital string) {
 	})
 	running.Go(func() {
 		// A revoked agent may end with an error. awaitRound checks the others.
-		_ = agent.Run(t.Context(), consortium.approval, enrolled.Patients, func(ctx context.Context, _ *client.Model, _ *client.Update) error {
-			return transport.Sleep(ctx, 200*time.Millisecond)
-		})
+		_ = agent.Run(
+			t.Context(),
+			consortium.approval,
+			enrolled.Patients,
+			func(ctx context.Context, _ *client.Model, _ *client.Update) error {
+				return transport.Sleep(ctx, 200*time.Millisecond)
+			},
+		)
 	})
 }
 
@@ -82,13 +103,19 @@ func (consortium *consortium) awaitRound(hospitals ...string) (signers []string)
 	t.Helper()
 	startTime := time.Now()
 	getLatest := func() *pomonav1.GetModelResponse {
-		return testutil.Must(consortium.operator.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: studyName, MetadataOnly: true, IncludeSurvivors: true}))
+		return testutil.Must(
+			consortium.operator.GetModel(
+				t.Context(),
+				&pomonav1.GetModelRequest{Study: studyName, MetadataOnly: true, IncludeSurvivors: true},
+			),
+		)
 	}
 	firstVersion, version := getLatest().Model.Version+2, uint64(0)
 	testutil.WaitUntil(t, fmt.Sprint("a round is released with the agents of ", hospitals), func() bool {
 		latest := getLatest()
 		version = latest.Model.Version
-		return version >= firstVersion && strings.Join(slices.Sorted(slices.Values(latest.Survivors)), " ") == strings.Join(hospitals, "/cardiology ")+"/cardiology"
+		return version >= firstVersion &&
+			strings.Join(slices.Sorted(slices.Values(latest.Survivors)), " ") == strings.Join(hospitals, "/cardiology ")+"/cardiology"
 	})
 	t.Logf("version %d has %v after %s", version, hospitals, time.Since(startTime).Round(time.Millisecond))
 	for _, signature := range testutil.Must(consortium.operator.GetReceipt(t.Context(), &pomonav1.GetReceiptRequest{Study: studyName, Version: version})).Receipt.Certificate.Signatures {
@@ -104,17 +131,34 @@ func (consortium *consortium) awaitManifest(sequence uint64, hospitals ...string
 		paths = append(paths, hospital+"/manifest.json", hospital+"/agent/agent-manifest.json")
 	}
 	for _, path := range paths {
-		testutil.WaitUntil(consortium.t, fmt.Sprintf("%s has manifest %d", path, sequence), func() bool { return testutil.Must(config.ReadManifest(consortium.getPath(path))).Sequence == sequence })
+		testutil.WaitUntil(
+			consortium.t,
+			fmt.Sprintf("%s has manifest %d", path, sequence),
+			func() bool { return testutil.Must(config.ReadManifest(consortium.getPath(path))).Sequence == sequence },
+		)
 	}
 }
 
 // awaitServedCertificate waits until a server presents the certificate that is now in its file.
 func (consortium *consortium) awaitServedCertificate(configPath string) {
-	server, caller := testutil.Must(config.Load(consortium.getPath(configPath))), testutil.Must(config.Load(consortium.getPath("north/admin.toml")))
+	server, caller := testutil.Must(
+		config.Load(consortium.getPath(configPath)),
+	), testutil.Must(
+		config.Load(consortium.getPath("north/admin.toml")),
+	)
 	testutil.WaitUntil(consortium.t, configPath+" serves its new certificate", func() bool {
-		conn := testutil.Must(caller.NewDialer().DialTLS(consortium.t.Context(), server.Server.AdvertisedAddress, transport.Peer{Role: server.Identity.GetPrincipal().Role}))
+		conn := testutil.Must(
+			caller.NewDialer().DialTLS(
+				consortium.t.Context(),
+				server.Server.AdvertisedAddress,
+				transport.Peer{Role: server.Identity.GetPrincipal().Role},
+			),
+		)
 		defer conn.Close()
-		return bytes.Equal(conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw, server.Identity.GetCredential().ToTLSCertificate().Certificate[0])
+		return bytes.Equal(
+			conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw,
+			server.Identity.GetCredential().ToTLSCertificate().Certificate[0],
+		)
 	})
 }
 
@@ -143,7 +187,9 @@ func TestDeploymentPage(t *testing.T) {
 		consortium.startAgent(hospital)
 	}
 	consortium.awaitRound("east", "north", "south", "west")
-	consortium.runScript("pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json")
+	consortium.runScript(
+		"pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json",
+	)
 
 	consortium.runSection("Add a hospital")
 	consortium.startAgent("lake")
@@ -186,9 +232,13 @@ func TestDeploymentPage(t *testing.T) {
 		t.Errorf("the sections %.40q did not run", consortium.sections)
 	}
 
-	consortium.runScript("pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl")
+	consortium.runScript(
+		"pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl",
+	)
 	consortium.expectRefusal("pomona audit verify last.jsonl --manifest first-manifest.json", "no trustee quorum")
-	consortium.runScript("pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key")
+	consortium.runScript(
+		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key",
+	)
 	consortium.awaitManifest(5)
 	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
 }

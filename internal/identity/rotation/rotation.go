@@ -149,7 +149,9 @@ func (watcher *fileWatcher) reloadChangedFiles() error {
 		// The reload reports a file that cannot be read.
 		info, err := os.Stat(path)
 		previous := watcher.infos[index]
-		isChanged = isChanged || err != nil || previous == nil || !os.SameFile(info, previous) || !info.ModTime().Equal(previous.ModTime()) || info.Size() != previous.Size()
+		isChanged = isChanged || err != nil || previous == nil || !os.SameFile(info, previous) ||
+			!info.ModTime().Equal(previous.ModTime()) ||
+			info.Size() != previous.Size()
 		infos[index] = info
 	}
 	if !isChanged {

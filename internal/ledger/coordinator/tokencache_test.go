@@ -10,7 +10,12 @@ import (
 func TestTokenCacheAnswersOnlyTheSameHospitalAndWholeBatches(t *testing.T) {
 	makeBatch := func(numbers ...byte) (batch shardTokens) {
 		for position, number := range numbers {
-			batch.positions, batch.digests = append(batch.positions, uint32(position)), append(batch.digests, slices.Repeat([]byte{number}, patient.DigestSize)...)
+			batch.positions, batch.digests = append(
+				batch.positions,
+				uint32(position),
+			), append(
+				batch.digests,
+				slices.Repeat([]byte{number}, patient.DigestSize)...)
 		}
 		return batch
 	}

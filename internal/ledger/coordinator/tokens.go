@@ -44,7 +44,9 @@ func (coordinator *Coordinator) splitTokens(tokens []patient.Token) []shardToken
 func (part shardTokens) visitBatches(visit func(batch shardTokens) error) error {
 	for start := 0; start < len(part.positions); start += maxDigestCount {
 		end := min(start+maxDigestCount, len(part.positions))
-		if err := visit(shardTokens{part.shard, part.positions[start:end], part.digests[start*patient.DigestSize : end*patient.DigestSize]}); err != nil {
+		if err := visit(
+			shardTokens{part.shard, part.positions[start:end], part.digests[start*patient.DigestSize : end*patient.DigestSize]},
+		); err != nil {
 			return err
 		}
 	}
@@ -53,20 +55,38 @@ func (part shardTokens) visitBatches(visit func(batch shardTokens) error) error 
 
 // EnrollTokens enrolls on all shards in parallel. priorSpendUnits is empty or has
 // one value for each token. After an error, some patients may be enrolled.
-func (coordinator *Coordinator) EnrollTokens(ctx context.Context, caller *statev1.Caller, requestID uint64, hospital string, policy *pomonav1.Policy, tokens []patient.Token, priorSpendUnits []uint64) (*pomonav1.EnrollPatientsResponse, error) {
+func (coordinator *Coordinator) EnrollTokens(
+	ctx context.Context,
+	caller *statev1.Caller,
+	requestID uint64,
+	hospital string,
+	policy *pomonav1.Policy,
+	tokens []patient.Token,
+	priorSpendUnits []uint64,
+) (*pomonav1.EnrollPatientsResponse, error) {
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(tokens))}
 	parts := coordinator.splitTokens(tokens)
 	errs := make([]error, len(parts))
 	var mutex sync.Mutex // guards the counts and positions of response
 	runInParallel(len(parts), func(index int) {
 		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
-			enroll := &statev1.Enroll{Caller: caller, Hospital: hospital, Policy: policy, TokenDigests: batch.digests, RequestId: requestID + uint64(batch.positions[0])}
+			enroll := &statev1.Enroll{
+				Caller:       caller,
+				Hospital:     hospital,
+				Policy:       policy,
+				TokenDigests: batch.digests,
+				RequestId:    requestID + uint64(batch.positions[0]),
+			}
 			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
 				for _, position := range batch.positions {
 					enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, priorSpendUnits[position])
 				}
 			}
-			result, err := coordinator.router.ProposeToShard(ctx, batch.shard, &statev1.ShardCommand{Operation: &statev1.ShardCommand_Enroll{Enroll: enroll}})
+			result, err := coordinator.router.ProposeToShard(
+				ctx,
+				batch.shard,
+				&statev1.ShardCommand{Operation: &statev1.ShardCommand_Enroll{Enroll: enroll}},
+			)
 			for offset, patientIndex := range result.Enrollment.GetPatientIndexes() {
 				response.PatientIndexes[batch.positions[offset]] = patientIndex
 			}
@@ -154,7 +174,11 @@ func (resolution *Resolution) recordIndexes(batch shardTokens, resolved *pomonav
 
 // resolveBatch asks the shard's leader only for a miss, because an enrollment
 // that any replica has applied is permanent.
-func (coordinator *Coordinator) resolveBatch(ctx context.Context, hospital string, batch shardTokens) (*pomonav1.ResolvePatientsResponse, error) {
+func (coordinator *Coordinator) resolveBatch(
+	ctx context.Context,
+	hospital string,
+	batch shardTokens,
+) (*pomonav1.ResolvePatientsResponse, error) {
 	if resolved := coordinator.resolveLocally(hospital, batch); resolved != nil {
 		return resolved, nil
 	}
@@ -186,5 +210,7 @@ func (coordinator *Coordinator) resolveLocally(hospital string, batch shardToken
 }
 
 func makeResolveQuery(hospital string, batch shardTokens) *statev1.ShardQuery {
-	return &statev1.ShardQuery{Operation: &statev1.ShardQuery_Resolve{Resolve: &statev1.Resolve{Hospital: hospital, TokenDigests: batch.digests}}}
+	return &statev1.ShardQuery{
+		Operation: &statev1.ShardQuery_Resolve{Resolve: &statev1.Resolve{Hospital: hospital, TokenDigests: batch.digests}},
+	}
 }

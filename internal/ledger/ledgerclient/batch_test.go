@@ -19,7 +19,10 @@ type slowShardLedger struct {
 	batchLengths []int
 }
 
-func (ledger *slowShardLedger) BatchTransactions(_ context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
+func (ledger *slowShardLedger) BatchTransactions(
+	_ context.Context,
+	request *pomonav1.BatchTransactionsRequest,
+) (*pomonav1.BatchTransactionsResponse, error) {
 	ledger.batchLengths = append(ledger.batchLengths, len(request.Calls))
 	isFast := func(call *pomonav1.TransactionCall) bool { return !strings.HasPrefix(call.GetReserve().Key, "slow") }
 	isPartial := request.AllowUnfinished && slices.ContainsFunc(request.Calls, isFast)
@@ -51,7 +54,13 @@ func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 		go client.sendTransactions(slices.Clone(batch))
 		for index, expectedDelay := range []time.Duration{0, time.Second, time.Second} {
 			if result := <-batch[index].results; result.response != false || time.Since(startTime) != expectedDelay {
-				t.Errorf("call %d has result %v after %v, expected a finished one after %v", index, result, time.Since(startTime), expectedDelay)
+				t.Errorf(
+					"call %d has result %v after %v, expected a finished one after %v",
+					index,
+					result,
+					time.Since(startTime),
+					expectedDelay,
+				)
 			}
 		}
 		if !slices.Equal(ledger.batchLengths, []int{3, 2}) {

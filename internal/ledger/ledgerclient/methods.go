@@ -82,7 +82,10 @@ func (client *Client) ListPolicies(ctx context.Context, request *pomonav1.ListPo
 }
 
 // EnrollPatients calls LedgerService.EnrollPatients.
-func (client *Client) EnrollPatients(ctx context.Context, request *pomonav1.EnrollPatientsRequest) (*pomonav1.EnrollPatientsResponse, error) {
+func (client *Client) EnrollPatients(
+	ctx context.Context,
+	request *pomonav1.EnrollPatientsRequest,
+) (*pomonav1.EnrollPatientsResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
 	response, err := callLedger(ctx, client, stub.EnrollPatients, request, largeCall)
@@ -97,12 +100,18 @@ func (client *Client) EnrollPatients(ctx context.Context, request *pomonav1.Enro
 }
 
 // ResolvePatients calls LedgerService.ResolvePatients.
-func (client *Client) ResolvePatients(ctx context.Context, request *pomonav1.ResolvePatientsRequest) (*pomonav1.ResolvePatientsResponse, error) {
+func (client *Client) ResolvePatients(
+	ctx context.Context,
+	request *pomonav1.ResolvePatientsRequest,
+) (*pomonav1.ResolvePatientsResponse, error) {
 	return callLedger(ctx, client, stub.ResolvePatients, request, largeCall)
 }
 
 // WithdrawConsent calls LedgerService.WithdrawConsent.
-func (client *Client) WithdrawConsent(ctx context.Context, request *pomonav1.WithdrawConsentRequest) (*pomonav1.WithdrawConsentResponse, error) {
+func (client *Client) WithdrawConsent(
+	ctx context.Context,
+	request *pomonav1.WithdrawConsentRequest,
+) (*pomonav1.WithdrawConsentResponse, error) {
 	return callLedger(ctx, client, stub.WithdrawConsent, request, smallCall)
 }
 
@@ -121,7 +130,10 @@ func (client *Client) ListBudgets(ctx context.Context, request *pomonav1.ListBud
 }
 
 // GetAllowanceHistogram calls LedgerService.GetAllowanceHistogram.
-func (client *Client) GetAllowanceHistogram(ctx context.Context, request *pomonav1.GetAllowanceHistogramRequest) (*pomonav1.GetAllowanceHistogramResponse, error) {
+func (client *Client) GetAllowanceHistogram(
+	ctx context.Context,
+	request *pomonav1.GetAllowanceHistogramRequest,
+) (*pomonav1.GetAllowanceHistogramResponse, error) {
 	return callLedger(ctx, client, stub.GetAllowanceHistogram, request, largeCall)
 }
 
@@ -154,7 +166,10 @@ func (client *Client) CommitBudget(ctx context.Context, request *pomonav1.Commit
 
 // BatchTransactions calls LedgerService.BatchTransactions. ReserveBudget and
 // CommitBudget use it by themselves when they are called concurrently.
-func (client *Client) BatchTransactions(ctx context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
+func (client *Client) BatchTransactions(
+	ctx context.Context,
+	request *pomonav1.BatchTransactionsRequest,
+) (*pomonav1.BatchTransactionsResponse, error) {
 	return callLedger(ctx, client, stub.BatchTransactions, request, smallCall)
 }
 
@@ -164,7 +179,10 @@ func (client *Client) ReleaseBudget(ctx context.Context, request *pomonav1.Relea
 }
 
 // GetTransaction calls LedgerService.GetTransaction.
-func (client *Client) GetTransaction(ctx context.Context, request *pomonav1.GetTransactionRequest) (*pomonav1.GetTransactionResponse, error) {
+func (client *Client) GetTransaction(
+	ctx context.Context,
+	request *pomonav1.GetTransactionRequest,
+) (*pomonav1.GetTransactionResponse, error) {
 	return callLedger(ctx, client, stub.GetTransaction, request, smallCall)
 }
 
@@ -237,7 +255,10 @@ func (client *Client) ListAccessRecords(
 }
 
 // ListAuditRecords calls LedgerService.ListAuditRecords.
-func (client *Client) ListAuditRecords(ctx context.Context, request *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
+func (client *Client) ListAuditRecords(
+	ctx context.Context,
+	request *pomonav1.ListAuditRecordsRequest,
+) (*pomonav1.ListAuditRecordsResponse, error) {
 	return callLedger(ctx, client, stub.ListAuditRecords, request, largeCall)
 }
 
@@ -257,7 +278,10 @@ func (client *Client) OpenAttempt(ctx context.Context, request *pomonav1.OpenAtt
 }
 
 // ReserveAttempt calls LedgerService.ReserveAttempt.
-func (client *Client) ReserveAttempt(ctx context.Context, request *pomonav1.ReserveAttemptRequest) (*pomonav1.ReserveAttemptResponse, error) {
+func (client *Client) ReserveAttempt(
+	ctx context.Context,
+	request *pomonav1.ReserveAttemptRequest,
+) (*pomonav1.ReserveAttemptResponse, error) {
 	return callLedger(ctx, client, stub.ReserveAttempt, request, largeCall)
 }
 
@@ -272,7 +296,10 @@ func (client *Client) CommitAttempt(ctx context.Context, request *pomonav1.Commi
 }
 
 // GetCommittedRound calls LedgerService.GetCommittedRound.
-func (client *Client) GetCommittedRound(ctx context.Context, request *pomonav1.GetCommittedRoundRequest) (*pomonav1.GetCommittedRoundResponse, error) {
+func (client *Client) GetCommittedRound(
+	ctx context.Context,
+	request *pomonav1.GetCommittedRoundRequest,
+) (*pomonav1.GetCommittedRoundResponse, error) {
 	return callLedger(ctx, client, stub.GetCommittedRound, request, smallCall)
 }
 
@@ -292,7 +319,10 @@ func (client *Client) GetManifest(ctx context.Context, request *pomonav1.GetMani
 }
 
 // PublishManifest calls LedgerService.PublishManifest.
-func (client *Client) PublishManifest(ctx context.Context, request *pomonav1.PublishManifestRequest) (*pomonav1.PublishManifestResponse, error) {
+func (client *Client) PublishManifest(
+	ctx context.Context,
+	request *pomonav1.PublishManifestRequest,
+) (*pomonav1.PublishManifestResponse, error) {
 	return callLedger(ctx, client, stub.PublishManifest, request, largeCall)
 }
 

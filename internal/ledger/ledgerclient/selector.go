@@ -100,7 +100,8 @@ func (selector *nodeSelector) recordAnswer(request any, earlierNodes []int, answ
 	if selector.health[selector.defaultNode] != (nodeHealth{}) {
 		selector.defaultNode = answeringNode
 	}
-	if hint.LeaderAddress != "" && len(selector.addresses) < selector.maxNodeCount && !slices.Contains(selector.addresses, hint.LeaderAddress) {
+	if hint.LeaderAddress != "" && len(selector.addresses) < selector.maxNodeCount &&
+		!slices.Contains(selector.addresses, hint.LeaderAddress) {
 		selector.addresses, selector.health = append(selector.addresses, hint.LeaderAddress), append(selector.health, nodeHealth{})
 	}
 	if leader := slices.Index(selector.addresses, hint.LeaderAddress); leader >= 0 {

@@ -51,7 +51,12 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 	for _, group := range status.Groups {
 		for _, replica := range group.Replicas {
 			if replica.Recovering {
-				return fmt.Errorf("the replica of %s on node %d is recovering, and awaits nodes %v", sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId, replica.AwaitedNodeIds)
+				return fmt.Errorf(
+					"the replica of %s on node %d is recovering, and awaits nodes %v",
+					sharding.MakeGroupID(group.Kind, group.Index),
+					replica.NodeId,
+					replica.AwaitedNodeIds,
+				)
 			}
 		}
 	}
@@ -61,7 +66,11 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 		}
 		for _, replica := range group.Replicas {
 			if !replica.Reachable {
-				return fmt.Errorf("the replica of %s on node %d does not answer", sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId)
+				return fmt.Errorf(
+					"the replica of %s on node %d does not answer",
+					sharding.MakeGroupID(group.Kind, group.Index),
+					replica.NodeId,
+				)
 			}
 		}
 	}

@@ -51,7 +51,12 @@ type Exchange struct {
 
 // New returns the exchange of the node that has configuration.
 func New(configuration *config.Config, router *router.Router, placements *placementcache.Cache, logger *slog.Logger) *Exchange {
-	return &Exchange{follower: rotation.NewFollower(configuration, logger), router: router, placements: placements, nodeID: configuration.Ledger.NodeID}
+	return &Exchange{
+		follower:   rotation.NewFollower(configuration, logger),
+		router:     router,
+		placements: placements,
+		nodeID:     configuration.Ledger.NodeID,
+	}
 }
 
 // Run follows the node's files until ctx ends, and compares manifests with a voter of the catalog.
@@ -92,7 +97,10 @@ func (exchange *Exchange) GetNewerManifest(knownSequence uint64) (sequence uint6
 }
 
 func (exchange *Exchange) exchangeWithPeer(ctx context.Context, peer *router.Peer) error {
-	response, err := peer.ExchangeManifest(ctx, &peerv1.ExchangeManifestRequest{Sequence: exchange.follower.Manifests.GetManifest().Sequence})
+	response, err := peer.ExchangeManifest(
+		ctx,
+		&peerv1.ExchangeManifestRequest{Sequence: exchange.follower.Manifests.GetManifest().Sequence},
+	)
 	if err == nil {
 		if len(response.Manifest) > 0 {
 			return exchange.follower.AdoptManifest(response.Manifest)
@@ -108,7 +116,10 @@ func (exchange *Exchange) exchangeWithPeer(ctx context.Context, peer *router.Pee
 }
 
 // ExchangeManifest implements PeerService.ExchangeManifest.
-func (exchange *Exchange) ExchangeManifest(_ context.Context, request *peerv1.ExchangeManifestRequest) (*peerv1.ExchangeManifestResponse, error) {
+func (exchange *Exchange) ExchangeManifest(
+	_ context.Context,
+	request *peerv1.ExchangeManifestRequest,
+) (*peerv1.ExchangeManifestResponse, error) {
 	if len(request.Manifest) > 0 {
 		if err := exchange.follower.AdoptManifest(request.Manifest); err != nil {
 			return nil, apierror.New(apierror.InvalidArgument, "node %d: %v", exchange.nodeID, err)
@@ -132,7 +143,12 @@ func (exchange *Exchange) PublishManifest(ctx context.Context, encoded []byte) (
 		digest := manifest.GetDigest()
 		digests[manifest.Sequence-1] = digest[:]
 	}
-	if _, err := exchange.router.ProposeToCatalog(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordManifest{RecordManifest: &statev1.RecordManifest{Digests: digests}}}); err != nil {
+	if _, err := exchange.router.ProposeToCatalog(
+		ctx,
+		&statev1.CatalogCommand{
+			Operation: &statev1.CatalogCommand_RecordManifest{RecordManifest: &statev1.RecordManifest{Digests: digests}},
+		},
+	); err != nil {
 		return nil, err
 	}
 	// Adopting the manifest may close the caller's connection, which must not stop the publication.
@@ -167,11 +183,19 @@ func (exchange *Exchange) verifyPublication(encoded []byte, now time.Time) (*ide
 		return nil, err
 	}
 	if offered.Sequence > current.Sequence && !bytes.Equal(offered.OperatorCA, current.OperatorCA) {
-		return nil, fmt.Errorf("manifest %d replaces operator_ca, so every party would refuse the ledger before it could fetch it: each must run 'pomona manifest pin' instead", offered.Sequence)
+		return nil, fmt.Errorf(
+			"manifest %d replaces operator_ca, so every party would refuse the ledger before it could fetch it: each must run 'pomona manifest pin' instead",
+			offered.Sequence,
+		)
 	}
 	for manifest := range offered.IterateChain() {
 		if age := now.Sub(manifest.DraftTime); manifest.Sequence > current.Sequence && (age > identity.MaxDraftAge || age < -maxClockSkew) {
-			return nil, fmt.Errorf("manifest %d has draft_time %s, expected a time within the last %s: draft the change again", manifest.Sequence, manifest.DraftTime.Format(time.RFC3339), identity.MaxDraftAge)
+			return nil, fmt.Errorf(
+				"manifest %d has draft_time %s, expected a time within the last %s: draft the change again",
+				manifest.Sequence,
+				manifest.DraftTime.Format(time.RFC3339),
+				identity.MaxDraftAge,
+			)
 		}
 	}
 	return offered, nil

@@ -47,12 +47,26 @@ func startFixture(t *testing.T, standbyNodeCount int) *fixture {
 	cluster := clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{
 		StandbyNodeCount: standbyNodeCount, ShardCount: 2, DecisionGroupCount: 2, AggregatorCount: localcluster.NoAggregators,
 	}})
-	f := &fixture{Cluster: cluster, t: t, ledger: ledgerclient.New(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:3])}
+	f := &fixture{
+		Cluster: cluster,
+		t:       t,
+		ledger:  ledgerclient.New(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:3]),
+	}
 	t.Cleanup(f.ledger.Close)
 	for _, trustee := range cluster.Trustees {
 		f.requireSuccess(trustee.Stop())
 	}
-	testutil.Must(f.ledger.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-6, Order: policyOrder}))
+	testutil.Must(
+		f.ledger.CreatePolicy(
+			t.Context(),
+			&pomonav1.CreatePolicyRequest{
+				Name:      "standard",
+				Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8},
+				Delta:     1e-6,
+				Order:     policyOrder,
+			},
+		),
+	)
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	f.stopLoad = func() {
@@ -61,7 +75,12 @@ func startFixture(t *testing.T, standbyNodeCount int) *fixture {
 	}
 	t.Cleanup(f.stopLoad)
 	for worker := range workerCount {
-		testutil.Must(f.ledger.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(makeTokens(worker))}))
+		testutil.Must(
+			f.ledger.EnrollPatients(
+				ctx,
+				&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(makeTokens(worker))},
+			),
+		)
 		workers.Go(func() {
 			for sequence := 0; transport.Sleep(ctx, 10*time.Millisecond) == nil; sequence++ {
 				if err := f.chargePatients(worker, fmt.Sprintf("key-%d-%d", worker, sequence)); err != nil {
@@ -131,7 +150,14 @@ func (f *fixture) checkCharges() {
 				return budget.ReservedUnits == 0
 			})
 			if commitCount := f.commitCounts[worker].Load(); budget.CommittedUnits != commitCount*costUnits {
-				f.t.Fatalf("patient %d of worker %d has budget %v, expected %d charges of %d units", position, worker, budget, commitCount, costUnits)
+				f.t.Fatalf(
+					"patient %d of worker %d has budget %v, expected %d charges of %d units",
+					position,
+					worker,
+					budget,
+					commitCount,
+					costUnits,
+				)
 			}
 		}
 	}
@@ -158,7 +184,8 @@ func (f *fixture) checkCommand(expectedCode int, expectedText string, arguments 
 	defer cancel()
 	command := exec.CommandContext(ctx, clustertest.BuildBinary(f.t), append(arguments, "--config", f.GetAdminConfigPath())...)
 	command.Env = []string{clustertest.RaceEnvironment}
-	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode ||
+		!strings.Contains(string(output), expectedText) {
 		f.t.Fatalf("pomona %q returned %v, expected exit code %d and %q:\n%s", arguments, err, expectedCode, expectedText, output)
 	}
 }

@@ -55,7 +55,8 @@ func TestExcuseLostNodeAfterPowerLoss(t *testing.T) {
 	f.requireSuccess(f.getNode(2).Start())
 	f.waitForStatus(func(status *pomonav1.GetStatusResponse) error {
 		for _, group := range status.Groups {
-			if !slices.Equal(group.Replicas[0].AwaitedNodeIds, []uint64{3}) || !slices.Equal(group.Replicas[1].AwaitedNodeIds, []uint64{3}) {
+			if !slices.Equal(group.Replicas[0].AwaitedNodeIds, []uint64{3}) ||
+				!slices.Equal(group.Replicas[1].AwaitedNodeIds, []uint64{3}) {
 				return fmt.Errorf("group is %v, expected two replicas that await node 3", group)
 			}
 		}

@@ -23,7 +23,9 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 			command = &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_InitializePlacement{InitializePlacement: current}}
 		} else if current.Rebalancing {
 			if plan := placement.PlanMoves(current); len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
-				command = &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: current.Version, Groups: plan}}}
+				command = &statev1.CatalogCommand{
+					Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: current.Version, Groups: plan}},
+				}
 			}
 		}
 		var retry <-chan time.Time
@@ -86,7 +88,8 @@ func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, ter
 	// An earlier target may have left a learner, or a voter too many. Whichever of
 	// them is lost, removing it before the next promotion keeps the quorum small.
 	for _, nodeID := range group.Leaving {
-		if slices.Contains(status.Learners, nodeID) || (len(status.Voters) > len(group.Voters) && nodeID == group.Leaving[0] && slices.Contains(status.Voters, nodeID)) {
+		if slices.Contains(status.Learners, nodeID) ||
+			(len(status.Voters) > len(group.Voters) && nodeID == group.Leaving[0] && slices.Contains(status.Voters, nodeID)) {
 			steps = append(steps, step{manager.Host.RemoveMember, nodeID})
 		}
 	}
@@ -113,7 +116,14 @@ func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, ter
 			return errDeposed
 		}
 	}
-	_, err = manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_FinishMove{FinishMove: &statev1.FinishMove{GroupId: uint32(id), MoveVersion: group.MoveVersion}}})
+	_, err = manager.proposeChange(
+		ctx,
+		&statev1.CatalogCommand{
+			Operation: &statev1.CatalogCommand_FinishMove{
+				FinishMove: &statev1.FinishMove{GroupId: uint32(id), MoveVersion: group.MoveVersion},
+			},
+		},
+	)
 	if err == nil {
 		manager.Logger.Info("a replica has moved", "group", id, "from", group.Leaving, "to", group.Incoming)
 	}

@@ -30,7 +30,8 @@ func (f *fixture) checkStorageFailure(node *localcluster.Process, expectedCause 
 	lines := strings.Split(node.ReadLogTail(), "\n")
 	message := lines[len(lines)-1]
 	f.t.Log(message)
-	if !strings.Contains(node.CheckFailure().Error(), "exit status 1") || !strings.Contains(message, node.DataDirectory) || !strings.Contains(message, expectedCause) {
+	if !strings.Contains(node.CheckFailure().Error(), "exit status 1") || !strings.Contains(message, node.DataDirectory) ||
+		!strings.Contains(message, expectedCause) {
 		f.t.Fatalf("expected exit status 1, and a last line with the data directory and %q: %v", expectedCause, node.CheckFailure())
 	}
 }
@@ -76,11 +77,25 @@ func TestCorruptDiskStopsOnlyThatNode(t *testing.T) {
 	f.checkCharges()
 }
 
-var overloadSentBytes = flag.Int("overload-sent-bytes", 64<<10, "bytes that each call of the overload test sends before it stalls; at 33554431, the test measures memory")
+var overloadSentBytes = flag.Int(
+	"overload-sent-bytes",
+	64<<10,
+	"bytes that each call of the overload test sends before it stalls; at 33554431, the test measures memory",
+)
 
 func TestOverloadIsRefusedWithRetryableError(t *testing.T) {
 	const callCount, callBytes, limitBytes = 128, 32 << 20, 512 << 20
-	cluster := clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators}})
+	cluster := clustertest.Start(
+		t,
+		localcluster.Options{
+			Topology: localcluster.Topology{
+				LedgerNodeCount:    1,
+				ShardCount:         1,
+				DecisionGroupCount: 1,
+				AggregatorCount:    localcluster.NoAggregators,
+			},
+		},
+	)
 	node := cluster.LedgerNodes[0]
 	httpClient := clustertest.LoadConfig(t, cluster, "admin").NewDialer().NewControlClient(transport.ExpectLedgerNode(1))
 	defer httpClient.CloseIdleConnections()
@@ -99,14 +114,24 @@ func TestOverloadIsRefusedWithRetryableError(t *testing.T) {
 					stalledCount.Add(1)
 				}
 			}()
-			request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodPost, transport.FormatURL(node.Address)+pomonav1connect.LedgerServiceEnrollPatientsProcedure, body))
+			request := testutil.Must(
+				http.NewRequestWithContext(
+					ctx,
+					http.MethodPost,
+					transport.FormatURL(node.Address)+pomonav1connect.LedgerServiceEnrollPatientsProcedure,
+					body,
+				),
+			)
 			request.ContentLength, request.Header["Content-Type"] = callBytes, []string{"application/proto"}
 			response, err := httpClient.Do(request)
 			if err != nil {
 				return
 			}
 			defer response.Body.Close()
-			if text, _ := io.ReadAll(response.Body); bytes.Contains(text, []byte("resource_exhausted")) && bytes.Contains(text, []byte("retry after")) {
+			if text, _ := io.ReadAll(
+				response.Body,
+			); bytes.Contains(text, []byte("resource_exhausted")) &&
+				bytes.Contains(text, []byte("retry after")) {
 				refusedCount.Add(1)
 			}
 		})

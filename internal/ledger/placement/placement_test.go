@@ -45,7 +45,15 @@ func newModel(t rapid.TB, nodeCount, zoneCount, replicaCount int, layout shardin
 func (model *model) makeNodes(count int) (nodes []*pomonav1.LedgerNode) {
 	for offset := range count {
 		id := len(model.current.Nodes) + offset + 1
-		nodes = append(nodes, &pomonav1.LedgerNode{Id: uint64(id), Address: fmt.Sprintf("node%d:1", id), Zone: fmt.Sprint("zone", id%model.zoneCount), State: Active})
+		nodes = append(
+			nodes,
+			&pomonav1.LedgerNode{
+				Id:      uint64(id),
+				Address: fmt.Sprintf("node%d:1", id),
+				Zone:    fmt.Sprint("zone", id%model.zoneCount),
+				State:   Active,
+			},
+		)
 	}
 	return nodes
 }
@@ -94,7 +102,11 @@ func (model *model) updateNodes(request *statev1.UpdateNodes) *pomonav1.Error {
 }
 
 func (model *model) applyPlan(baseVersion uint64, groups []*statev1.GroupPlacement) *pomonav1.Error {
-	return model.applyCommand(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: baseVersion, Groups: groups}}})
+	return model.applyCommand(
+		&statev1.CatalogCommand{
+			Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: baseVersion, Groups: groups}},
+		},
+	)
 }
 
 func (model *model) planMoves() {
@@ -104,7 +116,13 @@ func (model *model) planMoves() {
 }
 
 func (model *model) finishMove(group *statev1.GroupPlacement) {
-	model.applyCommand(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_FinishMove{FinishMove: &statev1.FinishMove{GroupId: group.GroupId, MoveVersion: group.MoveVersion}}})
+	model.applyCommand(
+		&statev1.CatalogCommand{
+			Operation: &statev1.CatalogCommand_FinishMove{
+				FinishMove: &statev1.FinishMove{GroupId: group.GroupId, MoveVersion: group.MoveVersion},
+			},
+		},
+	)
 }
 
 func (model *model) rebalance() {
@@ -147,20 +165,35 @@ func (model *model) checkBalanced() {
 		}
 		for _, other := range listActiveNodes(model.current) {
 			if node.Zone == other.Zone && replicaCounts[node.Id] > replicaCounts[other.Id]+1 {
-				model.t.Fatalf("nodes %d and %d of one zone have %d and %d replicas", node.Id, other.Id, replicaCounts[node.Id], replicaCounts[other.Id])
+				model.t.Fatalf(
+					"nodes %d and %d of one zone have %d and %d replicas",
+					node.Id,
+					other.Id,
+					replicaCounts[node.Id],
+					replicaCounts[other.Id],
+				)
 			}
 		}
 	}
 }
 
 func drawLayout(t *rapid.T) sharding.Layout {
-	return sharding.Layout{ShardCount: rapid.IntRange(1, 24).Draw(t, "shardCount"), DecisionGroupCount: rapid.IntRange(1, 8).Draw(t, "decisionGroupCount")}
+	return sharding.Layout{
+		ShardCount:         rapid.IntRange(1, 24).Draw(t, "shardCount"),
+		DecisionGroupCount: rapid.IntRange(1, 8).Draw(t, "decisionGroupCount"),
+	}
 }
 
 func TestRebalancingEndsBalancedAfterAnyInterleaving(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		replicaCount := rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "replicaCount")
-		model := newModel(t, rapid.IntRange(replicaCount, 12).Draw(t, "nodeCount"), rapid.IntRange(1, 6).Draw(t, "zoneCount"), replicaCount, drawLayout(t))
+		model := newModel(
+			t,
+			rapid.IntRange(replicaCount, 12).Draw(t, "nodeCount"),
+			rapid.IntRange(1, 6).Draw(t, "zoneCount"),
+			replicaCount,
+			drawLayout(t),
+		)
 		drawNode := func(t *rapid.T) *pomonav1.LedgerNode { return rapid.SampledFrom(model.current.Nodes).Draw(t, "node") }
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(*rapid.T) { model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1)}) },
@@ -190,7 +223,10 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 		request := &statev1.UpdateNodes{AddedNodes: added}
 		if rapid.Bool().Draw(t, "isReplacement") {
 			added[0].Zone = ""
-			request = &statev1.UpdateNodes{AddedNodes: added[:1], RemovedNodeIds: []uint64{rapid.Uint64Range(1, uint64(nodeCount)).Draw(t, "removedID")}}
+			request = &statev1.UpdateNodes{
+				AddedNodes:     added[:1],
+				RemovedNodeIds: []uint64{rapid.Uint64Range(1, uint64(nodeCount)).Draw(t, "removedID")},
+			}
 		}
 		if err := model.updateNodes(request); err != nil {
 			t.Fatal(err)
@@ -200,7 +236,9 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 		// Each replica on a new node took a move, so no plan can make fewer.
 		minMoveCount := 0
 		for _, group := range model.current.Groups {
-			minMoveCount += len(slices.DeleteFunc(slices.Clone(group.Voters), func(nodeID uint64) bool { return nodeID <= uint64(nodeCount) }))
+			minMoveCount += len(
+				slices.DeleteFunc(slices.Clone(group.Voters), func(nodeID uint64) bool { return nodeID <= uint64(nodeCount) }),
+			)
 		}
 		if model.moveCount > minMoveCount+minMoveCount/4+2 {
 			t.Fatalf("made %d moves, expected about %d", model.moveCount, minMoveCount)
@@ -268,8 +306,19 @@ func TestDelayedDuplicateDoesNotUndoLaterChange(t *testing.T) {
 		{reactivation, false, Active}, {drain, true, Active},
 	} {
 		err := model.updateNodes(step.request)
-		if state := FindNode(model.current.Nodes, 4).State; (err.GetReason() == apierror.Conflict) != step.isRefused || state != step.expectedState {
-			t.Fatalf("step %d returned %v with state %v, expected refusal %t and state %v", index, err, state, step.isRefused, step.expectedState)
+		if state := FindNode(
+			model.current.Nodes,
+			4,
+		).State; (err.GetReason() == apierror.Conflict) != step.isRefused ||
+			state != step.expectedState {
+			t.Fatalf(
+				"step %d returned %v with state %v, expected refusal %t and state %v",
+				index,
+				err,
+				state,
+				step.isRefused,
+				step.expectedState,
+			)
 		}
 		model.rebalance()
 	}

@@ -152,7 +152,11 @@ func (planner *planner) findBestMove(group *statev1.GroupPlacement) (best move) 
 		source := planner.nodesByID[nodeID]
 		planner.zoneCounts[source.zoneIndex]--
 		for _, destination := range planner.activeNodes {
-			candidate := gain{0, planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex], computeBalanceGain(&source.replicas, &destination.replicas, getKind(group))}
+			candidate := gain{
+				0,
+				planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex],
+				computeBalanceGain(&source.replicas, &destination.replicas, getKind(group)),
+			}
 			if source.State != Active {
 				candidate[0] = 1
 			}

@@ -157,7 +157,9 @@ func (pending *pendingCall) hasExpired() bool {
 }
 
 func (pending *pendingCall) newTimeoutResult() *peerv1.CallResult {
-	return &peerv1.CallResult{Error: apierror.NewDetail(apierror.Unavailable, "%s did not answer node %d in time", pending.id, pending.router.options.NodeID)}
+	return &peerv1.CallResult{
+		Error: apierror.NewDetail(apierror.Unavailable, "%s did not answer node %d in time", pending.id, pending.router.options.NodeID),
+	}
 }
 
 // waitForResult decodes the answer into result. An answer that has arrived counts even if ctx has ended.

@@ -153,12 +153,20 @@ func (router *Router) QueryLocalShard(shard uint32, query *statev1.ShardQuery) (
 }
 
 // ProposeDecision replicates and applies a command.
-func (router *Router) ProposeDecision(ctx context.Context, id sharding.GroupID, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
+func (router *Router) ProposeDecision(
+	ctx context.Context,
+	id sharding.GroupID,
+	command *statev1.DecisionCommand,
+) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.DecisionResult{})
 }
 
 // QueryDecisions runs a linearizable query.
-func (router *Router) QueryDecisions(ctx context.Context, id sharding.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+func (router *Router) QueryDecisions(
+	ctx context.Context,
+	id sharding.GroupID,
+	query *statev1.DecisionQuery,
+) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.DecisionResult{})
 }
 
@@ -188,7 +196,14 @@ type machineResult interface {
 	GetError() *pomonav1.Error
 }
 
-func callGroup[Result machineResult](ctx context.Context, router *Router, id sharding.GroupID, kind peerv1.CallKind, request proto.Message, result Result) (Result, error) {
+func callGroup[Result machineResult](
+	ctx context.Context,
+	router *Router,
+	id sharding.GroupID,
+	kind peerv1.CallKind,
+	request proto.Message,
+	result Result,
+) (Result, error) {
 	calls := []Call{{GroupID: id, IsQuery: kind == peerv1.CallKind_CALL_KIND_QUERY, Request: request, Result: result}}
 	router.RunCalls(ctx, calls)
 	return result, calls[0].Err
@@ -196,7 +211,10 @@ func callGroup[Result machineResult](ctx context.Context, router *Router, id sha
 
 func queryLocalReplica[Result machineResult](router *Router, id sharding.GroupID, query proto.Message, result Result) (Result, error) {
 	payload := protocodec.MustMarshal(query)
-	if err := router.options.Host.ReadLocal(uint32(id), func(machine statestore.StateMachine) { payload = machine.Query(payload) }); err != nil {
+	if err := router.options.Host.ReadLocal(
+		uint32(id),
+		func(machine statestore.StateMachine) { payload = machine.Query(payload) },
+	); err != nil {
 		return result, err
 	}
 	return result, decodeResult(id, payload, result)

@@ -82,7 +82,10 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 
 // ListReplicas implements PeerService.ListReplicas.
 func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest) (*peerv1.ListReplicasResponse, error) {
-	response := &peerv1.ListReplicasResponse{ShardCount: uint32(router.options.Layout.ShardCount), DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount)}
+	response := &peerv1.ListReplicasResponse{
+		ShardCount:         uint32(router.options.Layout.ShardCount),
+		DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount),
+	}
 	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
 	response.ShedWork = router.options.Admission.ListShedWork()
 	for _, status := range router.options.Host.ListStatuses() {

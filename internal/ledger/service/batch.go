@@ -19,7 +19,9 @@ import (
 const minStragglerTimeout = 100 * time.Millisecond
 
 var unfinishedResult = &pomonav1.TransactionResult{
-	Kind:       &pomonav1.TransactionResult_Error{Error: apierror.NewDetail(apierror.Unavailable, "the call took longer than the others of its batch; repeat it")},
+	Kind: &pomonav1.TransactionResult_Error{
+		Error: apierror.NewDetail(apierror.Unavailable, "the call took longer than the others of its batch; repeat it"),
+	},
 	Unfinished: true,
 }
 
@@ -32,7 +34,10 @@ func admitBatch(ctx context.Context, callCount int) error {
 }
 
 // BatchTransactions implements LedgerService.
-func (service *Service) BatchTransactions(ctx context.Context, request *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
+func (service *Service) BatchTransactions(
+	ctx context.Context,
+	request *pomonav1.BatchTransactionsRequest,
+) (*pomonav1.BatchTransactionsResponse, error) {
 	if err := admitBatch(ctx, len(request.Calls)); err != nil {
 		return nil, err
 	}

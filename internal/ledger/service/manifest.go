@@ -16,6 +16,9 @@ func (service *Service) GetManifest(ctx context.Context, request *pomonav1.GetMa
 }
 
 // PublishManifest implements LedgerService.
-func (service *Service) PublishManifest(ctx context.Context, request *pomonav1.PublishManifestRequest) (*pomonav1.PublishManifestResponse, error) {
+func (service *Service) PublishManifest(
+	ctx context.Context,
+	request *pomonav1.PublishManifestRequest,
+) (*pomonav1.PublishManifestResponse, error) {
 	return service.manifests.PublishManifest(ctx, request.Manifest)
 }

@@ -64,7 +64,8 @@ func newMemoryLimiter(
 
 func (limiter *memoryLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// Refusing a renewal would turn an overload into a takeover of every study.
-	if request.URL.Path == pomonav1connect.LedgerServiceRenewLeaseProcedure && request.ContentLength >= 0 && request.ContentLength < callOverheadBytes {
+	if request.URL.Path == pomonav1connect.LedgerServiceRenewLeaseProcedure && request.ContentLength >= 0 &&
+		request.ContentLength < callOverheadBytes {
 		limiter.next.ServeHTTP(writer, request)
 		return
 	}

@@ -52,17 +52,30 @@ func (service *Service) checkHospital(name string) error {
 }
 
 // EnrollPatients implements LedgerService.
-func (service *Service) EnrollPatients(ctx context.Context, request *pomonav1.EnrollPatientsRequest) (*pomonav1.EnrollPatientsResponse, error) {
+func (service *Service) EnrollPatients(
+	ctx context.Context,
+	request *pomonav1.EnrollPatientsRequest,
+) (*pomonav1.EnrollPatientsResponse, error) {
 	hospitalName := cmp.Or(getHospital(ctx), request.Hospital)
 	if request.Hospital != "" && request.Hospital != hospitalName {
-		return nil, apierror.New(apierror.PermissionDenied, "hospital is %.80q, expected the caller's own, %q", request.Hospital, hospitalName)
+		return nil, apierror.New(
+			apierror.PermissionDenied,
+			"hospital is %.80q, expected the caller's own, %q",
+			request.Hospital,
+			hospitalName,
+		)
 	}
 	tokens, err := parseTokens("tokens", request.Tokens)
 	if err = cmp.Or(err, service.checkHospital(hospitalName)); err != nil {
 		return nil, err
 	}
 	if count := len(request.PriorSpendUnits); count != 0 && count != len(tokens) {
-		return nil, apierror.New(apierror.InvalidArgument, "prior_spend_units has %d values, expected none or one for each of %d tokens", count, len(tokens))
+		return nil, apierror.New(
+			apierror.InvalidArgument,
+			"prior_spend_units has %d values, expected none or one for each of %d tokens",
+			count,
+			len(tokens),
+		)
 	}
 	policy, err := service.policies.FindPolicy(ctx, request.Policy)
 	if err != nil {
@@ -71,14 +84,32 @@ func (service *Service) EnrollPatients(ctx context.Context, request *pomonav1.En
 	policy = budget.OmitCeiling(policy)
 	for position, units := range request.PriorSpendUnits {
 		if units > policy.CapacityUnits {
-			return nil, apierror.New(apierror.InvalidArgument, "prior_spend_units[%d] is %d, expected at most capacity_units %d of policy %q", position, units, policy.CapacityUnits, policy.Name)
+			return nil, apierror.New(
+				apierror.InvalidArgument,
+				"prior_spend_units[%d] is %d, expected at most capacity_units %d of policy %q",
+				position,
+				units,
+				policy.CapacityUnits,
+				policy.Name,
+			)
 		}
 	}
-	return service.coordinator.EnrollTokens(ctx, describeCaller(ctx), cmp.Or(request.RequestId, rand.Uint64()), hospitalName, policy, tokens, request.PriorSpendUnits)
+	return service.coordinator.EnrollTokens(
+		ctx,
+		describeCaller(ctx),
+		cmp.Or(request.RequestId, rand.Uint64()),
+		hospitalName,
+		policy,
+		tokens,
+		request.PriorSpendUnits,
+	)
 }
 
 // ResolvePatients implements LedgerService.
-func (service *Service) ResolvePatients(ctx context.Context, request *pomonav1.ResolvePatientsRequest) (*pomonav1.ResolvePatientsResponse, error) {
+func (service *Service) ResolvePatients(
+	ctx context.Context,
+	request *pomonav1.ResolvePatientsRequest,
+) (*pomonav1.ResolvePatientsResponse, error) {
 	tokens, err := parseTokens("tokens", request.Tokens)
 	if err != nil {
 		return nil, err
@@ -94,7 +125,10 @@ func (service *Service) ResolvePatients(ctx context.Context, request *pomonav1.R
 }
 
 // WithdrawConsent implements LedgerService.
-func (service *Service) WithdrawConsent(ctx context.Context, request *pomonav1.WithdrawConsentRequest) (*pomonav1.WithdrawConsentResponse, error) {
+func (service *Service) WithdrawConsent(
+	ctx context.Context,
+	request *pomonav1.WithdrawConsentRequest,
+) (*pomonav1.WithdrawConsentResponse, error) {
 	token, err := parseToken(request.Token)
 	if err != nil {
 		return nil, err
@@ -121,24 +155,44 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 
 // ListBudgets implements LedgerService.
 func (service *Service) ListBudgets(ctx context.Context, request *pomonav1.ListBudgetsRequest) (*pomonav1.ListBudgetsResponse, error) {
-	if err := cmp.Or(checkIndex("shard", request.Shard, service.layout.ShardCount), acquireResponseBytes(ctx, budgetListBytes)); err != nil {
+	if err := cmp.Or(
+		checkIndex("shard", request.Shard, service.layout.ShardCount),
+		acquireResponseBytes(ctx, budgetListBytes),
+	); err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, &statev1.ShardQuery{Operation: &statev1.ShardQuery_ListBudgets{ListBudgets: request}})
+	result, err := service.router.QueryShard(
+		router.WithLargeResult(ctx),
+		request.Shard,
+		&statev1.ShardQuery{Operation: &statev1.ShardQuery_ListBudgets{ListBudgets: request}},
+	)
 	return result.Budgets, err
 }
 
 // GetAllowanceHistogram implements LedgerService.
-func (service *Service) GetAllowanceHistogram(ctx context.Context, request *pomonav1.GetAllowanceHistogramRequest) (*pomonav1.GetAllowanceHistogramResponse, error) {
-	if err := cmp.Or(checkIndex("shard", request.Shard, service.layout.ShardCount), checkLength("threshold_units", len(request.ThresholdUnits), 0, budget.MaxPolicyCount)); err != nil {
+func (service *Service) GetAllowanceHistogram(
+	ctx context.Context,
+	request *pomonav1.GetAllowanceHistogramRequest,
+) (*pomonav1.GetAllowanceHistogramResponse, error) {
+	if err := cmp.Or(
+		checkIndex("shard", request.Shard, service.layout.ShardCount),
+		checkLength("threshold_units", len(request.ThresholdUnits), 0, budget.MaxPolicyCount),
+	); err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetAllowanceHistogram{GetAllowanceHistogram: request}})
+	result, err := service.router.QueryShard(
+		router.WithLargeResult(ctx),
+		request.Shard,
+		&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetAllowanceHistogram{GetAllowanceHistogram: request}},
+	)
 	return result.AllowanceHistograms, err
 }
 
 // GetEnrollment implements LedgerService.
-func (service *Service) GetEnrollment(ctx context.Context, request *pomonav1.GetEnrollmentRequest) (*pomonav1.GetEnrollmentResponse, error) {
+func (service *Service) GetEnrollment(
+	ctx context.Context,
+	request *pomonav1.GetEnrollmentRequest,
+) (*pomonav1.GetEnrollmentResponse, error) {
 	if err := cmp.Or(checkIndex("shard", request.Shard, service.layout.ShardCount), service.checkHospital(request.Hospital)); err != nil {
 		return nil, err
 	}

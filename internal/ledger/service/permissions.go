@@ -126,5 +126,12 @@ func (definition *studyDefinition) redactOutcome(ctx context.Context, outcome *p
 	if !hasRole(ctx, researcher) {
 		return outcome
 	}
-	return &pomonav1.Outcome{Subject: outcome.Subject, State: outcome.State, Reason: outcome.Reason, OpenTimeUnixMs: outcome.OpenTimeUnixMs, ModelSha256: outcome.ModelSha256, Evaluation: outcome.Evaluation}
+	return &pomonav1.Outcome{
+		Subject:        outcome.Subject,
+		State:          outcome.State,
+		Reason:         outcome.Reason,
+		OpenTimeUnixMs: outcome.OpenTimeUnixMs,
+		ModelSha256:    outcome.ModelSha256,
+		Evaluation:     outcome.Evaluation,
+	}
 }

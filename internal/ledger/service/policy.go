@@ -46,7 +46,12 @@ func derivePolicy(request *pomonav1.CreatePolicyRequest) (*pomonav1.Policy, erro
 	if err != nil {
 		return nil, err
 	}
-	policy := &pomonav1.Policy{Name: request.Name, Epsilon: request.GetEpsilon(), Delta: request.Delta, CapacityUnits: request.GetCapacityUnits()}
+	policy := &pomonav1.Policy{
+		Name:          request.Name,
+		Epsilon:       request.GetEpsilon(),
+		Delta:         request.Delta,
+		CapacityUnits: request.GetCapacityUnits(),
+	}
 	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare = share, share
 	order := int(request.Order)
 	switch request.Allowance.(type) {

@@ -62,11 +62,23 @@ func NewHandler(
 	policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange,
 	controller *admission.Controller,
 ) (string, http.Handler) {
-	service := &Service{identity: nodeIdentity, router: router, layout: router.GetLayout(), policies: policies, members: members, manifests: manifests, coordinator: coordinator.New(ctx, router)}
+	service := &Service{
+		identity:    nodeIdentity,
+		router:      router,
+		layout:      router.GetLayout(),
+		policies:    policies,
+		members:     members,
+		manifests:   manifests,
+		coordinator: coordinator.New(ctx, router),
+	}
 	service.aggregatorClient = dialer.NewControlClient(transport.Peer{Role: aggregator})
 	context.AfterFunc(ctx, service.aggregatorClient.CloseIdleConnections)
 	service.admission = controller
-	servicePath, handler := pomonav1connect.NewLedgerServiceHandler(service, transport.NewHandlerOptions(), connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)))
+	servicePath, handler := pomonav1connect.NewLedgerServiceHandler(
+		service,
+		transport.NewHandlerOptions(),
+		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)),
+	)
 	limiter := newMemoryLimiter(handler, service.admission, roundMemoryBytes, otherMemoryBytes)
 	return servicePath, service.admitBeforeReading(limiter)
 }

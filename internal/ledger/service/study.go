@@ -100,7 +100,12 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 	if create.CeilingShares, err = service.listCeilingShares(ctx, spec); err != nil {
 		return nil, err
 	}
-	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
+	result, err := service.coordinator.ProposeStaged(
+		ctx,
+		service.layout.GetDecisionGroup(create.Name),
+		&staging,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +149,10 @@ func (service *Service) ListStudies(ctx context.Context, request *pomonav1.ListS
 }
 
 // SetStudyState implements LedgerService.
-func (service *Service) SetStudyState(ctx context.Context, request *pomonav1.SetStudyStateRequest) (*pomonav1.SetStudyStateResponse, error) {
+func (service *Service) SetStudyState(
+	ctx context.Context,
+	request *pomonav1.SetStudyStateRequest,
+) (*pomonav1.SetStudyStateResponse, error) {
 	study, err := service.findStudy(ctx, request.Study)
 	if err != nil {
 		return nil, err
@@ -154,7 +162,11 @@ func (service *Service) SetStudyState(ctx context.Context, request *pomonav1.Set
 		Study: request.Study, State: request.State, RequestId: request.RequestId,
 		AllowNoisyRounds: request.AllowNoisyRounds,
 	}
-	result, err := service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}})
+	result, err := service.router.ProposeDecision(
+		ctx,
+		study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +180,12 @@ func (service *Service) ListAttempts(ctx context.Context, request *pomonav1.List
 		return nil, err
 	}
 	// Most calls poll for the latest attempts, so a short page, which can share a batch, comes first.
-	page := &pomonav1.ListAttemptsRequest{Study: request.Study, FirstRound: request.FirstRound, FirstAttempt: request.FirstAttempt, Limit: min(cmp.Or(request.Limit, shortPageLength), shortPageLength)}
+	page := &pomonav1.ListAttemptsRequest{
+		Study:        request.Study,
+		FirstRound:   request.FirstRound,
+		FirstAttempt: request.FirstAttempt,
+		Limit:        min(cmp.Or(request.Limit, shortPageLength), shortPageLength),
+	}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}
 	result, err := service.router.QueryDecisions(ctx, study.group, query)
 	if len(result.Attempts.GetAttempts()) == shortPageLength && request.Limit != shortPageLength {
@@ -190,7 +207,11 @@ func (service *Service) ListModels(ctx context.Context, request *pomonav1.ListMo
 	if err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryDecisions(ctx, study.group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListModels{ListModels: request}})
+	result, err := service.router.QueryDecisions(
+		ctx,
+		study.group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListModels{ListModels: request}},
+	)
 	for _, model := range result.Models.GetModels() {
 		study.redactModel(ctx, model)
 	}
@@ -207,6 +228,10 @@ func (service *Service) PinModel(ctx context.Context, request *pomonav1.PinModel
 	pin := &statev1.PinModel{
 		Study: request.Study, Version: request.Version, Pinned: request.Pinned, RequestId: request.RequestId,
 	}
-	_, err = service.router.ProposeDecision(ctx, study.group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}})
+	_, err = service.router.ProposeDecision(
+		ctx,
+		study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}},
+	)
 	return &pomonav1.PinModelResponse{}, err
 }

@@ -46,14 +46,23 @@ func hashRequest(request proto.Message) []byte {
 func isSampled(mechanism *pomonav1.Mechanism) bool { return cmp.Or(mechanism.GetSamplingRate(), 1) < 1 }
 
 // ReserveBudget implements LedgerService.
-func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.ReserveBudgetRequest) (*pomonav1.ReserveBudgetResponse, error) {
+func (service *Service) ReserveBudget(
+	ctx context.Context,
+	request *pomonav1.ReserveBudgetRequest,
+) (*pomonav1.ReserveBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
 	timeout := cmp.Or(request.Timeout.AsDuration(), maxTransactionTimeout)
 	if timeout < time.Millisecond || timeout > maxTransactionTimeout {
-		return nil, apierror.New(apierror.InvalidArgument, "timeout is %v, expected %v to %v", timeout, time.Millisecond, maxTransactionTimeout)
+		return nil, apierror.New(
+			apierror.InvalidArgument,
+			"timeout is %v, expected %v to %v",
+			timeout,
+			time.Millisecond,
+			maxTransactionTimeout,
+		)
 	}
 	costUnits, policies, err := service.computeCosts(ctx, request.Mechanism)
 	if err != nil {
@@ -98,7 +107,11 @@ func (service *Service) ReserveBudget(ctx context.Context, request *pomonav1.Res
 		return nil, apierror.New(apierror.Stale, "%s; reserve under a new key", decision.DescribeEnd(reservation.Outcome))
 	}
 
-	response := &pomonav1.ReserveBudgetResponse{Transaction: reservation.Outcome, AdmittedPatientSet: reservation.AdmittedPatientSet, UnavailableShards: reservation.UnavailableShards}
+	response := &pomonav1.ReserveBudgetResponse{
+		Transaction:        reservation.Outcome,
+		AdmittedPatientSet: reservation.AdmittedPatientSet,
+		UnavailableShards:  reservation.UnavailableShards,
+	}
 	if resolution := cohort.Resolution; resolution != nil {
 		admitted := patient.OpenPackedSet(reservation.AdmittedPatientSet)
 		for position, index := range resolution.Indexes {
@@ -157,14 +170,25 @@ func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1
 		return nil, err
 	}
 	if len(cohort.UnavailableShards) > 0 {
-		return nil, apierror.New(apierror.Unavailable, "uncharged_patients has tokens of shards %v, which did not answer", cohort.UnavailableShards)
+		return nil, apierror.New(
+			apierror.Unavailable,
+			"uncharged_patients has tokens of shards %v, which did not answer",
+			cohort.UnavailableShards,
+		)
 	}
 	return cohort.EncodePatients(), nil
 }
 
 // proposeCommit completes and proposes the commit of a round or a direct
 // transaction. A nil mechanism charges the reserved cost.
-func (service *Service) proposeCommit(ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism, unchargedPatientSet []byte) (*pomonav1.Outcome, error) {
+func (service *Service) proposeCommit(
+	ctx context.Context,
+	group sharding.GroupID,
+	staging *coordinator.Staging,
+	commit *statev1.Commit,
+	mechanism *pomonav1.Mechanism,
+	unchargedPatientSet []byte,
+) (*pomonav1.Outcome, error) {
 	if mechanism != nil {
 		var err error
 		if commit.CostUnits, _, err = service.computeCosts(ctx, mechanism); err != nil {
@@ -180,19 +204,29 @@ func (service *Service) proposeCommit(ctx context.Context, group sharding.GroupI
 }
 
 // ReleaseBudget implements LedgerService.
-func (service *Service) ReleaseBudget(ctx context.Context, request *pomonav1.ReleaseBudgetRequest) (*pomonav1.ReleaseBudgetResponse, error) {
+func (service *Service) ReleaseBudget(
+	ctx context.Context,
+	request *pomonav1.ReleaseBudgetRequest,
+) (*pomonav1.ReleaseBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
 	abort := &statev1.Abort{Subject: decision.MakeTransactionSubject(id), Reason: "its owner released it"}
 	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	result, err := service.router.ProposeDecision(ctx, group, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
+	result, err := service.router.ProposeDecision(
+		ctx,
+		group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}},
+	)
 	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, err
 }
 
 // GetTransaction implements LedgerService.
-func (service *Service) GetTransaction(ctx context.Context, request *pomonav1.GetTransactionRequest) (*pomonav1.GetTransactionResponse, error) {
+func (service *Service) GetTransaction(
+	ctx context.Context,
+	request *pomonav1.GetTransactionRequest,
+) (*pomonav1.GetTransactionResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
 		return nil, err
@@ -203,5 +237,9 @@ func (service *Service) GetTransaction(ctx context.Context, request *pomonav1.Ge
 
 // getOutcome's result includes the admitted set of an undecided transaction.
 func (service *Service) getOutcome(ctx context.Context, group sharding.GroupID, subject *statev1.Subject) (*statev1.DecisionResult, error) {
-	return service.router.QueryDecisions(router.WithLargeResult(ctx), group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetOutcome{GetOutcome: subject}})
+	return service.router.QueryDecisions(
+		router.WithLargeResult(ctx),
+		group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetOutcome{GetOutcome: subject}},
+	)
 }

@@ -109,7 +109,10 @@ func (replica Replica) advanceClock(ctx context.Context, start clockReading) {
 	for transport.Sleep(ctx, advanceInterval) == nil {
 		nowMs := start.nowMs + uint64(time.Since(start.observedTime).Milliseconds())
 		// The next proposal supersedes one that fails.
-		_ = replica.proposeLocally(ctx, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_AdvanceClock{AdvanceClock: &statev1.AdvanceClock{NowMs: nowMs}}})
+		_ = replica.proposeLocally(
+			ctx,
+			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_AdvanceClock{AdvanceClock: &statev1.AdvanceClock{NowMs: nowMs}}},
+		)
 	}
 }
 

@@ -84,7 +84,11 @@ func (replica Replica) collectSettlements(deliveries []shardDelivery) map[uint32
 func (replica Replica) deliverSettlement(ctx context.Context, shard uint32, settle *statev1.Settle, delivery *shardDelivery) {
 	proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	result, err := replica.Router.ProposeToShard(proposalCtx, shard, &statev1.ShardCommand{Operation: &statev1.ShardCommand_Settle{Settle: settle}})
+	result, err := replica.Router.ProposeToShard(
+		proposalCtx,
+		shard,
+		&statev1.ShardCommand{Operation: &statev1.ShardCommand_Settle{Settle: settle}},
+	)
 	if err == nil && result.Cursor < settle.FirstPosition {
 		err = fmt.Errorf("cursor is %d, but the shard had applied %d decisions", result.Cursor, settle.FirstPosition)
 	}
@@ -110,7 +114,9 @@ func (replica Replica) confirmDeliveries(ctx context.Context, deliveries []shard
 		if transport.Sleep(ctx, confirmationDelay) != nil {
 			return
 		}
-		command := &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ConfirmSettlement{ConfirmSettlement: &statev1.ConfirmSettlement{Cursors: advanced}}}
+		command := &statev1.DecisionCommand{
+			Operation: &statev1.DecisionCommand_ConfirmSettlement{ConfirmSettlement: &statev1.ConfirmSettlement{Cursors: advanced}},
+		}
 		if len(advanced) > 0 && replica.proposeLocally(ctx, command) == nil {
 			for _, confirmed := range advanced {
 				confirmedCursors[confirmed.Shard] = confirmed.Cursor

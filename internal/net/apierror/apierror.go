@@ -100,5 +100,6 @@ func GetReason(err error) pomonav1.ErrorReason {
 // idempotent calls may be repeated.
 func IsRetryable(err error) bool {
 	code := connect.CodeOf(err)
-	return code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || errors.Is(err, context.DeadlineExceeded) || GetReason(err) == Overloaded
+	return code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || errors.Is(err, context.DeadlineExceeded) ||
+		GetReason(err) == Overloaded
 }

@@ -48,15 +48,20 @@ func runWithFixture(t *testing.T, handler http.HandlerFunc, test func(*testing.T
 		draining, startDraining := context.WithCancel(t.Context())
 		server := &Server{Draining: draining, IdleTimeout: time.Hour, WriteTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
 		fixture := &fixture{startDraining: startDraining}
-		fixture.transport = &Transport{FailureTimeout: testFailureTimeout, IdleTimeout: time.Minute, MaxResponseBytes: 1 << 20, Dial: func(string) (net.Conn, error) {
-			if fixture.isSilent.Load() {
-				return nil, errors.New("a silent server completes no handshake")
-			}
-			fixture.dialCount.Add(1)
-			clientSide, serverSide := net.Pipe()
-			go server.ServeConn(t.Context(), silenceableConn{serverSide, &fixture.isSilent}, handler)
-			return clientSide, nil
-		}}
+		fixture.transport = &Transport{
+			FailureTimeout:   testFailureTimeout,
+			IdleTimeout:      time.Minute,
+			MaxResponseBytes: 1 << 20,
+			Dial: func(string) (net.Conn, error) {
+				if fixture.isSilent.Load() {
+					return nil, errors.New("a silent server completes no handshake")
+				}
+				fixture.dialCount.Add(1)
+				clientSide, serverSide := net.Pipe()
+				go server.ServeConn(t.Context(), silenceableConn{serverSide, &fixture.isSilent}, handler)
+				return clientSide, nil
+			},
+		}
 		defer fixture.transport.CloseIdleConnections()
 		test(t, fixture)
 	})
@@ -113,9 +118,22 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 				calls.Go(func() {
 					body := make([]byte, length)
 					rand.Read(body)
-					response, received, err := fixture.sendCall(t.Context(), "/?count="+strconv.Itoa(repeatCount), body) //nolint:bodyclose // sendCall closes it.
-					if err != nil || !bytes.Equal(received, bytes.Repeat(body, repeatCount)) || response.StatusCode != http.StatusAccepted || strings.Join(response.Header["Received"], ",") != "first,second" {
-						t.Errorf("length %d, count %d: %d bytes in response %v with error %v, expected the repeated body", length, repeatCount, len(received), response, err)
+					response, received, err := fixture.sendCall(
+						t.Context(),
+						"/?count="+strconv.Itoa(repeatCount),
+						body,
+					) //nolint:bodyclose // sendCall closes it.
+					if err != nil || !bytes.Equal(received, bytes.Repeat(body, repeatCount)) ||
+						response.StatusCode != http.StatusAccepted ||
+						strings.Join(response.Header["Received"], ",") != "first,second" {
+						t.Errorf(
+							"length %d, count %d: %d bytes in response %v with error %v, expected the repeated body",
+							length,
+							repeatCount,
+							len(received),
+							response,
+							err,
+						)
 					}
 				})
 			}
@@ -202,7 +220,12 @@ func TestLimitsAndPanicsFailOnlyWhatTheyMust(t *testing.T) {
 			calls.Go(func() { _, _, _ = fixture.sendCall(t.Context(), "/slow", body[1:]) }) //nolint:bodyclose // sendCall closes it.
 			synctest.Wait()
 		}
-		if response, _, err := fixture.sendCall(t.Context(), "/", body[1:]); err != nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // sendCall closes it.
+		if response, _, err := fixture.sendCall(
+			t.Context(),
+			"/",
+			body[1:],
+		); err != nil ||
+			response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // sendCall closes it.
 			t.Errorf("call past maxCallBytes has response %v and error %v, expected 503", response, err)
 		}
 		calls.Wait()
@@ -227,7 +250,16 @@ func FuzzReadFrame(f *testing.F) {
 		}
 		secondLine, secondHeader, secondBody, err := parseMessage(append(appendMessageHead(nil, firstLine, header), body...))
 		if err != nil || secondLine != firstLine || !reflect.DeepEqual(secondHeader, header) || !bytes.Equal(secondBody, body) {
-			t.Errorf("message %q, %v, %q became %q, %v, %q with error %v", firstLine, header, body, secondLine, secondHeader, secondBody, err)
+			t.Errorf(
+				"message %q, %v, %q became %q, %v, %q with error %v",
+				firstLine,
+				header,
+				body,
+				secondLine,
+				secondHeader,
+				secondBody,
+				err,
+			)
 		}
 	})
 }

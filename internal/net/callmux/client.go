@@ -114,8 +114,14 @@ func appendRequest(message []byte, request *http.Request) ([]byte, error) {
 	}
 	message = appendMessageHead(message, request.URL.RequestURI(), request.Header)
 	headLength, bodyLength := len(message), int(request.ContentLength)
-	if request.Method != http.MethodPost || request.ContentLength < 0 || request.ContentLength > MaxRequestBytes || headLength+bodyLength > maxPayloadBytes {
-		return message, fmt.Errorf("request is a %s with %d bytes of header and %d of body, expected a POST that fits in one frame", request.Method, headLength, request.ContentLength)
+	if request.Method != http.MethodPost || request.ContentLength < 0 || request.ContentLength > MaxRequestBytes ||
+		headLength+bodyLength > maxPayloadBytes {
+		return message, fmt.Errorf(
+			"request is a %s with %d bytes of header and %d of body, expected a POST that fits in one frame",
+			request.Method,
+			headLength,
+			request.ContentLength,
+		)
 	}
 	if bodyLength == 0 {
 		return message, nil
@@ -324,7 +330,14 @@ func (conn *clientConn) handleFrameLocked(received frame) error {
 	if err := call.addPart(body, conn.transport.MaxResponseBytes); err != nil {
 		return err
 	}
-	call.response = &http.Response{Status: status, StatusCode: statusCode, Proto: Protocol, Header: header, ContentLength: int64(call.bodyLength), Body: io.NopCloser(&call.parts)}
+	call.response = &http.Response{
+		Status:        status,
+		StatusCode:    statusCode,
+		Proto:         Protocol,
+		Header:        header,
+		ContentLength: int64(call.bodyLength),
+		Body:          io.NopCloser(&call.parts),
+	}
 	delete(conn.callsByID, received.callID)
 	close(call.done)
 	return nil

@@ -52,7 +52,12 @@ func (server *Server) ServeConn(ctx context.Context, socket net.Conn, handler ht
 	defer socket.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn := &serverConn{server: server, handler: handler, writer: frameWriter{conn: socket, timeout: server.WriteTimeout}, cancelsByID: map[uint64]context.CancelFunc{}}
+	conn := &serverConn{
+		server:      server,
+		handler:     handler,
+		writer:      frameWriter{conn: socket, timeout: server.WriteTimeout},
+		cancelsByID: map[uint64]context.CancelFunc{},
+	}
 	defer context.AfterFunc(server.Draining, conn.closeIfDrained)()
 
 	reader := frameReader{reader: socket}
@@ -113,7 +118,8 @@ func (conn *serverConn) startCall(ctx context.Context, received frame) error {
 
 	conn.mutex.Lock()
 	isRepeated := conn.cancelsByID[received.callID] != nil
-	isAccepted := !isRepeated && conn.server.Draining.Err() == nil && len(conn.cancelsByID) < maxCallCount && conn.callBytes+len(received.payload) <= maxCallBytes
+	isAccepted := !isRepeated && conn.server.Draining.Err() == nil && len(conn.cancelsByID) < maxCallCount &&
+		conn.callBytes+len(received.payload) <= maxCallBytes
 	if isAccepted {
 		ctx, conn.cancelsByID[received.callID] = context.WithCancel(ctx)
 		conn.callBytes += len(received.payload)
@@ -127,7 +133,15 @@ func (conn *serverConn) startCall(ctx context.Context, received frame) error {
 		response.finishResponse()
 		return nil
 	}
-	request := http.Request{Method: http.MethodPost, URL: requestURL, RequestURI: target, Proto: Protocol, Header: header, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}
+	request := http.Request{
+		Method:        http.MethodPost,
+		URL:           requestURL,
+		RequestURI:    target,
+		Proto:         Protocol,
+		Header:        header,
+		ContentLength: int64(len(body)),
+		Body:          io.NopCloser(bytes.NewReader(body)),
+	}
 	go conn.runCall(response, request.WithContext(ctx), len(received.payload))
 	return nil
 }
@@ -195,5 +209,10 @@ func (response *responseWriter) Write(body []byte) (int, error) {
 func (response *responseWriter) finishResponse() {
 	response.WriteHeader(http.StatusOK)
 	var head [256]byte
-	response.writer.writeFrame(kindResponse, response.callID, appendMessageHead(head[:0], strconv.Itoa(response.statusCode), response.header), response.unsent)
+	response.writer.writeFrame(
+		kindResponse,
+		response.callID,
+		appendMessageHead(head[:0], strconv.Itoa(response.statusCode), response.header),
+		response.unsent,
+	)
 }

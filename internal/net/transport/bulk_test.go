@@ -23,7 +23,12 @@ func TestBulkWritesArriveIntact(t *testing.T) {
 	for _, length := range []int{1, maxRecordBytes, 2*coalescedBytes + 5} {
 		body := make([]byte, length)
 		rand.Read(body)
-		if _, err := fmt.Fprintf(conn, "POST /public/hash HTTP/1.1\r\nHost: ledger\r\nContent-Length: %d\r\n\r\n%s", length, body); err != nil {
+		if _, err := fmt.Fprintf(
+			conn,
+			"POST /public/hash HTTP/1.1\r\nHost: ledger\r\nContent-Length: %d\r\n\r\n%s",
+			length,
+			body,
+		); err != nil {
 			t.Fatal(err)
 		}
 		checkBodyHash(t, reader, body)

@@ -101,7 +101,8 @@ type controlTransport struct {
 
 func (transport controlTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	hasKnownLength := request.ContentLength > 0 || request.ContentLength == 0 && (request.Body == nil || request.Body == http.NoBody)
-	if request.Method == http.MethodPost && request.Header.Get("Content-Type") == "application/proto" && hasKnownLength && request.ContentLength <= callmux.MaxRequestBytes {
+	if request.Method == http.MethodPost && request.Header.Get("Content-Type") == "application/proto" && hasKnownLength &&
+		request.ContentLength <= callmux.MaxRequestBytes {
 		return transport.small.RoundTrip(request)
 	}
 	return transport.large.RoundTrip(request.WithContext(context.WithValue(request.Context(), requestStartKey{}, time.Now())))

@@ -31,15 +31,28 @@ func TestUnmarshalBoundedAtEachLimit(t *testing.T) {
 			t.Fatal(err)
 		}
 		decoded := testCase.message.ProtoReflect().New().Interface()
-		if err := UnmarshalBounded(encoded, decoded); (err == nil) != testCase.isAccepted || (proto.Size(decoded) == len(encoded)) != testCase.isAccepted {
-			t.Errorf("case %d: error is %v with %d of %d bytes decoded, expected isAccepted %t", index, err, proto.Size(decoded), len(encoded), testCase.isAccepted)
+		if err := UnmarshalBounded(
+			encoded,
+			decoded,
+		); (err == nil) != testCase.isAccepted ||
+			(proto.Size(decoded) == len(encoded)) != testCase.isAccepted {
+			t.Errorf(
+				"case %d: error is %v with %d of %d bytes decoded, expected isAccepted %t",
+				index,
+				err,
+				proto.Size(decoded),
+				len(encoded),
+				testCase.isAccepted,
+			)
 		}
 	}
 }
 
 // FuzzCountElements requires that the count misses nothing that decoding allocates.
 func FuzzCountElements(f *testing.F) {
-	seed, err := proto.Marshal(&pomonav1.CreateStudyRequest{Spec: &pomonav1.StudySpec{Tensors: []*pomonav1.TensorSpec{{Shape: []uint64{1, 2}}, {}}}})
+	seed, err := proto.Marshal(
+		&pomonav1.CreateStudyRequest{Spec: &pomonav1.StudySpec{Tensors: []*pomonav1.TensorSpec{{Shape: []uint64{1, 2}}, {}}}},
+	)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -54,7 +67,8 @@ func FuzzCountElements(f *testing.F) {
 		for _, tensor := range tensors {
 			dimensionCount += len(tensor.GetShape())
 		}
-		if counter.elementCount <= maxElementCount && (counter.elementCount < len(tensors) || counter.elementCount+counter.packedBytes < len(tensors)+dimensionCount) {
+		if counter.elementCount <= maxElementCount &&
+			(counter.elementCount < len(tensors) || counter.elementCount+counter.packedBytes < len(tensors)+dimensionCount) {
 			t.Errorf("count is %+v for %d tensors with %d dimensions", counter, len(tensors), dimensionCount)
 		}
 	})

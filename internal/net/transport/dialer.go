@@ -64,7 +64,13 @@ func (dialer *Dialer) DialTLS(ctx context.Context, address string, expected Peer
 	return dialer.dialProtocol(ctx, address, expected, protocolHTTP1, dialTimeout)
 }
 
-func (dialer *Dialer) dialProtocol(ctx context.Context, address string, expected Peer, protocol string, timeout time.Duration) (net.Conn, error) {
+func (dialer *Dialer) dialProtocol(
+	ctx context.Context,
+	address string,
+	expected Peer,
+	protocol string,
+	timeout time.Duration,
+) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	tcpConn, err := dialer.dialTCP(ctx, address)

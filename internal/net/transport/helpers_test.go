@@ -113,7 +113,8 @@ type testProxy struct {
 func startTestProxy(t testing.TB, targetAddress string) *testProxy {
 	proxy := &testProxy{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodConnect || request.Host != targetAddress || request.Header.Get("Proxy-Authorization") != "Basic dXNlcjpzZWNyZXQ=" {
+		if request.Method != http.MethodConnect || request.Host != targetAddress ||
+			request.Header.Get("Proxy-Authorization") != "Basic dXNlcjpzZWNyZXQ=" {
 			writer.WriteHeader(http.StatusProxyAuthRequired)
 			return
 		}

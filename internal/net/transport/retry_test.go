@@ -42,17 +42,21 @@ func TestRetryBacksOffUntilTheDeadline(t *testing.T) {
 		defer cancel()
 		var previousEnd time.Time
 		expectedDelay := time.Second
-		err := Retry(ctx, RetryPolicy{InitialDelay: time.Second, MaxDelay: 5 * time.Second, AttemptTimeout: time.Second}, func(ctx context.Context) error {
-			if !previousEnd.IsZero() {
-				if delay := time.Since(previousEnd); delay < expectedDelay/2 || delay > expectedDelay {
-					t.Errorf("delay is %s, expected %s to %s", delay, expectedDelay/2, expectedDelay)
+		err := Retry(
+			ctx,
+			RetryPolicy{InitialDelay: time.Second, MaxDelay: 5 * time.Second, AttemptTimeout: time.Second},
+			func(ctx context.Context) error {
+				if !previousEnd.IsZero() {
+					if delay := time.Since(previousEnd); delay < expectedDelay/2 || delay > expectedDelay {
+						t.Errorf("delay is %s, expected %s to %s", delay, expectedDelay/2, expectedDelay)
+					}
+					expectedDelay = min(2*expectedDelay, 5*time.Second)
 				}
-				expectedDelay = min(2*expectedDelay, 5*time.Second)
-			}
-			<-ctx.Done()
-			previousEnd = time.Now()
-			return errUnavailable
-		})
+				<-ctx.Done()
+				previousEnd = time.Now()
+				return errUnavailable
+			},
+		)
 		if !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, errUnavailable) || expectedDelay != 5*time.Second {
 			t.Errorf("error is %v at delay %s, expected both the deadline and the last error at 5s", err, expectedDelay)
 		}

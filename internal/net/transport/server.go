@@ -173,9 +173,13 @@ func (listener tlsListener) Accept() (net.Conn, error) {
 	}
 	conn := &peerConn{Conn: newRawSocket(tcpConn), entry: connEntry{limiter: listener.limiter}}
 	listener.limiter.conns.addConn(conn)
-	tlsConfig := newTLSConfig(listener.local, []string{callmux.Protocol, protocolHTTP2, protocolHTTP1}, func(state tls.ConnectionState) error {
-		return conn.verifyPeer(listener.local.ManifestStore, state)
-	})
+	tlsConfig := newTLSConfig(
+		listener.local,
+		[]string{callmux.Protocol, protocolHTTP2, protocolHTTP1},
+		func(state tls.ConnectionState) error {
+			return conn.verifyPeer(listener.local.ManifestStore, state)
+		},
+	)
 	tlsConfig.GetConfigForClient = conn.recordVersion
 	conn.session = tls.Server(conn, tlsConfig)
 	return conn.session, nil

@@ -85,7 +85,11 @@ func (socket *rawSocket) Write(source []byte) (totalCount int, err error) {
 }
 
 // transferWhenReady repeats transfer until the socket is ready for it. pollUntil is a method of socket.raw.
-func (socket *rawSocket) transferWhenReady(name string, pollUntil func(func(uintptr) bool) error, transfer func(descriptor int) error) error {
+func (socket *rawSocket) transferWhenReady(
+	name string,
+	pollUntil func(func(uintptr) bool) error,
+	transfer func(descriptor int) error,
+) error {
 	var transferErr error
 	err := pollUntil(func(descriptor uintptr) bool {
 		for transferErr = syscall.EINTR; errors.Is(transferErr, syscall.EINTR); {
@@ -94,7 +98,13 @@ func (socket *rawSocket) transferWhenReady(name string, pollUntil func(func(uint
 		return !errors.Is(transferErr, syscall.EAGAIN)
 	})
 	if err == nil && transferErr != nil {
-		return &net.OpError{Op: name, Net: "tcp", Source: socket.LocalAddr(), Addr: socket.RemoteAddr(), Err: os.NewSyscallError(name, transferErr)}
+		return &net.OpError{
+			Op:     name,
+			Net:    "tcp",
+			Source: socket.LocalAddr(),
+			Addr:   socket.RemoteAddr(),
+			Err:    os.NewSyscallError(name, transferErr),
+		}
 	}
 	return err
 }

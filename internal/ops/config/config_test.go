@@ -97,7 +97,8 @@ func TestLoadAcceptsEveryRoleAndLineEnding(t *testing.T) {
 		if difference := cmp.Diff(expectedServer, clean.Server); difference != "" {
 			t.Errorf("%s: server differs (-expected +actual):\n%s", role, difference)
 		}
-		if clean.CheckRole(identity.Role(role)) != nil || clean.CheckRole(identity.RoleRelay) == nil || (clean.TrusteeKeys != nil) != (role == "trustee") {
+		if clean.CheckRole(identity.Role(role)) != nil || clean.CheckRole(identity.RoleRelay) == nil ||
+			(clean.TrusteeKeys != nil) != (role == "trustee") {
 			t.Errorf("%s: principal is %s and trustee keys are %v", role, clean.Identity.GetPrincipal(), clean.TrusteeKeys)
 		}
 		encoded, err := clean.EncodeTOML()
@@ -175,10 +176,17 @@ func TestLoadFallsBackToTheEnvironment(t *testing.T) {
 func TestDefaultPlacementSpreadsZonesAndLoad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		zoneCount, nodesPerZone := rapid.IntRange(1, 5).Draw(t, "zoneCount"), rapid.IntRange(1, 4).Draw(t, "nodesPerZone")
-		ledger := Ledger{NodeID: 1, ShardCount: rapid.IntRange(1, 40).Draw(t, "shardCount"), DecisionGroupCount: rapid.IntRange(1, 8).Draw(t, "decisionGroupCount")}
+		ledger := Ledger{
+			NodeID:             1,
+			ShardCount:         rapid.IntRange(1, 40).Draw(t, "shardCount"),
+			DecisionGroupCount: rapid.IntRange(1, 8).Draw(t, "decisionGroupCount"),
+		}
 		replicaCounts := map[uint64]int{}
 		for index := range zoneCount * nodesPerZone {
-			ledger.Nodes = append(ledger.Nodes, LedgerNode{uint64(index + 1), fmt.Sprintf("a:%d", index+1), fmt.Sprint(index % zoneCount), false})
+			ledger.Nodes = append(
+				ledger.Nodes,
+				LedgerNode{uint64(index + 1), fmt.Sprintf("a:%d", index+1), fmt.Sprint(index % zoneCount), false},
+			)
 			replicaCounts[uint64(index+1)] = 0
 		}
 		ledger.ReplicaCount = rapid.IntRange(1, min(5, len(ledger.Nodes))).Draw(t, "replicaCount")
@@ -199,7 +207,13 @@ func TestDefaultPlacementSpreadsZonesAndLoad(t *testing.T) {
 				replicaCounts[nodeID]++
 			}
 			if len(nodeIDs) != ledger.ReplicaCount || len(zones) != min(zoneCount, ledger.ReplicaCount) {
-				t.Fatalf("group %v spans %d zones, expected %d replicas in as many of %d zones as possible", nodeIDs, len(zones), ledger.ReplicaCount, zoneCount)
+				t.Fatalf(
+					"group %v spans %d zones, expected %d replicas in as many of %d zones as possible",
+					nodeIDs,
+					len(zones),
+					ledger.ReplicaCount,
+					zoneCount,
+				)
 			}
 		}
 		if counts := slices.Collect(maps.Values(replicaCounts)); slices.Max(counts)-slices.Min(counts) > 1 {

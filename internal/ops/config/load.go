@@ -171,7 +171,10 @@ func (config *Config) validateMetricsAddress() error {
 		return nil
 	}
 	if _, err := netip.ParseAddrPort(config.MetricsAddress); err != nil {
-		return fmt.Errorf("metrics_address is %q, expected IP:PORT, such as 127.0.0.1:9400, or 0.0.0.0:9400 for every interface", config.MetricsAddress)
+		return fmt.Errorf(
+			"metrics_address is %q, expected IP:PORT, such as 127.0.0.1:9400, or 0.0.0.0:9400 for every interface",
+			config.MetricsAddress,
+		)
 	}
 	return nil
 }
@@ -262,7 +265,8 @@ func (config *Config) loadTrusteeKeys() error {
 	manifest := config.Identity.GetManifest()
 	// A trustee's certificate verifies only if the manifest lists it.
 	index, _ := manifest.FindTrustee(config.Identity.GetPrincipal().Name)
-	if trustee := manifest.Trustees[index]; trustee.SigningKey != keys.SigningKey.GetPublicKey() || trustee.ExchangeKey != keys.ExchangeKey.GetPublicKey() {
+	if trustee := manifest.Trustees[index]; trustee.SigningKey != keys.SigningKey.GetPublicKey() ||
+		trustee.ExchangeKey != keys.ExchangeKey.GetPublicKey() {
 		return fmt.Errorf("trustee.key_file %s does not match the manifest's keys of trustee %q", config.Trustee.KeyPath, trustee.Name)
 	}
 	config.TrusteeKeys = keys

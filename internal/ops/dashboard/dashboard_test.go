@@ -57,10 +57,12 @@ func TestDataRequiresTheTokenAndALoopbackHost(t *testing.T) {
 		body := string(testutil.Must(io.ReadAll(response.Body)))
 		response.Body.Close()
 		isDataExpected := testCase.expectedStatusCode == http.StatusOK && testCase.path != "/"
-		if response.StatusCode != testCase.expectedStatusCode || strings.Contains(body, "confidential") != isDataExpected || strings.Contains(body, server.token) {
+		if response.StatusCode != testCase.expectedStatusCode || strings.Contains(body, "confidential") != isDataExpected ||
+			strings.Contains(body, server.token) {
 			t.Errorf("%+v: status is %d with body %.100q", testCase, response.StatusCode, body)
 		}
-		if !strings.HasPrefix(response.Header.Get("Content-Security-Policy"), "default-src 'none'") || response.Header.Get("Access-Control-Allow-Origin") != "" {
+		if !strings.HasPrefix(response.Header.Get("Content-Security-Policy"), "default-src 'none'") ||
+			response.Header.Get("Access-Control-Allow-Origin") != "" {
 			t.Errorf("%+v: header is %v, expected a Content-Security-Policy and no CORS", testCase, response.Header)
 		}
 	}
@@ -72,7 +74,12 @@ func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
 	collector := newCollector(ledger, operator)
 	first := collector.collectSnapshot(t.Context())
 	// The latest 60 attempts are rounds 17 to 70, and 6 refusals.
-	checkEqual(t, "round, refusal and call counts", []int{first.Overhead.RoundCount, first.Studies[0].RefusalCount, int(ledger.attemptCallCount.Load())}, []int{54, 6, 1})
+	checkEqual(
+		t,
+		"round, refusal and call counts",
+		[]int{first.Overhead.RoundCount, first.Studies[0].RefusalCount, int(ledger.attemptCallCount.Load())},
+		[]int{54, 6, 1},
+	)
 	checkEqual(t, "median and 99th percentile", []uint32{first.Overhead.MedianMs, first.Overhead.P99Ms}, []uint32{53, 80})
 	checkEqual(t, "refusals", first.Refusals, []refusalRow{{
 		Study: "study-000", State: "aborted", Reason: "study", Count: 6,
@@ -122,7 +129,12 @@ func TestAllowanceWarnsOfMissingShard(t *testing.T) {
 	ledger.isShardDown.Store(true)
 	collector := newCollector(ledger, operator)
 	for range 2 {
-		checkEqual(t, "warnings", collector.collectSnapshot(t.Context()).Warnings, []string{"Remaining allowance omits the patients of 1 of 2 shards, which did not answer."})
+		checkEqual(
+			t,
+			"warnings",
+			collector.collectSnapshot(t.Context()).Warnings,
+			[]string{"Remaining allowance omits the patients of 1 of 2 shards, which did not answer."},
+		)
 	}
 }
 
@@ -131,14 +143,38 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := t.Context(), ledgertest.Start(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1})
 	admin, aggregator := cluster.NewClient("operator/admin"), cluster.NewClient("aggregator/first")
-	testutil.Must(admin.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
-	indexes := testutil.Must(admin.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens([]patient.Token{{1}, {2}, {3}})})).PatientIndexes
+	testutil.Must(
+		admin.CreatePolicy(
+			ctx,
+			&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8},
+		),
+	)
+	indexes := testutil.Must(
+		admin.EnrollPatients(
+			ctx,
+			&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens([]patient.Token{{1}, {2}, {3}})},
+		),
+	).PatientIndexes
 	weights := testutil.Must(client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{4}}})).EncodeSafetensors()
 	hash := sha256.Sum256(weights)
-	testutil.Must(cluster.NewClient("researcher/owner").CreateStudy(ctx, &pomonav1.CreateStudyRequest{InitialWeights: weights, Spec: &pomonav1.StudySpec{
-		Name: "heart", Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}}, InitialWeightsSha256: hash[:], RoundCount: 10,
-		ClipNorm: 1, NoiseMultiplier: 5, MaxCohortSize: 1000, ClientCount: 10, Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
-	}}))
+	testutil.Must(
+		cluster.NewClient(
+			"researcher/owner",
+		).CreateStudy(
+			ctx,
+			&pomonav1.CreateStudyRequest{InitialWeights: weights, Spec: &pomonav1.StudySpec{
+				Name:                 "heart",
+				Tensors:              []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}},
+				InitialWeightsSha256: hash[:],
+				RoundCount:           10,
+				ClipNorm:             1,
+				NoiseMultiplier:      5,
+				MaxCohortSize:        1000,
+				ClientCount:          10,
+				Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 0.1},
+			}},
+		),
+	)
 	viewer := newCollector(admin, operator)
 	checkStage := func(expected string) {
 		t.Helper()
@@ -146,25 +182,70 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 		checkEqual(t, "stage", viewer.collectSnapshot(ctx).Studies[0].Stage, expected)
 	}
 	checkStage("waiting")
-	attempt := testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1})).Attempt
+	attempt := testutil.Must(
+		aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1}),
+	).Attempt
 	checkStage("join")
-	testutil.Must(aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: "too few joined", Detail: "2 clients"}))
+	testutil.Must(
+		aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: "too few joined", Detail: "2 clients"}),
+	)
 	checkStage("waiting")
 	attempt = testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 2})).Attempt
-	testutil.Must(aggregator.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes[:2]...))}))
+	testutil.Must(
+		aggregator.ReserveAttempt(
+			ctx,
+			&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes[:2]...))},
+		),
+	)
 	checkStage("upload")
 	testutil.Must(aggregator.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
-		Attempt: attempt, Certificate: &pomonav1.SurvivorCertificate{Digest: []byte("digest")}, RosterClientCount: 1, Survivors: []string{"hospital-0/a"},
-		SealedSum: &pomonav1.SealedSum{MaskedSum: make([]byte, 20), UnmaskingRecord: []byte("record"), Packages: []*pomonav1.TrusteePackage{{Trustee: "trustee-0", Package: []byte("package")}}},
+		Attempt:           attempt,
+		Certificate:       &pomonav1.SurvivorCertificate{Digest: []byte("digest")},
+		RosterClientCount: 1,
+		Survivors:         []string{"hospital-0/a"},
+		SealedSum: &pomonav1.SealedSum{
+			MaskedSum:       make([]byte, 20),
+			UnmaskingRecord: []byte("record"),
+			Packages:        []*pomonav1.TrusteePackage{{Trustee: "trustee-0", Package: []byte("package")}},
+		},
 	}))
 	checkStage("unmask")
-	testutil.Must(aggregator.ReleaseModel(ctx, &pomonav1.ReleaseModelRequest{Attempt: attempt, Weights: weights, SumSha256: hash[:], Timings: &pomonav1.StageTimings{OpenMs: 1, JoinMs: 500, UnmaskMs: 40}}))
+	testutil.Must(
+		aggregator.ReleaseModel(
+			ctx,
+			&pomonav1.ReleaseModelRequest{
+				Attempt:   attempt,
+				Weights:   weights,
+				SumSha256: hash[:],
+				Timings:   &pomonav1.StageTimings{OpenMs: 1, JoinMs: 500, UnmaskMs: 40},
+			},
+		),
+	)
 	checkStage("waiting")
 	viewer.allowance.time = time.Time{}
 	full := viewer.collectSnapshot(ctx)
-	checkEqual(t, "refusals, overhead, patients and unspent patients", []uint64{uint64(len(full.Refusals)), uint64(full.Overhead.MedianMs), full.Allowance[0].PatientCount, full.Allowance[0].Histogram[99]}, []uint64{1, 41, 3, 1})
+	checkEqual(
+		t,
+		"refusals, overhead, patients and unspent patients",
+		[]uint64{
+			uint64(len(full.Refusals)),
+			uint64(full.Overhead.MedianMs),
+			full.Allowance[0].PatientCount,
+			full.Allowance[0].Histogram[99],
+		},
+		[]uint64{1, 41, 3, 1},
+	)
 
-	everything := []string{`"name":"heart"`, "too few joined", "2 clients", "charged_count", "overhead_ms", "patient_count", "histogram", "leader_node_id"}
+	everything := []string{
+		`"name":"heart"`,
+		"too few joined",
+		"2 clients",
+		"charged_count",
+		"overhead_ms",
+		"patient_count",
+		"histogram",
+		"leader_node_id",
+	}
 	for principal, expected := range map[string][]string{
 		"operator/admin": everything, "auditor/admin": everything,
 		"researcher/owner": everything[:2], "researcher/other": everything[:1], "hospital/hospital-0/admin": everything[:1],

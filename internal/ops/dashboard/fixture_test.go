@@ -51,11 +51,22 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 	if ledger.isUnavailable.Load() {
 		return nil, context.DeadlineExceeded
 	}
-	status := &pomonav1.GetStatusResponse{Ready: !ledger.isShardDown.Load(), Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true}}}
+	status := &pomonav1.GetStatusResponse{
+		Ready: !ledger.isShardDown.Load(),
+		Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true}},
+	}
 	for shard := range uint32(fakeShardCount) {
-		status.Groups = append(status.Groups, &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Index: shard, LeaderNodeId: 1, Replicas: []*pomonav1.ReplicaStatus{
-			{NodeId: 1, Reachable: true, AppliedIndex: 50}, {NodeId: 2, Reachable: true, AppliedIndex: 43}, {NodeId: 3},
-		}})
+		status.Groups = append(
+			status.Groups,
+			&pomonav1.GroupStatus{
+				Kind:         pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD,
+				Index:        shard,
+				LeaderNodeId: 1,
+				Replicas: []*pomonav1.ReplicaStatus{
+					{NodeId: 1, Reachable: true, AppliedIndex: 50}, {NodeId: 2, Reachable: true, AppliedIndex: 43}, {NodeId: 3},
+				},
+			},
+		)
 	}
 	if !status.Ready {
 		status.Groups[1].LeaderNodeId = 0
@@ -69,13 +80,25 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 }
 
 func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
-	response, spec := &pomonav1.ListStudiesResponse{}, testutil.Must(proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}))
+	response, spec := &pomonav1.ListStudiesResponse{}, testutil.Must(
+		proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}),
+	)
 	for index := range ledger.studyCount {
 		response.Studies = append(response.Studies, &pomonav1.Study{
-			Name: fmt.Sprintf("%s-%03d", ledger.text, index), Spec: spec, Owner: ledger.text, State: pomonav1.StudyState_STUDY_STATE_RUNNING, StateReason: ledger.text,
-			CurrentRound: fakeReleasedCount + ledger.extraRoundCount.Load() + 1, LatestAttempt: 1 + ledger.extraRefusalCount,
+			Name: fmt.Sprintf(
+				"%s-%03d",
+				ledger.text,
+				index,
+			),
+			Spec:           spec,
+			Owner:          ledger.text,
+			State:          pomonav1.StudyState_STUDY_STATE_RUNNING,
+			StateReason:    ledger.text,
+			CurrentRound:   fakeReleasedCount + ledger.extraRoundCount.Load() + 1,
+			LatestAttempt:  1 + ledger.extraRefusalCount,
 			LatestVersion:  fakeReleasedCount + ledger.extraRoundCount.Load(),
-			UndecidedState: stateReserved, AggregatorName: ledger.text,
+			UndecidedState: stateReserved,
+			AggregatorName: ledger.text,
 		})
 	}
 	return response, nil
@@ -88,7 +111,9 @@ func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.List
 	addOutcome := func(id attemptID, outcome *pomonav1.Outcome) {
 		isFull := len(response.Attempts) == int(request.Limit)
 		if !isFull && !id.isBefore(attemptID{request.FirstRound, request.FirstAttempt}) {
-			outcome.Subject = &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: request.Study, Round: id.round, Attempt: id.attempt}}
+			outcome.Subject = &pomonav1.Outcome_Attempt{
+				Attempt: &pomonav1.AttemptID{Study: request.Study, Round: id.round, Attempt: id.attempt},
+			}
 			outcome.OpenTimeUnixMs = int64(id.round) * fakePeriod.Milliseconds()
 			response.Attempts = append(response.Attempts, outcome)
 		}
@@ -99,7 +124,15 @@ func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.List
 			addOutcome(id, &pomonav1.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, Reason: ledger.text, Detail: ledger.text})
 			id.attempt++
 		}
-		addOutcome(id, &pomonav1.Outcome{State: stateReleased, ChargedCount: fakeChargedCount, CostUnits: []uint64{fakeCostUnits}, Timings: &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: uploadMs, CommitMs: 10}})
+		addOutcome(
+			id,
+			&pomonav1.Outcome{
+				State:        stateReleased,
+				ChargedCount: fakeChargedCount,
+				CostUnits:    []uint64{fakeCostUnits},
+				Timings:      &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: uploadMs, CommitMs: 10},
+			},
+		)
 	}
 	for ; id.attempt <= ledger.extraRefusalCount; id.attempt++ {
 		addOutcome(id, &pomonav1.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED})
@@ -109,11 +142,16 @@ func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.List
 }
 
 func (ledger *fakeLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
-	return &pomonav1.ListPoliciesResponse{Policies: []*pomonav1.Policy{{Name: ledger.text, Epsilon: 8, CapacityUnits: fakeCapacityUnits}}}, nil
+	return &pomonav1.ListPoliciesResponse{
+		Policies: []*pomonav1.Policy{{Name: ledger.text, Epsilon: 8, CapacityUnits: fakeCapacityUnits}},
+	}, nil
 }
 
 // GetAllowanceHistogram spreads the patients evenly.
-func (ledger *fakeLedger) GetAllowanceHistogram(_ context.Context, request *pomonav1.GetAllowanceHistogramRequest) (*pomonav1.GetAllowanceHistogramResponse, error) {
+func (ledger *fakeLedger) GetAllowanceHistogram(
+	_ context.Context,
+	request *pomonav1.GetAllowanceHistogramRequest,
+) (*pomonav1.GetAllowanceHistogramResponse, error) {
 	histogram := &pomonav1.AllowanceHistogram{BelowThresholdCount: request.ThresholdUnits[0]}
 	for range budget.HistogramBinCount {
 		histogram.PatientCounts = append(histogram.PatientCounts, fakeShardSize/budget.HistogramBinCount)

@@ -67,7 +67,8 @@ func (history *history) isRunning() bool {
 func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
 	study := history.study
 	end := attemptID{study.GetCurrentRound(), max(study.GetLatestAttempt(), 1)}
-	if study.GetLatestAttempt() > 0 && study.GetUndecidedState() == pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED && !study.GetReleasePending() {
+	if study.GetLatestAttempt() > 0 && study.GetUndecidedState() == pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED &&
+		!study.GetReleasePending() {
 		end.attempt++
 	}
 	first := attemptID{end.round - min(end.round, retainedAttemptCount), 1}
@@ -80,7 +81,15 @@ func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connec
 	if history.isHidden || !first.isBefore(end) {
 		return nil
 	}
-	response, err := ledger.ListAttempts(ctx, &pomonav1.ListAttemptsRequest{Study: study.GetName(), FirstRound: first.round, FirstAttempt: first.attempt, Limit: 2 * retainedAttemptCount})
+	response, err := ledger.ListAttempts(
+		ctx,
+		&pomonav1.ListAttemptsRequest{
+			Study:        study.GetName(),
+			FirstRound:   first.round,
+			FirstAttempt: first.attempt,
+			Limit:        2 * retainedAttemptCount,
+		},
+	)
 	if history.isHidden = connect.CodeOf(err) == connect.CodePermissionDenied; history.isHidden {
 		return nil
 	} else if err != nil {
@@ -128,7 +137,10 @@ func (history *history) fetchLatestRelease(ctx context.Context, ledger pomonav1c
 }
 
 func (history *history) listReleased() []*pomonav1.Outcome {
-	return slices.DeleteFunc(slices.Clone(history.outcomes), func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased })
+	return slices.DeleteFunc(
+		slices.Clone(history.outcomes),
+		func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased },
+	)
 }
 
 func (history *history) buildRow() studyRow {
@@ -280,7 +292,11 @@ func computeOverhead(histories []*history) *overhead {
 }
 
 func summarizeRounds(rounds []*pomonav1.Outcome) overheadPoint {
-	return overheadPoint{rounds[len(rounds)-1].GetOpenTimeUnixMs(), computePercentile(rounds, sumOverheadMs, 50), computePercentile(rounds, sumOverheadMs, 99)}
+	return overheadPoint{
+		rounds[len(rounds)-1].GetOpenTimeUnixMs(),
+		computePercentile(rounds, sumOverheadMs, 50),
+		computePercentile(rounds, sumOverheadMs, 99),
+	}
 }
 
 // computePercentile uses the nearest rank. rounds must not be empty.

@@ -82,7 +82,11 @@ func (server *Server) Serve(ctx context.Context) error {
 	})
 	mux.HandleFunc("GET /api/snapshot", func(writer http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+server.token)) != 1 {
-			http.Error(writer, "The token is missing or out of date. Open the full URL that 'pomona dashboard' printed.", http.StatusUnauthorized)
+			http.Error(
+				writer,
+				"The token is missing or out of date. Open the full URL that 'pomona dashboard' printed.",
+				http.StatusUnauthorized,
+			)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -90,7 +94,12 @@ func (server *Server) Serve(ctx context.Context) error {
 		// means that the browser is gone.
 		_ = json.NewEncoder(writer).Encode(server.collector.getSnapshot(ctx))
 	})
-	httpServer := &http.Server{Handler: server.guardHandler(mux), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, MaxHeaderBytes: maxHeaderBytes}
+	httpServer := &http.Server{
+		Handler:        server.guardHandler(mux),
+		ReadTimeout:    requestTimeout,
+		WriteTimeout:   requestTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+	}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if err := httpServer.Serve(server.listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -105,7 +114,11 @@ func (server *Server) guardHandler(next http.Handler) http.Handler {
 			writer.Header().Set(name, value)
 		}
 		if request.Host != loopbackHost+":"+server.port && request.Host != "localhost:"+server.port {
-			http.Error(writer, fmt.Sprintf("Host is %.80q, expected %s", request.Host, server.listener.Addr()), http.StatusMisdirectedRequest)
+			http.Error(
+				writer,
+				fmt.Sprintf("Host is %.80q, expected %s", request.Host, server.listener.Addr()),
+				http.StatusMisdirectedRequest,
+			)
 			return
 		}
 		next.ServeHTTP(writer, request)

@@ -23,7 +23,11 @@ func runReducedDemo(ctx context.Context, t *testing.T, output writerFunc) (*Repo
 	t.Setenv("TMPDIR", directory)
 	name, value, _ := strings.Cut(clustertest.RaceEnvironment, "=")
 	t.Setenv(name, value)
-	report, err := Run(ctx, Options{BinaryPath: binaryPath, PatientCount: 100, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second}, output)
+	report, err := Run(
+		ctx,
+		Options{BinaryPath: binaryPath, PatientCount: 100, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second},
+		output,
+	)
 	if entries, readErr := os.ReadDir(directory); readErr != nil || len(entries) != 0 {
 		t.Errorf("temporary directory holds %v with error %v, expected nothing", entries, readErr)
 	}
@@ -48,7 +52,8 @@ func TestDemoTrainsAndAudits(t *testing.T) {
 	}
 	previousEpsilon := 0.0
 	for _, round := range report.Rounds {
-		if round.DeniedCount == 0 || round.ChargedCount == 0 || round.ChargedCount > round.AdmittedCount || round.Epsilon <= previousEpsilon {
+		if round.DeniedCount == 0 || round.ChargedCount == 0 || round.ChargedCount > round.AdmittedCount ||
+			round.Epsilon <= previousEpsilon {
 			t.Errorf("round is %+v, expected denials, charges within the admitted count, and epsilon above %v", round, previousEpsilon)
 		}
 		previousEpsilon = round.Epsilon

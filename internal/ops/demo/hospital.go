@@ -50,7 +50,10 @@ func (demo *demo) enrollHospital(ctx context.Context, hospital int) error {
 	enrollment := client.Enrollment{Policy: demo.policy.GetName()}
 	for _, person := range people {
 		enrollment.Tokens = append(enrollment.Tokens, person.token)
-		enrollment.PriorSpendUnits = append(enrollment.PriorSpendUnits, uint64(person.priorSpendShare*float64(demo.policy.GetCapacityUnits())))
+		enrollment.PriorSpendUnits = append(
+			enrollment.PriorSpendUnits,
+			uint64(person.priorSpendShare*float64(demo.policy.GetCapacityUnits())),
+		)
 	}
 	result, err := ledger.EnrollTokens(ctx, enrollment)
 	if err != nil {

@@ -28,9 +28,17 @@ func viewNetwork(flat []float32) network {
 func newInitialModel(random *rand.Rand) (*client.Model, error) {
 	return client.NewModel([]client.Tensor{
 		{Name: "hidden.bias", Shape: []int{hiddenCount}},
-		{Name: "hidden.weight", Shape: []int{hiddenCount, featureCount}, Values: drawNormalVector(random, hiddenCount*featureCount, 0.5/math.Sqrt(featureCount))},
+		{
+			Name:   "hidden.weight",
+			Shape:  []int{hiddenCount, featureCount},
+			Values: drawNormalVector(random, hiddenCount*featureCount, 0.5/math.Sqrt(featureCount)),
+		},
 		{Name: "output.bias", Shape: []int{diagnosisCount}},
-		{Name: "output.weight", Shape: []int{diagnosisCount, hiddenCount}, Values: drawNormalVector(random, diagnosisCount*hiddenCount, 1/math.Sqrt(hiddenCount))},
+		{
+			Name:   "output.weight",
+			Shape:  []int{diagnosisCount, hiddenCount},
+			Values: drawNormalVector(random, diagnosisCount*hiddenCount, 1/math.Sqrt(hiddenCount)),
+		},
 	})
 }
 
@@ -41,7 +49,10 @@ func (weights network) computeForward(features []float32) (hidden [hiddenCount]f
 	}
 	var logits [diagnosisCount]float32
 	for diagnosis := range logits {
-		logits[diagnosis] = weights.outputBias[diagnosis] + computeDotProduct(getRow(weights.outputWeights, diagnosis, hiddenCount), hidden[:])
+		logits[diagnosis] = weights.outputBias[diagnosis] + computeDotProduct(
+			getRow(weights.outputWeights, diagnosis, hiddenCount),
+			hidden[:],
+		)
 	}
 	var total float32
 	for diagnosis, logit := range logits {

@@ -113,7 +113,18 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		}
 	}
 	for _, node := range status.GetNodes() {
-		report.Nodes = append(report.Nodes, Node{node.GetId(), node.GetAddress(), node.GetZone(), node.GetReachable(), FormatEnum(node.GetState(), "NODE_STATE_"), replicaCounts[node.GetId()], leaderCounts[node.GetId()]})
+		report.Nodes = append(
+			report.Nodes,
+			Node{
+				node.GetId(),
+				node.GetAddress(),
+				node.GetZone(),
+				node.GetReachable(),
+				FormatEnum(node.GetState(), "NODE_STATE_"),
+				replicaCounts[node.GetId()],
+				leaderCounts[node.GetId()],
+			},
+		)
 		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
 		if !node.GetReachable() && replicaCounts[node.GetId()] > 0 {
 			report.addWarning("Ledger node %d at %s is unreachable: start it, or see 'pomona node replace'.",
@@ -142,9 +153,19 @@ func (report *Report) addWarning(format string, arguments ...any) {
 
 func newGroup(status *pomonav1.GroupStatus) Group {
 	group := Group{
-		Name: sharding.MakeGroupID(status.GetKind(), status.GetIndex()).String(), Kind: FormatEnum(status.GetKind(), "GROUP_KIND_"), Index: status.GetIndex(),
-		LeaderNodeID: status.GetLeaderNodeId(), Replicas: []Replica{}, PatientCount: status.GetPatientCount(), ReservationCount: status.GetReservationCount(),
-		OldestReservationAgeMs: status.GetOldestReservationAgeMs(), UnsettledDecisionCount: status.GetUnsettledDecisionCount(), Aggregators: status.GetAggregators(),
+		Name: sharding.MakeGroupID(
+			status.GetKind(),
+			status.GetIndex(),
+		).String(),
+		Kind:                   FormatEnum(status.GetKind(), "GROUP_KIND_"),
+		Index:                  status.GetIndex(),
+		LeaderNodeID:           status.GetLeaderNodeId(),
+		Replicas:               []Replica{},
+		PatientCount:           status.GetPatientCount(),
+		ReservationCount:       status.GetReservationCount(),
+		OldestReservationAgeMs: status.GetOldestReservationAgeMs(),
+		UnsettledDecisionCount: status.GetUnsettledDecisionCount(),
+		Aggregators:            status.GetAggregators(),
 	}
 	var newestIndex uint64
 	for _, replica := range status.GetReplicas() {

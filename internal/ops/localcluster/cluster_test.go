@@ -43,7 +43,13 @@ func startCluster(t *testing.T, options Options) *Cluster {
 
 func TestOpenWritesAValidConfigurationForEveryPrincipal(t *testing.T) {
 	shards := [][]uint64{{1, 2, 3}, {3, 4, 5}}
-	cluster := openCluster(t, Options{Directory: t.TempDir(), Topology: Topology{LedgerNodeCount: 5, ShardCount: 2, TrusteeCount: 7, Placement: &config.Placement{Shards: shards}}})
+	cluster := openCluster(
+		t,
+		Options{
+			Directory: t.TempDir(),
+			Topology:  Topology{LedgerNodeCount: 5, ShardCount: 2, TrusteeCount: 7, Placement: &config.Placement{Shards: shards}},
+		},
+	)
 	_, err := cluster.IssueConfig(identity.Principal{Role: identity.RoleClient, Name: "agent", Hospital: "hospital-7"})
 	testutil.RequireErrorText(t, err, "")
 	paths, err := filepath.Glob(cluster.getPath("*.toml"))
@@ -63,7 +69,16 @@ func TestOpenWritesAValidConfigurationForEveryPrincipal(t *testing.T) {
 			t.Errorf("%s: file information is %v, %v; expected mode 0600", loaded.PrivateKeyPath, info, err)
 		}
 	}
-	expected := map[identity.Role]int{"operator": 1, "researcher": 1, "auditor": 1, "hospital": 8, "client": 9, "ledger": 5, "aggregator": 2, "trustee": 7}
+	expected := map[identity.Role]int{
+		"operator":   1,
+		"researcher": 1,
+		"auditor":    1,
+		"hospital":   8,
+		"client":     9,
+		"ledger":     5,
+		"aggregator": 2,
+		"trustee":    7,
+	}
 	if difference := cmp.Diff(expected, countsByRole); difference != "" {
 		t.Errorf("configuration counts differ (-expected +actual):\n%s", difference)
 	}
@@ -93,7 +108,8 @@ func TestReopenKeepsKeysAndDataAndAvoidsTakenPorts(t *testing.T) {
 	_, err = Open(Options{Directory: directory, Topology: Topology{ShardCount: 5}})
 	testutil.RequireErrorText(t, err, "shard_count is 4, and cannot change to 5")
 	second := startCluster(t, Options{Directory: directory, Topology: Topology{ShardCount: 4, Placement: &config.Placement{}}})
-	if second.Deployment.GetManifest().GetDigest() != first.Deployment.GetManifest().GetDigest() || !cmp.Equal(second.Topology, first.Topology) {
+	if second.Deployment.GetManifest().GetDigest() != first.Deployment.GetManifest().GetDigest() ||
+		!cmp.Equal(second.Topology, first.Topology) {
 		t.Errorf("manifest or topology changed: %+v, expected %+v", second.Topology, first.Topology)
 	}
 	_, err = os.Stat(filepath.Join(second.LedgerNodes[0].DataDirectory, markerFileName))
@@ -106,12 +122,15 @@ func TestReopenKeepsKeysAndDataAndAvoidsTakenPorts(t *testing.T) {
 
 func TestStartReportsAFailedProcessWithItsLog(t *testing.T) {
 	t.Parallel()
-	cluster := openCluster(t, Options{Directory: t.TempDir(), Topology: smallTopology, ConfigureProcess: func(process *Process) ProcessOptions {
-		if process.Name == "trustee-2" {
-			return ProcessOptions{Environment: []string{failureVariable + "=disk is full"}}
-		}
-		return ProcessOptions{}
-	}})
+	cluster := openCluster(
+		t,
+		Options{Directory: t.TempDir(), Topology: smallTopology, ConfigureProcess: func(process *Process) ProcessOptions {
+			if process.Name == "trustee-2" {
+				return ProcessOptions{Environment: []string{failureVariable + "=disk is full"}}
+			}
+			return ProcessOptions{}
+		}},
+	)
 	err := cluster.Start(newTestContext(t))
 	testutil.RequireErrorText(t, err, "trustee-2 exited unexpectedly (exit status 1)")
 	testutil.RequireErrorText(t, err, "disk is full")

@@ -51,7 +51,12 @@ func (cluster *Cluster) IssueConfig(principal identity.Principal) (path string, 
 }
 
 func (cluster *Cluster) newWriter() provision.Writer {
-	return provision.Writer{Deployment: cluster.Deployment, LedgerAddresses: cluster.ListLedgerAddresses(), ListRelayAddresses: cluster.ListRelayAddresses, Header: generatedFileHeader}
+	return provision.Writer{
+		Deployment:         cluster.Deployment,
+		LedgerAddresses:    cluster.ListLedgerAddresses(),
+		ListRelayAddresses: cluster.ListRelayAddresses,
+		Header:             generatedFileHeader,
+	}
 }
 
 // loadDeployment reads the manifest and all private keys, or creates them for a new cluster.
@@ -61,7 +66,13 @@ func (cluster *Cluster) loadDeployment() (err error) {
 		return err
 	}
 	topology := cluster.Topology
-	cluster.Deployment, err = identity.NewDeployment(identity.DeploymentOptions{TrusteeCount: topology.TrusteeCount, HospitalCount: topology.HospitalCount, TokenEncoding: topology.TokenEncoding})
+	cluster.Deployment, err = identity.NewDeployment(
+		identity.DeploymentOptions{
+			TrusteeCount:  topology.TrusteeCount,
+			HospitalCount: topology.HospitalCount,
+			TokenEncoding: topology.TokenEncoding,
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -79,7 +90,14 @@ func (cluster *Cluster) writeConfigs() error {
 	}
 	writer := cluster.newWriter()
 	for _, process := range cluster.ListProcesses() {
-		if err := writer.WriteConfig(cluster.Directory, process.Name, process.Principal, cluster.newProcessConfig(process), loopbackHost, "localhost"); err != nil {
+		if err := writer.WriteConfig(
+			cluster.Directory,
+			process.Name,
+			process.Principal,
+			cluster.newProcessConfig(process),
+			loopbackHost,
+			"localhost",
+		); err != nil {
 			return err
 		}
 	}
@@ -90,7 +108,10 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	file := config.File{
 		Proxy:          process.options.ProxyURL,
 		MetricsAddress: process.options.MetricsAddress,
-		Server:         &config.Server{ListenAddress: process.Address, DataDirectory: filepath.Join(provision.DataDirectoryName, process.Name)},
+		Server: &config.Server{
+			ListenAddress: process.Address,
+			DataDirectory: filepath.Join(provision.DataDirectoryName, process.Name),
+		},
 	}
 	switch process.Principal.Role {
 	case identity.RoleLedger:
@@ -100,7 +121,10 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	case identity.RoleAggregator:
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}
 		for _, trustee := range cluster.Trustees {
-			file.Aggregator.TrusteeAddresses[trustee.Principal.Name] = append(file.Aggregator.TrusteeAddresses[trustee.Principal.Name], trustee.Address)
+			file.Aggregator.TrusteeAddresses[trustee.Principal.Name] = append(
+				file.Aggregator.TrusteeAddresses[trustee.Principal.Name],
+				trustee.Address,
+			)
 		}
 	}
 	return file

@@ -46,7 +46,11 @@ type Usage struct {
 }
 
 func (usage Usage) addRun(run Usage) Usage {
-	return Usage{usage.CPUTime + run.CPUTime, max(usage.PeakMemoryBytes, run.PeakMemoryBytes), usage.DiskBytesWritten + run.DiskBytesWritten}
+	return Usage{
+		usage.CPUTime + run.CPUTime,
+		max(usage.PeakMemoryBytes, run.PeakMemoryBytes),
+		usage.DiskBytesWritten + run.DiskBytesWritten,
+	}
 }
 
 // Process is one server of a cluster. It keeps its address and files across restarts.
@@ -128,7 +132,10 @@ func (process *Process) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat(process.options.Wrapper, []string{process.binaryPath, string(process.Principal.Role), "run", "--config", process.ConfigPath})
+	arguments := slices.Concat(
+		process.options.Wrapper,
+		[]string{process.binaryPath, string(process.Principal.Role), "run", "--config", process.ConfigPath},
+	)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), process.options.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
@@ -170,7 +177,13 @@ func (process *Process) superviseCommand(command *exec.Cmd, startResult chan<- e
 	// A process dies of SIGTERM itself if it has not yet installed its handler.
 	requestedSignal := process.run.requestedSignal
 	if requestedSignal == 0 || (!state.Success() && state.Sys().(syscall.WaitStatus).Signal() != requestedSignal) {
-		process.failure = fmt.Errorf("%s exited unexpectedly (%s); %s ends with:\n%s", process.Name, state, process.LogPath, process.ReadLogTail())
+		process.failure = fmt.Errorf(
+			"%s exited unexpectedly (%s); %s ends with:\n%s",
+			process.Name,
+			state,
+			process.LogPath,
+			process.ReadLogTail(),
+		)
 	}
 	close(process.run.exited)
 	process.run = nil

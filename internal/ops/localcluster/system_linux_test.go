@@ -38,7 +38,11 @@ func TestAttachedProcessesDieWithAKilledParent(t *testing.T) {
 	testutil.RequireErrorText(t, parent.Process.Kill(), "")
 	testutil.RequireErrorText(t, parent.Wait(), "signal: killed")
 	policy := transport.RetryPolicy{IsRetryable: func(error) bool { return true }}
-	testutil.RequireErrorText(t, transport.Retry(newTestContext(t), policy, func(context.Context) error { return checkRunningCount(0) }), "")
+	testutil.RequireErrorText(
+		t,
+		transport.Retry(newTestContext(t), policy, func(context.Context) error { return checkRunningCount(0) }),
+		"",
+	)
 }
 
 func TestReusedPIDIsNotSignaled(t *testing.T) {
@@ -59,18 +63,27 @@ func TestProcessOptionsAndUsageSpanRestarts(t *testing.T) {
 	for !allowedCPUs.IsSet(cpu) {
 		cpu++
 	}
-	cluster := startCluster(t, Options{Directory: t.TempDir(), Topology: smallTopology, ConfigureProcess: func(process *Process) ProcessOptions {
-		if process.Name != "aggregator-0" {
-			return ProcessOptions{}
-		}
-		return ProcessOptions{ProxyURL: "http://" + process.Address, Wrapper: []string{"env", "WRAPPED=yes"}, CPUs: []int{cpu}}
-	}})
+	cluster := startCluster(
+		t,
+		Options{Directory: t.TempDir(), Topology: smallTopology, ConfigureProcess: func(process *Process) ProcessOptions {
+			if process.Name != "aggregator-0" {
+				return ProcessOptions{}
+			}
+			return ProcessOptions{ProxyURL: "http://" + process.Address, Wrapper: []string{"env", "WRAPPED=yes"}, CPUs: []int{cpu}}
+		}},
+	)
 	process := cluster.Aggregators[0]
 	running := process.GetUsage()
 	testutil.RequireErrorText(t, process.Kill(), "")
 	killed := process.GetUsage()
-	if killed.CPUTime == 0 || killed.CPUTime < running.CPUTime || running.PeakMemoryBytes < fakeMemoryBytes || killed.PeakMemoryBytes < running.PeakMemoryBytes {
-		t.Errorf("usage is %+v while running and %+v after Kill, expected CPU time and at least %d bytes of memory", running, killed, fakeMemoryBytes)
+	if killed.CPUTime == 0 || killed.CPUTime < running.CPUTime || running.PeakMemoryBytes < fakeMemoryBytes ||
+		killed.PeakMemoryBytes < running.PeakMemoryBytes {
+		t.Errorf(
+			"usage is %+v while running and %+v after Kill, expected CPU time and at least %d bytes of memory",
+			running,
+			killed,
+			fakeMemoryBytes,
+		)
 	}
 	testutil.RequireErrorText(t, process.Start(), "")
 	testutil.RequireErrorText(t, cluster.WaitUntilReady(newTestContext(t)), "")
@@ -78,7 +91,10 @@ func TestProcessOptionsAndUsageSpanRestarts(t *testing.T) {
 	if restarted := process.GetUsage(); restarted.CPUTime <= killed.CPUTime || restarted.PeakMemoryBytes >= 2*killed.PeakMemoryBytes {
 		t.Errorf("usage is %+v after one run and %+v after two, expected the sum of CPU times and the maximum of peaks", killed, restarted)
 	}
-	if log, expected := process.ReadLogTail(), "cpu_count=1 proxy=http://"+process.Address+" wrapped=yes"; strings.Count(log, expected) != 2 {
+	if log, expected := process.ReadLogTail(), "cpu_count=1 proxy=http://"+process.Address+" wrapped=yes"; strings.Count(
+		log,
+		expected,
+	) != 2 {
 		t.Errorf("log is %q, expected %q twice", log, expected)
 	}
 }

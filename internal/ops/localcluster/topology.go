@@ -100,7 +100,10 @@ func (topology *Topology) newLedgerTable(nodeID uint64, addresses []string) *con
 		Placement:          topology.Placement,
 	}
 	for index, address := range addresses {
-		ledger.Nodes = append(ledger.Nodes, config.LedgerNode{ID: uint64(index + 1), Address: address, IsStandby: index >= topology.LedgerNodeCount})
+		ledger.Nodes = append(
+			ledger.Nodes,
+			config.LedgerNode{ID: uint64(index + 1), Address: address, IsStandby: index >= topology.LedgerNodeCount},
+		)
 	}
 	return ledger
 }
@@ -156,7 +159,12 @@ func (cluster *Cluster) loadTopology() error {
 
 // checkNoClusterFiles keeps a new cluster from overwriting keys or data that it did not create.
 func (cluster *Cluster) checkNoClusterFiles() error {
-	paths := []string{cluster.getPath(provision.ManifestFileName), cluster.getPath(provision.KeyDirectoryName), cluster.getPath(provision.DataDirectoryName), cluster.GetAdminConfigPath()}
+	paths := []string{
+		cluster.getPath(provision.ManifestFileName),
+		cluster.getPath(provision.KeyDirectoryName),
+		cluster.getPath(provision.DataDirectoryName),
+		cluster.GetAdminConfigPath(),
+	}
 	for _, path := range paths {
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%s exists but %s does not, expected a cluster's directory or a new one", path, topologyFileName)

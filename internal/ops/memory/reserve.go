@@ -41,7 +41,12 @@ func ReserveHeap(maxBytes uint64) {
 func maintainHeapGoal(heapBytes uint64) {
 	// The runtime multiplies this by the percentage too, and takes the larger target.
 	const runtimeMinHeapBytes = 4 << 20
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/scan/stack:bytes"},
+		{Name: "/gc/scan/globals:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"},
+	}
 	metrics.Read(samples)
 	liveBytes := samples[0].Value.Uint64()
 	baseBytes := max(runtimeMinHeapBytes, liveBytes+samples[1].Value.Uint64()+samples[2].Value.Uint64())

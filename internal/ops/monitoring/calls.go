@@ -16,8 +16,18 @@ func NewCallInterceptor(ctx context.Context) connect.UnaryInterceptorFunc {
 	if _, found := findMonitor(ctx); !found {
 		return func(next connect.UnaryFunc) connect.UnaryFunc { return next }
 	}
-	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "pomona_call_duration_seconds", Help: "The time to handle an authorized call.", Buckets: DurationBuckets}, []string{"method"})
-	failures := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "pomona_call_errors_total", Help: "Authorized calls that failed, by Connect code."}, []string{"method", "code"})
+	durations := prometheus.NewHistogramVec(
+		prometheus.HistogramOpts{
+			Name:    "pomona_call_duration_seconds",
+			Help:    "The time to handle an authorized call.",
+			Buckets: DurationBuckets,
+		},
+		[]string{"method"},
+	)
+	failures := prometheus.NewCounterVec(
+		prometheus.CounterOpts{Name: "pomona_call_errors_total", Help: "Authorized calls that failed, by Connect code."},
+		[]string{"method", "code"},
+	)
 	Register(ctx, durations, failures)
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {

@@ -61,10 +61,27 @@ func Run(ctx context.Context, configuration *config.Config, version string, runR
 	monitor.registerProcessMetrics(configuration.Identity, version)
 	errorLog := slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(monitor.registry, promhttp.HandlerOpts{ErrorLog: errorLog, ErrorHandling: promhttp.ContinueOnError, MaxRequestsInFlight: maxScrapeCount, Timeout: scrapeTimeout}))
+	mux.Handle(
+		"GET /metrics",
+		promhttp.HandlerFor(
+			monitor.registry,
+			promhttp.HandlerOpts{
+				ErrorLog:            errorLog,
+				ErrorHandling:       promhttp.ContinueOnError,
+				MaxRequestsInFlight: maxScrapeCount,
+				Timeout:             scrapeTimeout,
+			},
+		),
+	)
 	mux.HandleFunc("GET /health/live", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
 	mux.HandleFunc("GET /health/ready", monitor.serveReadiness)
-	server := &http.Server{Handler: mux, ReadTimeout: scrapeTimeout, WriteTimeout: 2 * scrapeTimeout, MaxHeaderBytes: maxHeaderBytes, ErrorLog: errorLog}
+	server := &http.Server{
+		Handler:        mux,
+		ReadTimeout:    scrapeTimeout,
+		WriteTimeout:   2 * scrapeTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       errorLog,
+	}
 	defer server.Close()
 	go func() {
 		if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
@@ -78,16 +95,34 @@ func Run(ctx context.Context, configuration *config.Config, version string, runR
 func (monitor *monitor) registerProcessMetrics(local *identity.Identity, version string) {
 	role := local.GetPrincipal().Role
 	monitor.registry.MustRegister(
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pomona_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"role": string(role), "version": version}}, func() float64 { return 1 }),
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{
+				Name:        "pomona_build_info",
+				Help:        "Always 1.",
+				ConstLabels: prometheus.Labels{"role": string(role), "version": version},
+			},
+			func() float64 { return 1 },
+		),
 		NewGauge("pomona_ready", "1 if /health/ready succeeds.", func() float64 { return ConvertBool(monitor.checkReadiness() == nil) }),
-		NewGauge("pomona_manifest_sequence", "The sequence number of the manifest in use.", func() float64 { return float64(local.GetManifest().Sequence) }),
-		NewGauge("pomona_certificate_expiry_timestamp_seconds", "When the certificate in use, or its CA's, expires. 0 if it is no longer valid.", func() float64 {
-			certificate, err := local.GetManifest().VerifyCertificate(local.GetCredential().ToTLSCertificate().Certificate[0], time.Now())
-			if err != nil {
-				return 0
-			}
-			return float64(certificate.NotAfter.Unix())
-		}),
+		NewGauge(
+			"pomona_manifest_sequence",
+			"The sequence number of the manifest in use.",
+			func() float64 { return float64(local.GetManifest().Sequence) },
+		),
+		NewGauge(
+			"pomona_certificate_expiry_timestamp_seconds",
+			"When the certificate in use, or its CA's, expires. 0 if it is no longer valid.",
+			func() float64 {
+				certificate, err := local.GetManifest().VerifyCertificate(
+					local.GetCredential().ToTLSCertificate().Certificate[0],
+					time.Now(),
+				)
+				if err != nil {
+					return 0
+				}
+				return float64(certificate.NotAfter.Unix())
+			},
+		),
 	)
 	// An agent's CPU time and allocations depend on the size of its secret sample.
 	if role != identity.RoleClient {

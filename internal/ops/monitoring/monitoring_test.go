@@ -63,9 +63,12 @@ func (logPath endpoint) waitForResponse(t *testing.T, path string, expectedStatu
 }
 
 func startCluster(t *testing.T, topology localcluster.Topology) *localcluster.Cluster {
-	return clustertest.Start(t, localcluster.Options{Topology: topology, ConfigureProcess: func(*localcluster.Process) localcluster.ProcessOptions {
-		return localcluster.ProcessOptions{MetricsAddress: anyPortAddress}
-	}})
+	return clustertest.Start(
+		t,
+		localcluster.Options{Topology: topology, ConfigureProcess: func(*localcluster.Process) localcluster.ProcessOptions {
+			return localcluster.ProcessOptions{MetricsAddress: anyPortAddress}
+		}},
+	)
 }
 
 func setMetricsAddress(t *testing.T, configPath, address string) {
@@ -88,7 +91,17 @@ func startAgent(t *testing.T, cluster *localcluster.Cluster) (*exec.Cmd, endpoin
 
 func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1, HospitalCount: 4, RelaysPerHospital: 1})
+	cluster := startCluster(
+		t,
+		localcluster.Topology{
+			LedgerNodeCount:    1,
+			ShardCount:         1,
+			DecisionGroupCount: 1,
+			AggregatorCount:    1,
+			HospitalCount:      4,
+			RelaysPerHospital:  1,
+		},
+	)
 	agent, agentEndpoint := startAgent(t, cluster)
 	endpoints := []endpoint{agentEndpoint}
 	for _, process := range cluster.ListProcesses() {
@@ -101,7 +114,12 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		current.waitForResponse(t, "/health/live", http.StatusOK, "^live")
 		current.waitForResponse(t, "/health/ready", http.StatusOK, "^ready")
 		current.waitForResponse(t, "/debug/pprof/", http.StatusNotFound, "")
-		metrics := current.waitForResponse(t, "/metrics", http.StatusOK, `(?s)\npomona_certificate_expiry_timestamp_seconds [1-9].*\npomona_ready 1\n`)
+		metrics := current.waitForResponse(
+			t,
+			"/metrics",
+			http.StatusOK,
+			`(?s)\npomona_certificate_expiry_timestamp_seconds [1-9].*\npomona_ready 1\n`,
+		)
 		if hasCPUTime := strings.Contains(metrics, "process_cpu_seconds_total"); hasCPUTime == (current == agentEndpoint) {
 			t.Errorf("%s exports CPU time: %t, expected it of every role but the agent", current, hasCPUTime)
 		}
@@ -124,12 +142,28 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		return regexp.MustCompile(`\npomona_certificate_expiry_timestamp_seconds [1-9].*`).FindString(metrics)
 	}
 	firstExpiry := readExpiry()
-	renewal := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "certificate", "issue", "keys/agent-0.crt", "--days", "30", "--ca-key", "keys/hospital-0-ca.key", "--manifest", "manifest.json")
+	renewal := exec.CommandContext(
+		t.Context(),
+		clustertest.BuildBinary(t),
+		"certificate",
+		"issue",
+		"keys/agent-0.crt",
+		"--days",
+		"30",
+		"--ca-key",
+		"keys/hospital-0-ca.key",
+		"--manifest",
+		"manifest.json",
+	)
 	renewal.Dir = filepath.Dir(cluster.GetConfigPath("agent-0"))
 	if output, err := renewal.CombinedOutput(); err != nil {
 		t.Fatalf("renew the certificate: %v: %s", err, output)
 	}
-	testutil.WaitUntil(t, "the agent's expiry metric changes", func() bool { return !slices.Contains([]string{"", firstExpiry}, readExpiry()) })
+	testutil.WaitUntil(
+		t,
+		"the agent's expiry metric changes",
+		func() bool { return !slices.Contains([]string{"", firstExpiry}, readExpiry()) },
+	)
 
 	if err := agent.Process.Signal(syscall.SIGTERM); err != nil {
 		t.Fatal(err)
@@ -170,10 +204,17 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 	ledger := ledgerclient.NewPinned(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:1])
 	defer ledger.Close()
 	token := bytes.Repeat([]byte{0xab}, 32)
-	testutil.Must(ledger.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
+	testutil.Must(
+		ledger.CreatePolicy(
+			t.Context(),
+			&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8},
+		),
+	)
 	testutil.Must(ledger.EnrollPatients(t.Context(), &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: token}))
 	testutil.Must(ledger.ReserveBudget(t.Context(), &pomonav1.ReserveBudgetRequest{
-		Key: "key", Patients: &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_Tokens{Tokens: token}}, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10},
+		Key:       "key",
+		Patients:  &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_Tokens{Tokens: token}},
+		Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10},
 	}))
 	survivor.waitForResponse(t, "/metrics", http.StatusOK, regexp.QuoteMeta(`pomona_undecided_reservations{group="decision group 0"} 1`))
 
@@ -184,7 +225,12 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 	}
 	testutil.Must(ledger.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "key"}))
 	stallMetric := regexp.QuoteMeta(`pomona_settlement_stall_seconds{group="decision group 0"} `)
-	metrics := survivor.waitForResponse(t, "/metrics", http.StatusOK, `(?s)pomona_replica_leader\{group="shard 0"\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`)
+	metrics := survivor.waitForResponse(
+		t,
+		"/metrics",
+		http.StatusOK,
+		`(?s)pomona_replica_leader\{group="shard 0"\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`,
+	)
 	if strings.Contains(metrics, "abababab") || !strings.Contains(metrics, `pomona_call_duration_seconds_count{method="CommitBudget"}`) {
 		t.Errorf("metrics contain a token, or lack the call to CommitBudget:\n%s", metrics)
 	}
@@ -209,7 +255,10 @@ func TestMetricsAddressRequiresAnInterface(t *testing.T) {
 	cluster := testutil.Must(localcluster.Open(localcluster.Options{Directory: t.TempDir()}))
 	defer cluster.Close()
 	setMetricsAddress(t, cluster.GetAdminConfigPath(), ":9400")
-	if _, err := config.Load(cluster.GetAdminConfigPath()); err == nil || !strings.Contains(err.Error(), "metrics_address is "+strconv.Quote(":9400")) {
+	if _, err := config.Load(
+		cluster.GetAdminConfigPath(),
+	); err == nil ||
+		!strings.Contains(err.Error(), "metrics_address is "+strconv.Quote(":9400")) {
 		t.Errorf("error is %v, expected one that names metrics_address and its value", err)
 	}
 }
@@ -243,7 +292,11 @@ func TestSystemdUnitsAreValidAndSandboxed(t *testing.T) {
 	}
 	for _, path := range paths {
 		// verify requires the executable to exist.
-		if err := os.WriteFile(path, []byte(strings.ReplaceAll(readFile(path), "/usr/local/bin/pomona", clustertest.BuildBinary(t))), 0o644); err != nil {
+		if err := os.WriteFile(
+			path,
+			[]byte(strings.ReplaceAll(readFile(path), "/usr/local/bin/pomona", clustertest.BuildBinary(t))),
+			0o644,
+		); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -83,7 +83,9 @@ func (writer Writer) WriteUserConfigs(directory string) error {
 		}
 		files[identity.Principal{Role: identity.RoleHospital, Name: hospital.Name, Hospital: hospital.Name}] = config.File{}
 		name := fmt.Sprintf("agent-%d", index)
-		files[identity.Principal{Role: identity.RoleClient, Name: name, Hospital: hospital.Name}] = config.File{Agent: &config.Agent{DataDirectory: filepath.Join(DataDirectoryName, name)}}
+		files[identity.Principal{Role: identity.RoleClient, Name: name, Hospital: hospital.Name}] = config.File{
+			Agent: &config.Agent{DataDirectory: filepath.Join(DataDirectoryName, name)},
+		}
 	}
 	for principal, file := range files {
 		if err := writer.WriteConfig(directory, principal.Name, principal, file); err != nil {

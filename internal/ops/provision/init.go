@@ -74,7 +74,12 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		if server.Role == identity.RoleLedger && previous != nil && server.NodeID <= previous.LastNodeID {
 			continue
 		}
-		if err := writer.writeServer(GetMachineDirectory(directory, server.Host), inventory, server, cmp.Or(description.DataDirectory, DataDirectoryName)); err != nil {
+		if err := writer.writeServer(
+			GetMachineDirectory(directory, server.Host),
+			inventory,
+			server,
+			cmp.Or(description.DataDirectory, DataDirectoryName),
+		); err != nil {
 			return nil, fmt.Errorf("write the files of %s: %w", server.Name, err)
 		}
 	}
@@ -82,7 +87,11 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.WriteSyncedFile(filepath.Join(directory, inventoryFileName), append([]byte(initHeader), text...), privateFileMode); err != nil {
+	if err := config.WriteSyncedFile(
+		filepath.Join(directory, inventoryFileName),
+		append([]byte(initHeader), text...),
+		privateFileMode,
+	); err != nil {
 		return nil, err
 	}
 	return inventory, nil
@@ -90,7 +99,12 @@ func Init(directory string, description *Description) (*Inventory, error) {
 
 func checkEmptyDirectory(directory string) error {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return fmt.Errorf("%s has %s but no %s, expected an empty directory or one that pomona init completed", directory, entries[0].Name(), inventoryFileName)
+		return fmt.Errorf(
+			"%s has %s but no %s, expected an empty directory or one that pomona init completed",
+			directory,
+			entries[0].Name(),
+			inventoryFileName,
+		)
 	}
 	return nil
 }
@@ -114,7 +128,13 @@ func createDeployment(directory string, sizes Sizes) (*identity.Deployment, erro
 	if err := checkEmptyDirectory(directory); err != nil {
 		return nil, err
 	}
-	deployment, err := identity.NewDeployment(identity.DeploymentOptions{TrusteeCount: sizes.TrusteeCount, HospitalCount: sizes.HospitalCount, TokenEncoding: sizes.TokenEncoding})
+	deployment, err := identity.NewDeployment(
+		identity.DeploymentOptions{
+			TrusteeCount:  sizes.TrusteeCount,
+			HospitalCount: sizes.HospitalCount,
+			TokenEncoding: sizes.TokenEncoding,
+		},
+	)
 	if err != nil {
 		return nil, err
 	}

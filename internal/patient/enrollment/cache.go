@@ -222,7 +222,12 @@ func findMisses(entries []entry, indexes []patient.Index) (misses []patient.Inde
 
 // resolveMisses refreshes the shards of misses in parallel, and fails if a
 // refreshed shard still lacks one of them.
-func (cache *Cache) resolveMisses(ctx context.Context, hospital string, entries []entry, misses []patient.Index) (unavailableShards []uint32, err error) {
+func (cache *Cache) resolveMisses(
+	ctx context.Context,
+	hospital string,
+	entries []entry,
+	misses []patient.Index,
+) (unavailableShards []uint32, err error) {
 	refreshes := make([]*refresh, len(entries))
 	var isUnavailable [patient.MaxShardCount]bool
 	for _, index := range misses {

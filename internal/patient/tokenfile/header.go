@@ -51,7 +51,10 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 			return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 		}
 		if strings.ContainsRune(text, 0) || strings.HasPrefix(text, "PK\x03\x04") {
-			return nil, 0, "", fmt.Errorf("line %d is binary data, such as a workbook, an archive or UTF-16 without a byte-order mark: save the file as CSV in UTF-8", line)
+			return nil, 0, "", fmt.Errorf(
+				"line %d is binary data, such as a workbook, an archive or UTF-16 without a byte-order mark: save the file as CSV in UTF-8",
+				line,
+			)
 		}
 		for _, delimiter := range delimiters {
 			fields, _ := newCSVReader(strings.NewReader(text), delimiter).Read()
@@ -60,7 +63,10 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 					return &header{delimiter: delimiter, names: []string{tokenName}, priorSpendIndex: -1}, line, text, nil
 				}
 			}
-			if names := normalizeNames(fields); slices.Contains(names, tokenName) && (len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
+			if names := normalizeNames(
+				fields,
+			); slices.Contains(names, tokenName) &&
+				(len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
 				found, err := newHeader(fields, delimiter, options)
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
@@ -69,14 +75,22 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 			}
 		}
 		if tokenLikePattern.MatchString(text) {
-			return nil, 0, "", fmt.Errorf("line %d has a token, but no header above it has a column named %q: add a header, or name the column with --column", line, options.TokenColumn)
+			return nil, 0, "", fmt.Errorf(
+				"line %d has a token, but no header above it has a column named %q: add a header, or name the column with --column",
+				line,
+				options.TokenColumn,
+			)
 		}
 		isBlank = isBlank && strings.TrimSpace(text) == ""
 	}
 	if isBlank && err != nil {
 		return nil, 0, "", errors.New("the file is empty")
 	}
-	return nil, 0, "", fmt.Errorf("no header in the first %d lines has a column named %q: add a header, or name the column with --column", maxHeaderLine, options.TokenColumn)
+	return nil, 0, "", fmt.Errorf(
+		"no header in the first %d lines has a column named %q: add a header, or name the column with --column",
+		maxHeaderLine,
+		options.TokenColumn,
+	)
 }
 
 func newHeader(fields []string, delimiter rune, options Options) (*header, error) {

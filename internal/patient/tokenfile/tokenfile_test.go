@@ -66,7 +66,11 @@ func TestScanAcceptsExportVariants(t *testing.T) {
 		"binary prefixes":     {"token\n0x$A\n\\x$B\n", 2, 3},
 	} {
 		rows, err := readRows(expandTokens(testCase.text), hexOptions)
-		if expected := []Row{{Token: tokenA, Line: testCase.lineA}, {Token: tokenB, Line: testCase.lineB}}; err != nil || !slices.Equal(rows, expected) {
+		if expected := []Row{
+			{Token: tokenA, Line: testCase.lineA},
+			{Token: tokenB, Line: testCase.lineB},
+		}; err != nil ||
+			!slices.Equal(rows, expected) {
 			t.Errorf("%s: rows %v, error %v; expected %v", name, rows, err, expected)
 		}
 	}
@@ -116,7 +120,10 @@ func TestValidateRefusesInvalidFiles(t *testing.T) {
 }
 
 func TestScanReadsPriorSpend(t *testing.T) {
-	rows, err := readRows(expandTokens("Prior Spend;token\n0,5;$A\n;$B\n5E-1;$A\n2;"+strings.Repeat("1", 64)+"\n1e-20;"+strings.Repeat("2", 64)), hexOptions)
+	rows, err := readRows(
+		expandTokens("Prior Spend;token\n0,5;$A\n;$B\n5E-1;$A\n2;"+strings.Repeat("1", 64)+"\n1e-20;"+strings.Repeat("2", 64)),
+		hexOptions,
+	)
 	var units []uint64
 	for _, row := range rows {
 		units = append(units, row.PriorSpendUnits)

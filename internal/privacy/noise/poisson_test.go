@@ -31,7 +31,8 @@ func TestPoissonSamplesAreIndependentAtSamplingRate(t *testing.T) {
 	for _, samplingRate := range []float64{0.1, 0.5, 0.99, 1} {
 		sample, err := SelectPoissonSample(candidates, samplingRate)
 		expectedCount := float64(len(candidates)) * samplingRate
-		if err != nil || !slices.IsSorted(sample) || math.Abs(float64(len(sample))-expectedCount) > 7*math.Sqrt(expectedCount*(1-samplingRate)) {
+		if err != nil || !slices.IsSorted(sample) ||
+			math.Abs(float64(len(sample))-expectedCount) > 7*math.Sqrt(expectedCount*(1-samplingRate)) {
 			t.Errorf("rate %v: error %v, %d selected; expected about %v in order", samplingRate, err, len(sample), expectedCount)
 		}
 	}

@@ -69,7 +69,11 @@ func getTable(sigma uint32) *table {
 func buildTable(sigma uint32) *table {
 	binBits := bits.Len(uint(math.Ceil(tailStartSigmas*float64(sigma)/maxBodyBinCount)) - 1)
 	binsPerSigma := math.Ldexp(float64(sigma), -binBits)
-	table := &table{sigma: sigma, bodyBinCount: int(math.Ceil(tailStartSigmas * binsPerSigma)), tailBinCount: int(math.Ceil(minTailBlockSigmas * binsPerSigma))}
+	table := &table{
+		sigma:        sigma,
+		bodyBinCount: int(math.Ceil(tailStartSigmas * binsPerSigma)),
+		tailBinCount: int(math.Ceil(minTailBlockSigmas * binsPerSigma)),
+	}
 	table.innerStrips.BinBits = uint8(binBits)
 	fillAliasTable(&table.innerStrips, table.stackStrips())
 	table.expandCurve(binsPerSigma)
@@ -83,7 +87,11 @@ func (table *table) expandCurve(binsPerSigma float64) {
 	for bin := range table.taylorCoefficients {
 		deviations := float64(bin) / binsPerSigma
 		height := float64(table.peak) * math.Exp(-deviations*deviations/2)
-		table.taylorCoefficients[bin] = [3]float64{height, -height * deviations / sigma, height * (deviations*deviations - 1) / (2 * sigma * sigma)}
+		table.taylorCoefficients[bin] = [3]float64{
+			height,
+			-height * deviations / sigma,
+			height * (deviations*deviations - 1) / (2 * sigma * sigma),
+		}
 	}
 	// The third derivative of exp(-x²/2) is within ±1.381, so Lagrange's remainder is below 0.231 peak / binsPerSigma³.
 	// The rest of the bound is over 2^-25 of the peak, which covers rounding and one row.

@@ -58,7 +58,8 @@ func checkTable(table *table) error {
 	for bin := table.bodyBinCount; bin < binCount; bin++ {
 		lower, upper := boundCurve(table, uint64(bin)<<binBits)
 		_, nextHeight := boundCurve(table, uint64(bin+table.tailBinCount)<<binBits)
-		if innerCounts[bin] != 0 || upper.Cmp(big.NewRat(totalCounts[bin]<<rowBits, 2)) > 0 || nextHeight.Add(nextHeight, nextHeight).Cmp(lower) > 0 {
+		if innerCounts[bin] != 0 || upper.Cmp(big.NewRat(totalCounts[bin]<<rowBits, 2)) > 0 ||
+			nextHeight.Add(nextHeight, nextHeight).Cmp(lower) > 0 {
 			return fmt.Errorf("tail bin %d has inner strips or is lower than the curve", bin)
 		}
 	}
@@ -93,8 +94,18 @@ func TestGetTableSeparatesSigmasInOneCacheEntry(t *testing.T) {
 func TestEveryBodyBinHasAnInnerBucket(t *testing.T) {
 	for sigma := uint32(MinSigma); sigma <= 4500; sigma++ {
 		table := buildTable(sigma)
-		if bucketCount := int(table.innerStrips.FirstEdgeBucket); bucketCount < table.bodyBinCount || bucketCount*levelCount+len(table.edgeStrips) != stripCount {
-			t.Fatalf("sigma %d: %d inner buckets and %d edge strips, expected at least %d buckets and %d strips in all", sigma, bucketCount, len(table.edgeStrips), table.bodyBinCount, stripCount)
+		if bucketCount := int(
+			table.innerStrips.FirstEdgeBucket,
+		); bucketCount < table.bodyBinCount ||
+			bucketCount*levelCount+len(table.edgeStrips) != stripCount {
+			t.Fatalf(
+				"sigma %d: %d inner buckets and %d edge strips, expected at least %d buckets and %d strips in all",
+				sigma,
+				bucketCount,
+				len(table.edgeStrips),
+				table.bodyBinCount,
+				stripCount,
+			)
 		}
 	}
 }
@@ -110,8 +121,15 @@ func TestBoundInverseCurveEnclosesKnownValues(t *testing.T) {
 		expected, _ := new(big.Rat).SetString(digits)
 		expected.Mul(expected, new(big.Rat).SetInt(new(big.Int).Lsh(big.NewInt(1), precision)))
 		lower, upper := boundInverseCurve(magnitude, 16, precision)
-		if new(big.Rat).SetInt(lower).Cmp(expected) > 0 || new(big.Rat).SetInt(upper).Cmp(expected) < 0 || new(big.Int).Sub(upper, lower).BitLen() > 16 {
-			t.Errorf("magnitude %d: bounds are [%v, %v], expected a tight interval around %s", magnitude, lower, upper, expected.FloatString(3))
+		if new(big.Rat).SetInt(lower).Cmp(expected) > 0 || new(big.Rat).SetInt(upper).Cmp(expected) < 0 ||
+			new(big.Int).Sub(upper, lower).BitLen() > 16 {
+			t.Errorf(
+				"magnitude %d: bounds are [%v, %v], expected a tight interval around %s",
+				magnitude,
+				lower,
+				upper,
+				expected.FloatString(3),
+			)
 		}
 	}
 }
@@ -140,7 +158,8 @@ func TestCellOnCurveIsAcceptedInProportionToItsArea(t *testing.T) {
 		if math.Abs(float64(acceptedCount)-trialCount*fraction) > 4*math.Sqrt(trialCount*fraction*(1-fraction))+1 {
 			t.Errorf("%+v: accepted %d of %d, expected a fraction of %v", testCase, acceptedCount, trialCount, fraction)
 		}
-		if table.acceptCell(testCase.magnitude, row+1, testCase.heightShift, stream) || row > 0 && !table.acceptCell(testCase.magnitude, row-1, testCase.heightShift, stream) {
+		if table.acceptCell(testCase.magnitude, row+1, testCase.heightShift, stream) ||
+			row > 0 && !table.acceptCell(testCase.magnitude, row-1, testCase.heightShift, stream) {
 			t.Errorf("%+v: expected row %d rejected and row %d accepted", testCase, row+1, row-1)
 		}
 	}

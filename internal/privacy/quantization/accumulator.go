@@ -100,14 +100,22 @@ func (accumulator *Accumulator) AddClippedSum(gradientSum []float64, patientCoun
 // len(gradientSum) coordinates from offset on.
 func (accumulator *Accumulator) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
 	if parameterCount := len(accumulator.gradientSum); offset < 0 || len(gradientSum) > parameterCount-offset {
-		return fmt.Errorf("gradient_sum has offset %d and length %d, expected a range within parameter_count %d", offset, len(gradientSum), parameterCount)
+		return fmt.Errorf(
+			"gradient_sum has offset %d and length %d, expected a range within parameter_count %d",
+			offset,
+			len(gradientSum),
+			parameterCount,
+		)
 	}
 	if err := accumulator.checkPatientCount(patientCount); err != nil {
 		return err
 	}
 	// The error omits the norm and patientCount, which are private and not noised.
 	if maxNorm := float64(patientCount) * accumulator.clipNorm * (1 + clippedSumTolerance); !(kernel.ComputeNorm(gradientSum) <= maxNorm) {
-		return fmt.Errorf("gradient_sum is not finite or its norm exceeds patient_count times clip_norm %v: clip each patient's gradient before summing", accumulator.clipNorm)
+		return fmt.Errorf(
+			"gradient_sum is not finite or its norm exceeds patient_count times clip_norm %v: clip each patient's gradient before summing",
+			accumulator.clipNorm,
+		)
 	}
 	accumulator.patientCount += patientCount
 	kernel.AddTruncated(accumulator.gradientSum[offset:][:len(gradientSum)], gradientSum, fixedPointOne/accumulator.clipNorm)

@@ -15,7 +15,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-var ceilingSettings = Settings{ParameterCount: 100_000, ClipNorm: 1, NoiseMultiplier: 400, MaxCohortSize: 3_000_000, MaxDropout: DefaultMaxDropout}
+var ceilingSettings = Settings{
+	ParameterCount:  100_000,
+	ClipNorm:        1,
+	NoiseMultiplier: 400,
+	MaxCohortSize:   3_000_000,
+	MaxDropout:      DefaultMaxDropout,
+}
 
 func requireParameters(t testutil.T, settings Settings, clientCount, largestHospitalClientCount int) Parameters {
 	parameters, err := DeriveParameters(settings, clientCount, largestHospitalClientCount)
@@ -53,7 +59,15 @@ func TestBenchmarkStudiesAreFeasible(t *testing.T) {
 			if err != nil {
 				t.Errorf("%s, largest hospital %d: %v", study.name, largestCount, err)
 			}
-			t.Logf("%s, largest hospital %d: h %d, G %d, Δ %d, σ %d", study.name, largestCount, parameters.MinHonestSurvivors, parameters.Scale, parameters.Sensitivity, parameters.Sigma)
+			t.Logf(
+				"%s, largest hospital %d: h %d, G %d, Δ %d, σ %d",
+				study.name,
+				largestCount,
+				parameters.MinHonestSurvivors,
+				parameters.Scale,
+				parameters.Sensitivity,
+				parameters.Sigma,
+			)
 		}
 	}
 }
@@ -78,7 +92,15 @@ func TestDerivedParametersFitInt32AndSupplyNoise(t *testing.T) {
 		if expected := (100 - int(math.Round(100*settings.MaxDropout))) * (clientCount - largestCount) / 100; parameters.MinHonestSurvivors != expected {
 			t.Fatalf("MinHonestSurvivors is %d, expected %d", parameters.MinHonestSurvivors, expected)
 		}
-		maxSum := parameters.computeClamp(settings.MaxCohortSize) + float64(clientCount-1) + tailDeviations*float64(parameters.Sigma)*math.Sqrt(float64(clientCount))
+		maxSum := parameters.computeClamp(
+			settings.MaxCohortSize,
+		) + float64(
+			clientCount-1,
+		) + tailDeviations*float64(
+			parameters.Sigma,
+		)*math.Sqrt(
+			float64(clientCount),
+		)
 		if maxSum > math.MaxInt32 || parameters.Sigma < noise.MinSigma || parameters.Sigma > noise.MaxSigma {
 			t.Fatalf("%+v allows a sum of %v, expected an int32 and a valid sigma", parameters, maxSum)
 		}

@@ -62,7 +62,12 @@ func TestTablesDoNotCrossSpans(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer disk.Close()
-	pairs := []wire.Pair{{Key: []byte("b1"), Value: make([]byte, minIngestedBytes)}, {Key: []byte("b2")}, {Key: []byte("p1")}, {Key: []byte{0xff}}}
+	pairs := []wire.Pair{
+		{Key: []byte("b1"), Value: make([]byte, minIngestedBytes)},
+		{Key: []byte("b2")},
+		{Key: []byte("p1")},
+		{Key: []byte{0xff}},
+	}
 	var ingested, flushed storage.Batch
 	storage.Group(1).SetPairs(&ingested, 0, pairs)
 	storage.Group(2).SetPairs(&flushed, 0, pairs)

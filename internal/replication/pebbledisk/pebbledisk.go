@@ -70,7 +70,13 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Large values are short-lived, so compactions should move only their keys.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 4 << 10, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           4 << 10,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.5,
+		}
 	}
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 		return pebble.SpanPolicy{}, statestore.GetPrefixEnd(storage.GetSpanPrefix(startKey)), nil

@@ -54,7 +54,10 @@ func (replica *Replica) noteElection(isNewTerm bool) {
 		replica.election.termCount++
 	}
 	backoffShift := min(max(replica.election.termCount-1, 0), 2)
-	replica.election.campaignTick = replica.tickCount + replica.drawTicks(electionTicks, electionTicks/2)<<backoffShift + replica.estimateElectionTicks()
+	replica.election.campaignTick = replica.tickCount + replica.drawTicks(
+		electionTicks,
+		electionTicks/2,
+	)<<backoffShift + replica.estimateElectionTicks()
 }
 
 // estimateElectionTicks returns the time for two round trips, which is zero for
@@ -71,7 +74,8 @@ func (replica *Replica) notePreVote(request *raftpb.Message) {
 	timer := &replica.election
 	ownLast, otherLast := replica.log.getLast(), wire.Position{Index: request.GetIndex(), Term: request.GetLogTerm()}
 	isOtherFavored := ownLast.IsBefore(otherLast) || ownLast == otherLast && request.GetFrom() < replica.nodeID
-	if isOtherFavored && replica.softState.Lead == 0 && request.GetTerm() > replica.hardState.Term && timer.yieldedTerm != replica.hardState.Term {
+	if isOtherFavored && replica.softState.Lead == 0 && request.GetTerm() > replica.hardState.Term &&
+		timer.yieldedTerm != replica.hardState.Term {
 		timer.yieldedTerm, timer.yieldEndTick = replica.hardState.Term, replica.tickCount+2+replica.estimateElectionTicks()
 	}
 }

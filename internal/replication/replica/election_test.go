@@ -33,7 +33,12 @@ func startGroupWithRemoval(t *testing.T, term, entryTerm, commitIndex uint64) *s
 
 func makeAppend(term, commitIndex uint64, entries ...*raftpb.Entry) *raftpb.Message {
 	return &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: new(term), Index: new(uint64(1)), LogTerm: new(uint64(1)), Commit: new(commitIndex), Entries: entries,
+		Type:    raftpb.MsgApp.Enum(),
+		Term:    new(term),
+		Index:   new(uint64(1)),
+		LogTerm: new(uint64(1)),
+		Commit:  new(commitIndex),
+		Entries: entries,
 	}
 }
 

@@ -92,7 +92,8 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		position := wire.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
-		if message.GetTerm() >= replica.hardState.Term && position.Index > replica.hardState.CommitIndex && !replica.log.contains(position) {
+		if message.GetTerm() >= replica.hardState.Term && position.Index > replica.hardState.CommitIndex &&
+			!replica.log.contains(position) {
 			replica.stopRaft()
 			replica.startTransfer(message.GetFrom(), position)
 		}

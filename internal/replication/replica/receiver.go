@@ -177,7 +177,11 @@ func (replica *Replica) installTransfer() {
 	if hasSnapshot {
 		record.State.Previous = header.Previous
 		replica.group.DeleteKeySpace(&batch, checkpoint.Generation)
-		checkpoint = storage.Checkpoint{Position: header.Previous, Membership: header.SnapshotMembership, Generation: 1 - checkpoint.Generation}
+		checkpoint = storage.Checkpoint{
+			Position:   header.Previous,
+			Membership: header.SnapshotMembership,
+			Generation: 1 - checkpoint.Generation,
+		}
 		replica.group.SetCheckpoint(&batch, checkpoint)
 		replica.abandonProposals(len(replica.proposals.proposed))
 	} else {

@@ -84,7 +84,20 @@ func TestBufferedStoreMatchesMemoryStore(t *testing.T) {
 			"": func(t *rapid.T) {
 				start, maxCount := keys.Draw(t, "start"), rapid.IntRange(1, 40).Draw(t, "maxCount")
 				end := rapid.OneOf(keys, rapid.Just([]byte(nil))).Draw(t, "end")
-				if actual, expected := listPairs(store, start, end, maxCount), listPairs(expected, start, end, maxCount); !slices.Equal(actual, expected) {
+				if actual, expected := listPairs(
+					store,
+					start,
+					end,
+					maxCount,
+				), listPairs(
+					expected,
+					start,
+					end,
+					maxCount,
+				); !slices.Equal(
+					actual,
+					expected,
+				) {
 					t.Fatalf("Scan visited %v, expected %v", actual, expected)
 				}
 				value, found := store.Get(start)

@@ -28,7 +28,10 @@ func newMessage() *message {
 		MaxCohortSize:        1000,
 		ClientCount:          10,
 		Period:               durationpb.New(30 * time.Second),
-		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 0.1, Algorithm: &pomonav1.OptimizerSpec_Adam{Adam: &pomonav1.AdamSpec{}}},
+		Optimizer: &pomonav1.OptimizerSpec{
+			LearningRate: 0.1,
+			Algorithm:    &pomonav1.OptimizerSpec_Adam{Adam: &pomonav1.AdamSpec{}},
+		},
 	}
 }
 
@@ -49,7 +52,12 @@ func TestDefaultsAndTensorOrderDoNotChangeTheHash(t *testing.T) {
 	explicit.Optimizer.Algorithm = &pomonav1.OptimizerSpec_Adam{Adam: &pomonav1.AdamSpec{Beta1: new(0.9), Beta2: new(0.999), Epsilon: 1e-8}}
 	spec := newSpec(t, implicit)
 	if spec.Hash != newSpec(t, explicit).Hash || spec.Hash != sha256.Sum256(spec.Encoded) || spec.ParameterCount != 24 {
-		t.Errorf("specification is %v with %d parameters, expected %v with 24 and the same hash", spec.StudySpec, spec.ParameterCount, explicit)
+		t.Errorf(
+			"specification is %v with %d parameters, expected %v with 24 and the same hash",
+			spec.StudySpec,
+			spec.ParameterCount,
+			explicit,
+		)
 	}
 	if !proto.Equal(implicit, newMessage()) {
 		t.Error("New modified its argument")
@@ -61,7 +69,8 @@ func TestExplicitZeroIsNotReplacedByDefault(t *testing.T) {
 	adam := definition.Optimizer.GetAdam()
 	definition.MaxDropout, adam.Beta1, adam.Beta2 = new(0.0), new(0.0), new(0.0)
 	spec := newSpec(t, definition)
-	if maxDropout, optimizer := spec.GetEncodingSettings().MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 || optimizer.Beta2 != 0 {
+	if maxDropout, optimizer := spec.GetEncodingSettings().MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 ||
+		optimizer.Beta2 != 0 {
 		t.Errorf("max_dropout is %v and the optimizer %+v, expected 0 for max_dropout and both betas", maxDropout, optimizer)
 	}
 }
@@ -130,7 +139,10 @@ func TestDecisionGroupIsStable(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(newSpec(f, newMessage()).Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if spec, err := Parse(encoded); err == nil && (spec.ParameterCount < 1 || spec.ParameterCount > MaxParameterCount || spec.Hash != sha256.Sum256(encoded)) {
+		if spec, err := Parse(
+			encoded,
+		); err == nil &&
+			(spec.ParameterCount < 1 || spec.ParameterCount > MaxParameterCount || spec.Hash != sha256.Sum256(encoded)) {
 			t.Errorf("Parse accepted %d parameters with hash %x", spec.ParameterCount, spec.Hash)
 		}
 	})

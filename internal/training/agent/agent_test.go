@@ -102,7 +102,12 @@ func TestUpdateHoldsEachSampledPatientOnce(t *testing.T) {
 	fixture := newFixture(t, 1)
 	update, err := fixture.joinAttempt(fixture.newAgent("a"), 8, 3, 2, 8, 4)
 	mustSucceed(t, err)
-	if expected := []patient.Index{2, 4, 8}; !slices.Equal(update.GetAdmittedPatients(), expected) || !slices.Equal(update.GetSampledPatients(), expected) {
+	if expected := []patient.Index{
+		2,
+		4,
+		8,
+	}; !slices.Equal(update.GetAdmittedPatients(), expected) ||
+		!slices.Equal(update.GetSampledPatients(), expected) {
 		t.Fatalf("admitted %v and sampled %v, expected %v", update.GetAdmittedPatients(), update.GetSampledPatients(), expected)
 	}
 	clippedSum := append([]float64{0.25}, make([]float64, testParameterCount-1)...)
@@ -200,7 +205,12 @@ func TestSecretSampleUploadsOnSchedule(t *testing.T) {
 			if testCase.isIncluded {
 				expectedCount = float64(len(sampled))
 			}
-			if sum := decodeTrace(t, update, &trace); math.Abs(sum.Gradient[0]-expectedCount) > 1e-3 || slices.Equal(trace.Noised, trace.Encoded) {
+			if sum := decodeTrace(
+				t,
+				update,
+				&trace,
+			); math.Abs(sum.Gradient[0]-expectedCount) > 1e-3 ||
+				slices.Equal(trace.Noised, trace.Encoded) {
 				t.Errorf("sum is %v, expected %v plus noise", sum.Gradient[0], expectedCount)
 			}
 			if delay, minDelay := (<-fixture.uploads).arrivalTime.Sub(startTime), fixture.uploadWindow*7/10; delay < minDelay {
@@ -283,12 +293,15 @@ func TestPendingJoinEndsWhenLeaseMoves(t *testing.T) {
 func TestRunDropsOutAndEndsWithStudy(t *testing.T) {
 	fixture := newFixture(t, 1)
 	callCount := 0
-	mustSucceed(t, fixture.newAgent("a").Run(t.Context(), testStudyName, fixture.spec.Hash, nil, func(context.Context, *model.Model, *Update) error {
-		callCount++
-		fixture.setRecord(pomonav1.StudyState_STUDY_STATE_COMPLETE, "")
-		fixture.isLeaseLost.Store(true)
-		return errors.New("failed")
-	}, RunOptions{}))
+	mustSucceed(
+		t,
+		fixture.newAgent("a").Run(t.Context(), testStudyName, fixture.spec.Hash, nil, func(context.Context, *model.Model, *Update) error {
+			callCount++
+			fixture.setRecord(pomonav1.StudyState_STUDY_STATE_COMPLETE, "")
+			fixture.isLeaseLost.Store(true)
+			return errors.New("failed")
+		}, RunOptions{}),
+	)
 	if callCount != 1 || len(fixture.uploads) != 0 {
 		t.Errorf("%d trainer calls and %d uploads, expected 1 and 0", callCount, len(fixture.uploads))
 	}
@@ -371,7 +384,16 @@ func TestEachUpdateHasItsOwnSumAndFullNoise(t *testing.T) {
 		variance += squareSum / (updateCount * vectorLength)
 	}
 	// The noise cannot be seeded. Each bound fails by chance with probability below 1e-12.
-	if minVariance := slices.Min(squareSums[:]) / updateCount; math.Abs(variance-1) > 0.18 || minVariance < 0.05 || len(seenNoise) != updateCount {
-		t.Errorf("variance is %v sigma² overall and %v at its lowest, in %d distinct vectors; expected 1 and %d", variance, minVariance, len(seenNoise), updateCount)
+	if minVariance := slices.Min(
+		squareSums[:],
+	) / updateCount; math.Abs(variance-1) > 0.18 || minVariance < 0.05 ||
+		len(seenNoise) != updateCount {
+		t.Errorf(
+			"variance is %v sigma² overall and %v at its lowest, in %d distinct vectors; expected 1 and %d",
+			variance,
+			minVariance,
+			len(seenNoise),
+			updateCount,
+		)
 	}
 }

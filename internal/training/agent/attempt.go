@@ -64,7 +64,14 @@ func (study *Study) Connect(ctx context.Context) error {
 			return nil
 		}
 	}
-	return roundwire.OpenConnections(ctx, holder.address, name, agent.site.watch.Client, agent.toAggregators.control.Client, agent.toAggregators.vectors.Client)
+	return roundwire.OpenConnections(
+		ctx,
+		holder.address,
+		name,
+		agent.site.watch.Client,
+		agent.toAggregators.control.Client,
+		agent.toAggregators.vectors.Client,
+	)
 }
 
 // AwaitAttempt blocks until a new attempt is open for joining.
@@ -216,7 +223,12 @@ func sortPatients(patients []patient.Index) []patient.Index {
 	return slices.Compact(slices.Sorted(slices.Values(patients)))
 }
 
-func (attempt *Attempt) sendJoin(ctx context.Context, key *epochKey, nonce secagg.Nonce, patientList []byte) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
+func (attempt *Attempt) sendJoin(
+	ctx context.Context,
+	key *epochKey,
+	nonce secagg.Nonce,
+	patientList []byte,
+) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed

@@ -14,7 +14,10 @@ import (
 type connections struct{ control, vectors *connection }
 
 func newConnections(peer transport.Peer, options Options) connections {
-	return connections{newConnection(options.Dialer.NewControlClient(peer), options), newConnection(options.Dialer.NewVectorClient(peer), options)}
+	return connections{
+		newConnection(options.Dialer.NewControlClient(peer), options),
+		newConnection(options.Dialer.NewVectorClient(peer), options),
+	}
 }
 
 func (connections connections) closeIdle() {
@@ -85,7 +88,10 @@ func (contextSender) Do(request *http.Request) (*http.Response, error) {
 func (connection *connection) bindService(ctx context.Context, address string) (context.Context, pomonav1connect.AggregatorServiceClient) {
 	service, found := services.Load(address)
 	if !found {
-		service, _ = services.LoadOrStore(address, pomonav1connect.NewAggregatorServiceClient(contextSender{}, transport.FormatURL(address), transport.NewClientOptions()))
+		service, _ = services.LoadOrStore(
+			address,
+			pomonav1connect.NewAggregatorServiceClient(contextSender{}, transport.FormatURL(address), transport.NewClientOptions()),
+		)
 	}
 	return context.WithValue(ctx, connectionKey{}, connection), service.(pomonav1connect.AggregatorServiceClient)
 }

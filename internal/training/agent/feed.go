@@ -132,9 +132,13 @@ func (feed *feed) addPendingCalls(delta int) {
 // Meanwhile it follows the lease from one aggregator to the next.
 func (feed *feed) awaitChange(ctx context.Context, known *announcement) error {
 	_, err := feed.polls.JoinCall(ctx, func(ctx context.Context) (struct{}, error) {
-		policy := transport.RetryPolicy{InitialDelay: 50 * time.Millisecond, AttemptTimeout: pollTimeout, IsRetryable: func(err error) bool {
-			return apierror.IsRetryable(err) || apierror.GetReason(err) == apierror.NotLeaseHolder
-		}}
+		policy := transport.RetryPolicy{
+			InitialDelay:   50 * time.Millisecond,
+			AttemptTimeout: pollTimeout,
+			IsRetryable: func(err error) bool {
+				return apierror.IsRetryable(err) || apierror.GetReason(err) == apierror.NotLeaseHolder
+			},
+		}
 		return struct{}{}, transport.Retry(ctx, policy, func(ctx context.Context) error { return feed.pollHolder(ctx, known) })
 	})
 	return err
@@ -168,7 +172,11 @@ func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
 }
 
 // sendPoll makes one long poll, and also returns the relay that answered it, if any.
-func (feed *feed) sendPoll(ctx context.Context, holder *leaseHolder, request *pomonav1.AwaitAttemptRequest) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
+func (feed *feed) sendPoll(
+	ctx context.Context,
+	holder *leaseHolder,
+	request *pomonav1.AwaitAttemptRequest,
+) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
 	if holder.failureCount.Load() >= breakerFailureCount {
 		if err := feed.site.getBreaker(holder.address).admitPoll(ctx); err != nil {
 			return nil, nil, err
@@ -251,7 +259,12 @@ func checkStudyState(state pomonav1.StudyState) error {
 func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder *leaseHolder, relay *relaySession) error {
 	id, version := message.GetAttempt(), message.GetModel()
 	if id.GetStudy() != feed.study.Name || id.GetRound() == 0 {
-		return fmt.Errorf("announced attempt is round %d of study %q, expected a round of %q", id.GetRound(), id.GetStudy(), feed.study.Name)
+		return fmt.Errorf(
+			"announced attempt is round %d of study %q, expected a round of %q",
+			id.GetRound(),
+			id.GetStudy(),
+			feed.study.Name,
+		)
 	}
 	if id.GetRound() > feed.spec.GetRoundCount() {
 		return fmt.Errorf("announced round is %d, expected at most the approved round_count %d", id.GetRound(), feed.spec.GetRoundCount())

@@ -88,24 +88,45 @@ func newFixture(t *testing.T, samplingRate float64) *fixture {
 }
 
 func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fixture {
-	fixture := &fixture{t: t, deployment: identitytest.NewDeployment(t, identity.DeploymentOptions{}), uploadWindow: time.Minute, uploads: make(chan receivedUpload, 16)}
+	fixture := &fixture{
+		t:            t,
+		deployment:   identitytest.NewDeployment(t, identity.DeploymentOptions{}),
+		uploadWindow: time.Minute,
+		uploads:      make(chan receivedUpload, 16),
+	}
 	fixture.releases = make(chan *pomonav1.ModelVersion)
 	weights, err := model.New([]model.Tensor{{Name: "weight", Shape: []int{parameterCount}}})
 	mustSucceed(t, err)
 	fixture.weights = weights.EncodeSafetensors()
 	hash := sha256.Sum256(fixture.weights)
 	fixture.spec, err = studyspec.New(&pomonav1.StudySpec{
-		Name: testStudyName, Tensors: studyspec.ListTensors(weights), InitialWeightsSha256: hash[:], RoundCount: 2, ClipNorm: 1,
-		NoiseMultiplier: 1, SamplingRate: samplingRate, MaxCohortSize: 1000, ClientCount: 4, Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1},
-		JoinTimeout: durationpb.New(time.Second), UploadTimeout: durationpb.New(2 * time.Second),
+		Name:                 testStudyName,
+		Tensors:              studyspec.ListTensors(weights),
+		InitialWeightsSha256: hash[:],
+		RoundCount:           2,
+		ClipNorm:             1,
+		NoiseMultiplier:      1,
+		SamplingRate:         samplingRate,
+		MaxCohortSize:        1000,
+		ClientCount:          4,
+		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 1},
+		JoinTimeout:          durationpb.New(time.Second),
+		UploadTimeout:        durationpb.New(2 * time.Second),
 	})
 	mustSucceed(t, err)
 	fixture.shared, err = NewShared(fixture.deployment.ManifestStore)
 	mustSucceed(t, err)
 	epoch := identity.GetEpoch(time.Now())
 	fixture.announcement = &pomonav1.AttemptAnnouncement{
-		Attempt: &pomonav1.AttemptID{Study: testStudyName, Round: 1, Attempt: 1}, Epoch: uint64(epoch), Model: &pomonav1.ModelVersion{Sha256: hash[:]},
-		JoinTimeLeft: durationpb.New(time.Minute), UploadTimeLeft: durationpb.New(time.Minute),
+		Attempt: &pomonav1.AttemptID{
+			Study:   testStudyName,
+			Round:   1,
+			Attempt: 1,
+		},
+		Epoch:          uint64(epoch),
+		Model:          &pomonav1.ModelVersion{Sha256: hash[:]},
+		JoinTimeLeft:   durationpb.New(time.Minute),
+		UploadTimeLeft: durationpb.New(time.Minute),
 	}
 	for hospital := 1; hospital <= 3; hospital++ {
 		key, err := fixture.deployment.GetManifest().VerifyClientKey(signNewKey(t, fixture.deployment, hospital))
@@ -145,7 +166,15 @@ func (fixture *fixture) setRecord(state pomonav1.StudyState, address string) {
 
 func (fixture *fixture) newAgent(name string) *Agent {
 	local := identitytest.IssueIdentity(fixture.t, fixture.deployment, "client/hospital-0/"+name)
-	agent, err := New(Options{Shared: fixture.shared, Identity: local, Dialer: transport.NewDialer(local, nil), Ledger: fixture, Logger: slog.New(slog.DiscardHandler)})
+	agent, err := New(
+		Options{
+			Shared:   fixture.shared,
+			Identity: local,
+			Dialer:   transport.NewDialer(local, nil),
+			Ledger:   fixture,
+			Logger:   slog.New(slog.DiscardHandler),
+		},
+	)
 	mustSucceed(fixture.t, err)
 	fixture.t.Cleanup(agent.Close)
 	return agent
@@ -259,7 +288,11 @@ func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest)
 			mask.AddPosition(position)
 		}
 	}
-	return &pomonav1.JoinResponse{Assignment: assignment.EncodeBytes(), AdmittedMask: mask, UploadTimeLeft: durationpb.New(fixture.uploadWindow)}, err
+	return &pomonav1.JoinResponse{
+		Assignment:     assignment.EncodeBytes(),
+		AdmittedMask:   mask,
+		UploadTimeLeft: durationpb.New(fixture.uploadWindow),
+	}, err
 }
 
 func (fixture *fixture) GetClientKeys(_ context.Context, request *pomonav1.GetClientKeysRequest) (*pomonav1.GetClientKeysResponse, error) {

@@ -29,7 +29,8 @@ func TestSealCoversEveryBlock(t *testing.T) {
 		})
 		mustSucceed(t, err)
 		mustSucceed(t, upload.Send(t.Context()))
-		if len(trace.Masked) != encodedLength+secagg.CheckCoordinateCount || !bytes.HasSuffix((<-fixture.uploads).body, roundwire.EncodeWords(trace.Masked)) {
+		if len(trace.Masked) != encodedLength+secagg.CheckCoordinateCount ||
+			!bytes.HasSuffix((<-fixture.uploads).body, roundwire.EncodeWords(trace.Masked)) {
 			t.Errorf("encodedLength %d: the upload differs from the %d observed coordinates", encodedLength, len(trace.Masked))
 		}
 		if last := decodeTrace(t, update, &trace).Gradient[len(gradient)-1]; math.Abs(last-1) > 1e-4 {
@@ -44,7 +45,13 @@ func TestSealCoversEveryBlock(t *testing.T) {
 			zeroCount := len(slices.DeleteFunc(slices.Clone(addend), func(value uint32) bool { return value != 0 }))
 			repeatedCount := kernel.CountEqual(addend[sealBlockLength:], addend[:encodedLength-sealBlockLength])
 			if zeroCount > 3 || repeatedCount > 3 {
-				t.Errorf("encodedLength %d, %s: %d zeros and %d repetitions of the previous block, expected at most 3 of each", encodedLength, name, zeroCount, repeatedCount)
+				t.Errorf(
+					"encodedLength %d, %s: %d zeros and %d repetitions of the previous block, expected at most 3 of each",
+					encodedLength,
+					name,
+					zeroCount,
+					repeatedCount,
+				)
 			}
 		}
 	}

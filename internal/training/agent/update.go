@@ -67,7 +67,13 @@ const (
 	stageSealed
 )
 
-func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Assignment, admitted []patient.Index, uploadDeadline time.Time) (*Update, error) {
+func newUpdate(
+	attempt *Attempt,
+	session *secagg.Session,
+	assignment *secagg.Assignment,
+	admitted []patient.Index,
+	uploadDeadline time.Time,
+) (*Update, error) {
 	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
 		return nil, err
 	}
@@ -76,7 +82,14 @@ func newUpdate(attempt *Attempt, session *secagg.Session, assignment *secagg.Ass
 		return nil, err
 	}
 	admitted = hold.Patients
-	update := &Update{attempt: attempt, session: session, assignment: assignment, admitted: admitted, sampled: admitted, trainingDeadline: uploadDeadline}
+	update := &Update{
+		attempt:          attempt,
+		session:          session,
+		assignment:       assignment,
+		admitted:         admitted,
+		sampled:          admitted,
+		trainingDeadline: uploadDeadline,
+	}
 	update.hold = hold
 	update.maxSampleSize = computeMaxSampleSize(len(admitted), attempt.feed.spec.GetSamplingRate())
 	if samplingRate := attempt.feed.spec.GetSamplingRate(); samplingRate < 1 {

@@ -25,7 +25,20 @@ func listAssigned(list *patientList) []patient.Index {
 
 func TestEachAdmittedPatientHasExactlyOneClient(t *testing.T) {
 	// Few distinct values make lists overlap, and these lie on both sides of every boundary.
-	indexGenerator := rapid.SampledFrom([]patient.Index{0, 1, 63, 64, patient.BlockSlotCount - 1, patient.BlockSlotCount, 1<<24 - 1, 1 << 24, 7<<24 + 12345, math.MaxUint32})
+	indexGenerator := rapid.SampledFrom(
+		[]patient.Index{
+			0,
+			1,
+			63,
+			64,
+			patient.BlockSlotCount - 1,
+			patient.BlockSlotCount,
+			1<<24 - 1,
+			1 << 24,
+			7<<24 + 12345,
+			math.MaxUint32,
+		},
+	)
 	drawSet := func(t *rapid.T, label string) *patient.Set {
 		return patient.NewSet(rapid.SliceOf(indexGenerator).Draw(t, label)...)
 	}

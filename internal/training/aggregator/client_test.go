@@ -38,15 +38,35 @@ type announcedAttempt struct {
 func newTestClient(study *testStudy, hospitalIndex, index int) *testClient {
 	t, deployment := study.t, study.cluster.Deployment
 	t.Helper()
-	local := identitytest.IssueIdentity(t, deployment, fmt.Sprintf("client/%s/%s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index))
+	local := identitytest.IssueIdentity(
+		t,
+		deployment,
+		fmt.Sprintf("client/%s/%s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index),
+	)
 	dialer, peer := transport.NewDialer(local, nil), transport.Peer{Role: identity.RoleAggregator}
-	client := &testClient{study: study, index: index, local: local, control: dialer.NewControlClient(peer), vectors: dialer.NewVectorClient(peer)}
+	client := &testClient{
+		study:   study,
+		index:   index,
+		local:   local,
+		control: dialer.NewControlClient(peer),
+		vectors: dialer.NewVectorClient(peer),
+	}
 	t.Cleanup(client.control.CloseIdleConnections)
 	t.Cleanup(client.vectors.CloseIdleConnections)
 
 	privateKey := identity.GenerateExchangeKey()
-	client.key = requireValue(deployment.GetManifest().VerifyClientKey(local.GetCredential().SignClientKey(identity.GetEpoch(time.Now()), privateKey.GetPublicKey())))(t)
-	client.masker = requireValue(secagg.NewClient(requireValue(secagg.NewCommittee(deployment.GetManifest()))(t), client.key, privateKey))(t)
+	client.key = requireValue(
+		deployment.GetManifest().VerifyClientKey(
+			local.GetCredential().SignClientKey(identity.GetEpoch(time.Now()), privateKey.GetPublicKey()),
+		),
+	)(
+		t,
+	)
+	client.masker = requireValue(
+		secagg.NewClient(requireValue(secagg.NewCommittee(deployment.GetManifest()))(t), client.key, privateKey),
+	)(
+		t,
+	)
 	return client
 }
 
@@ -115,7 +135,10 @@ func (participation *participation) joinAttempt() (err error) {
 		return err
 	}
 	masker.MaskBlock(participation.masked)
-	participation.header = &pomonav1.UploadHeader{Attempt: id, Contributors: []*pomonav1.Contributor{{ClientIndex: participation.assignment.ClientIndex, SealedShares: sealedShares}}}
+	participation.header = &pomonav1.UploadHeader{
+		Attempt:      id,
+		Contributors: []*pomonav1.Contributor{{ClientIndex: participation.assignment.ClientIndex, SealedShares: sealedShares}},
+	}
 	return nil
 }
 
@@ -144,7 +167,11 @@ func (participation *participation) sendUpload() (*pomonav1.UploadResponse, erro
 
 // sendAlteredUpload uploads header and vector. If continuation is not nil, the second half of the
 // body is replaced by what it reads.
-func (participation *participation) sendAlteredUpload(header *pomonav1.UploadHeader, vector []uint32, continuation io.Reader) (*pomonav1.UploadResponse, error) {
+func (participation *participation) sendAlteredUpload(
+	header *pomonav1.UploadHeader,
+	vector []uint32,
+	continuation io.Reader,
+) (*pomonav1.UploadResponse, error) {
 	request, err := roundwire.NewUploadRequest(participation.client.study.t.Context(), participation.address, header, vector)
 	if err != nil {
 		return nil, err

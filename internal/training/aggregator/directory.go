@@ -27,8 +27,17 @@ type trusteeDirectory struct {
 	httpClientsByName map[string]*http.Client
 }
 
-func newTrusteeDirectory(dialer *transport.Dialer, manifests *identity.ManifestStore, configuredAddresses map[string][]string) (*trusteeDirectory, error) {
-	directory := &trusteeDirectory{dialer: dialer, manifests: manifests, configuredAddresses: configuredAddresses, httpClientsByName: map[string]*http.Client{}}
+func newTrusteeDirectory(
+	dialer *transport.Dialer,
+	manifests *identity.ManifestStore,
+	configuredAddresses map[string][]string,
+) (*trusteeDirectory, error) {
+	directory := &trusteeDirectory{
+		dialer:              dialer,
+		manifests:           manifests,
+		configuredAddresses: configuredAddresses,
+		httpClientsByName:   map[string]*http.Client{},
+	}
 	_, err := directory.getCurrentClients()
 	return directory, err
 }

@@ -84,7 +84,11 @@ func pollUntil(t *testing.T, check func(context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	if err := transport.Retry(ctx, transport.RetryPolicy{MaxDelay: 50 * time.Millisecond, IsRetryable: func(error) bool { return true }}, check); err != nil {
+	if err := transport.Retry(
+		ctx,
+		transport.RetryPolicy{MaxDelay: 50 * time.Millisecond, IsRetryable: func(error) bool { return true }},
+		check,
+	); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -95,7 +99,10 @@ func (cluster *testCluster) startAggregator(t *testing.T, name string, configure
 	t.Helper()
 	configuration := &config.Config{
 		Identity: identitytest.IssueIdentity(t, cluster.Deployment, "aggregator/"+name),
-		File:     config.File{Server: &config.Server{ListenAddress: "127.0.0.1:0"}, Aggregator: &config.Aggregator{TrusteeAddresses: map[string][]string{}}},
+		File: config.File{
+			Server:     &config.Server{ListenAddress: "127.0.0.1:0"},
+			Aggregator: &config.Aggregator{TrusteeAddresses: map[string][]string{}},
+		},
 	}
 	for _, trustee := range cluster.Trustees {
 		configuration.Aggregator.TrusteeAddresses[trustee.Principal.Name] = []string{trustee.Address}
@@ -131,22 +138,49 @@ type testStudy struct {
 
 // createStudy creates a study with one client at each of hospitalIndexes. Its
 // deadlines are too long to be reached unless modify shortens them.
-func (cluster *testCluster) createStudy(t *testing.T, name string, hospitalIndexes []int, parameterCount int, modify func(*pomonav1.StudySpec)) *testStudy {
+func (cluster *testCluster) createStudy(
+	t *testing.T,
+	name string,
+	hospitalIndexes []int,
+	parameterCount int,
+	modify func(*pomonav1.StudySpec),
+) *testStudy {
 	t.Helper()
 	weights := requireValue(model.New([]model.Tensor{{Name: "weights", Shape: []int{parameterCount}}}))(t)
 	file := weights.EncodeSafetensors()
 	hash := sha256.Sum256(file)
 	spec := &pomonav1.StudySpec{
-		MaxAllowanceShare: 1,
-		Name:              name, Tensors: studyspec.ListTensors(weights), InitialWeightsSha256: hash[:], RoundCount: 1,
-		ClipNorm: 1, NoiseMultiplier: 10, MaxCohortSize: 100, ClientCount: uint32(len(hospitalIndexes)),
-		JoinTimeout: durationpb.New(testTimeout), UploadTimeout: durationpb.New(2 * testTimeout),
-		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{Momentum: 0.9}}},
+		MaxAllowanceShare:    1,
+		Name:                 name,
+		Tensors:              studyspec.ListTensors(weights),
+		InitialWeightsSha256: hash[:],
+		RoundCount:           1,
+		ClipNorm:             1,
+		NoiseMultiplier:      10,
+		MaxCohortSize:        100,
+		ClientCount:          uint32(len(hospitalIndexes)),
+		JoinTimeout:          durationpb.New(testTimeout),
+		UploadTimeout:        durationpb.New(2 * testTimeout),
+		Optimizer: &pomonav1.OptimizerSpec{
+			LearningRate: 0.1,
+			Divisor:      1,
+			Algorithm:    &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{Momentum: 0.9}},
+		},
 	}
 	if modify != nil {
 		modify(spec)
 	}
-	created := requireValue(cmp.Or(cluster.owner, cluster.admin).CreateStudy(t.Context(), &pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
+	created := requireValue(
+		cmp.Or(
+			cluster.owner,
+			cluster.admin,
+		).CreateStudy(
+			t.Context(),
+			&pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true},
+		),
+	)(
+		t,
+	)
 	study := &testStudy{t: t, cluster: cluster, spec: requireValue(studyspec.Parse(created.GetStudy().GetSpec()))(t)}
 	for index, hospitalIndex := range hospitalIndexes {
 		client := newTestClient(study, hospitalIndex, index)
@@ -186,7 +220,11 @@ func (study *testStudy) waitForSpend(patientName string, expectedUnits uint64) {
 
 func (study *testStudy) listAttempts() []*pomonav1.Outcome {
 	study.t.Helper()
-	return requireValue(study.cluster.admin.ListAttempts(study.t.Context(), &pomonav1.ListAttemptsRequest{Study: study.spec.GetName()}))(study.t).GetAttempts()
+	return requireValue(
+		study.cluster.admin.ListAttempts(study.t.Context(), &pomonav1.ListAttemptsRequest{Study: study.spec.GetName()}),
+	)(
+		study.t,
+	).GetAttempts()
 }
 
 // waitForOutcome waits until the attempt has reached a final state, and checks that state.
@@ -194,7 +232,8 @@ func (study *testStudy) waitForOutcome(id *pomonav1.AttemptID, expectedState pom
 	study.t.Helper()
 	pollUntil(study.t, func(context.Context) error {
 		for _, outcome = range study.listAttempts() {
-			if roundwire.CompareAttempts(outcome.GetAttempt(), id) == 0 && outcome.GetState() > pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
+			if roundwire.CompareAttempts(outcome.GetAttempt(), id) == 0 &&
+				outcome.GetState() > pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
 				return nil
 			}
 		}
@@ -213,7 +252,14 @@ func (study *testStudy) waitForRelease(survivors []*participation) (costUnits ui
 	t.Helper()
 	id, parameters := survivors[0].request.GetAttempt(), survivors[0].assignment.Context.Parameters
 	outcome := study.waitForOutcome(id, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED)
-	released := requireValue(study.cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true}))(t)
+	released := requireValue(
+		study.cluster.admin.GetModel(
+			t.Context(),
+			&pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true},
+		),
+	)(
+		t,
+	)
 
 	var names []string
 	countsByHospital, largestCount := map[string]int{}, 0
@@ -245,7 +291,11 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 	var state []byte
 	for _, survivors := range rounds {
 		roundContext := &survivors[0].assignment.Context
-		sum := requireValue(quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sumPlaintexts(survivors)))(t)
+		sum := requireValue(
+			quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sumPlaintexts(survivors)),
+		)(
+			t,
+		)
 		var err error
 		if weights, state, err = study.spec.GetModelOptimizer().ApplyUpdate(weights, state, sum); err != nil {
 			t.Fatal(err)
@@ -275,7 +325,12 @@ func (study *testStudy) awaitAttempt(after *pomonav1.AttemptID) (announced annou
 		if announced.address = record.GetStudy().GetAggregatorAddress(); announced.address == "" {
 			return errors.Join(err, errors.New("the study has no lease holder"))
 		}
-		response, err := study.clients[0].getService(announced.address).AwaitAttempt(ctx, &pomonav1.AwaitAttemptRequest{Study: study.spec.GetName(), After: after})
+		response, err := study.clients[0].getService(
+			announced.address,
+		).AwaitAttempt(
+			ctx,
+			&pomonav1.AwaitAttemptRequest{Study: study.spec.GetName(), After: after},
+		)
 		if announced.AttemptAnnouncement = response.GetAnnouncement(); announced.AttemptAnnouncement == nil {
 			return errors.Join(err, fmt.Errorf("response is %v", response))
 		}

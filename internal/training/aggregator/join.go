@@ -40,7 +40,12 @@ func (aggregator *aggregator) Join(ctx context.Context, request *pomonav1.JoinRe
 func (aggregator *aggregator) JoinBatch(ctx context.Context, request *pomonav1.JoinBatchRequest) (*pomonav1.JoinBatchResponse, error) {
 	joins := request.GetJoins()
 	if len(joins) > roundwire.MaxJoinBatchLength {
-		return nil, apierror.New(apierror.InvalidArgument, "joins has %d elements, expected at most %d", len(joins), roundwire.MaxJoinBatchLength)
+		return nil, apierror.New(
+			apierror.InvalidArgument,
+			"joins has %d elements, expected at most %d",
+			len(joins),
+			roundwire.MaxJoinBatchLength,
+		)
 	}
 	attempt, err := aggregator.findAttempt(request.GetAttempt())
 	if err != nil {
@@ -77,7 +82,11 @@ func (aggregator *aggregator) JoinBatch(ctx context.Context, request *pomonav1.J
 }
 
 // addRelayedJoin returns an empty result if the client has joined.
-func (aggregator *aggregator) addRelayedJoin(ctx context.Context, attempt *attempt, join *pomonav1.RelayedJoin) *pomonav1.RelayedJoinResult {
+func (aggregator *aggregator) addRelayedJoin(
+	ctx context.Context,
+	attempt *attempt,
+	join *pomonav1.RelayedJoin,
+) *pomonav1.RelayedJoinResult {
 	client := identity.Principal{Role: identity.RoleClient, Hospital: transport.GetPrincipal(ctx).Hospital, Name: join.GetClientName()}
 	if err := client.Validate(); err != nil {
 		return &pomonav1.RelayedJoinResult{Error: apierror.NewDetail(apierror.InvalidArgument, "client_name: %.200s", err)}
@@ -96,7 +105,12 @@ func (aggregator *aggregator) addRelayedJoin(ctx context.Context, attempt *attem
 }
 
 // addJoin adds client to the roster, unless an identical join already has, or its signed key is needed.
-func (aggregator *aggregator) addJoin(ctx context.Context, attempt *attempt, client identity.Principal, request *pomonav1.JoinRequest) (needsSignedKey bool, err error) {
+func (aggregator *aggregator) addJoin(
+	ctx context.Context,
+	attempt *attempt,
+	client identity.Principal,
+	request *pomonav1.JoinRequest,
+) (needsSignedKey bool, err error) {
 	if length := len(request.GetJoinNonce()); length != secagg.NonceSize {
 		return false, apierror.New(apierror.InvalidArgument, "join_nonce has %d bytes, expected %d", length, secagg.NonceSize)
 	}
@@ -116,7 +130,15 @@ func (aggregator *aggregator) addJoin(ctx context.Context, attempt *attempt, cli
 	if err != nil {
 		return false, err
 	}
-	return false, attempt.addMember(&member{join: join, key: key, hasSignedKey: len(request.GetSignedKey()) > 0, patients: patients, uploadLock: make(chan struct{}, 1)})
+	return false, attempt.addMember(
+		&member{
+			join:         join,
+			key:          key,
+			hasSignedKey: len(request.GetSignedKey()) > 0,
+			patients:     patients,
+			uploadLock:   make(chan struct{}, 1),
+		},
+	)
 }
 
 // answerJoin returns the response to a request that addJoin has accepted.
@@ -131,7 +153,12 @@ func (admission *admission) answerJoin(request *pomonav1.JoinRequest) *pomonav1.
 
 // resolveClientKey returns client's verified key for epoch, or nil if the key is not cached and
 // signed is empty.
-func (aggregator *aggregator) resolveClientKey(client identity.Principal, epoch identity.Epoch, id identity.KeyID, signed identity.SignedClientKey) (*identity.ClientKey, error) {
+func (aggregator *aggregator) resolveClientKey(
+	client identity.Principal,
+	epoch identity.Epoch,
+	id identity.KeyID,
+	signed identity.SignedClientKey,
+) (*identity.ClientKey, error) {
 	key, found := aggregator.clientKeys.FindKey(id)
 	if !found {
 		if len(signed) == 0 {

@@ -31,9 +31,21 @@ var resultsByReason = map[string]string{
 }
 
 var (
-	attemptCounter     = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "pomona_attempts_total", Help: "Attempts that ended at this aggregator."}, []string{"result"})
-	skippedSlotCounter = prometheus.NewCounter(prometheus.CounterOpts{Name: "pomona_skipped_slots_total", Help: "Slots that studies skipped because of overload."})
-	stageHistogram     = prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "pomona_stage_duration_seconds", Help: "The duration of each finished stage of an attempt.", Buckets: monitoring.DurationBuckets}, []string{"stage"})
+	attemptCounter = prometheus.NewCounterVec(
+		prometheus.CounterOpts{Name: "pomona_attempts_total", Help: "Attempts that ended at this aggregator."},
+		[]string{"result"},
+	)
+	skippedSlotCounter = prometheus.NewCounter(
+		prometheus.CounterOpts{Name: "pomona_skipped_slots_total", Help: "Slots that studies skipped because of overload."},
+	)
+	stageHistogram = prometheus.NewHistogramVec(
+		prometheus.HistogramOpts{
+			Name:    "pomona_stage_duration_seconds",
+			Help:    "The duration of each finished stage of an attempt.",
+			Buckets: monitoring.DurationBuckets,
+		},
+		[]string{"stage"},
+	)
 )
 
 func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
@@ -45,12 +57,18 @@ func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
 	for _, result := range resultsByReason {
 		attemptCounter.WithLabelValues(result)
 	}
-	monitoring.Register(ctx, attemptCounter, skippedSlotCounter, stageHistogram, monitoring.NewGauge("pomona_leased_studies", "The studies that this aggregator runs.", func() (studyCount float64) {
-		for range aggregator.runnersByStudy.Range {
-			studyCount++
-		}
-		return studyCount
-	}))
+	monitoring.Register(
+		ctx,
+		attemptCounter,
+		skippedSlotCounter,
+		stageHistogram,
+		monitoring.NewGauge("pomona_leased_studies", "The studies that this aggregator runs.", func() (studyCount float64) {
+			for range aggregator.runnersByStudy.Range {
+				studyCount++
+			}
+			return studyCount
+		}),
+	)
 	monitoring.Register(ctx, &aggregator.refusals)
 	monitoring.MarkReady(ctx)
 }
@@ -85,7 +103,14 @@ func (log *stageLog) buildTimings() *pomonav1.StageTimings {
 	}
 	getMs := func(stage string) uint32 { return uint32(log.durationsByStage[stage].Milliseconds()) }
 	return &pomonav1.StageTimings{
-		OpenMs: getMs("open"), JoinMs: getMs("join"), ReserveMs: getMs("reserve"), UploadMs: getMs("upload"), PrepareMs: getMs("prepare"), CommitMs: getMs("commit"),
-		UnmaskMs: getMs("unmask") + uint32(time.Since(log.stageStart).Milliseconds()),
+		OpenMs: getMs(
+			"open",
+		),
+		JoinMs:    getMs("join"),
+		ReserveMs: getMs("reserve"),
+		UploadMs:  getMs("upload"),
+		PrepareMs: getMs("prepare"),
+		CommitMs:  getMs("commit"),
+		UnmaskMs:  getMs("unmask") + uint32(time.Since(log.stageStart).Milliseconds()),
 	}
 }

@@ -50,9 +50,15 @@ func TestRounds(t *testing.T) {
 }
 
 func testDropouts(t *testing.T, cluster *testCluster) {
-	study := cluster.createStudy(t, "dropouts", []int{0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7}, largeParameterCount, func(spec *pomonav1.StudySpec) {
-		spec.MaxDropout, spec.JoinTimeout, spec.UploadTimeout = new(0.6), durationpb.New(3*time.Second), durationpb.New(12*time.Second)
-	})
+	study := cluster.createStudy(
+		t,
+		"dropouts",
+		[]int{0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7},
+		largeParameterCount,
+		func(spec *pomonav1.StudySpec) {
+			spec.MaxDropout, spec.JoinTimeout, spec.UploadTimeout = new(0.6), durationpb.New(3*time.Second), durationpb.New(12*time.Second)
+		},
+	)
 	exhaustedUnits := cluster.policy.GetCapacityUnits()
 	study.clients[0].patients = append(study.clients[0].patients, study.enrollPatient(study.clients[0], "exhausted", exhaustedUnits))
 
@@ -106,7 +112,8 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	firstJoins := study.joinClients(first, study.clients)
 	replayed := firstJoins[0]
 	repeated := requireValue(replayed.sendJoin(replayed.request))(t)
-	if !bytes.Equal(repeated.GetAssignment(), replayed.response.GetAssignment()) || !bytes.Equal(repeated.GetAdmittedMask(), replayed.response.GetAdmittedMask()) {
+	if !bytes.Equal(repeated.GetAssignment(), replayed.response.GetAssignment()) ||
+		!bytes.Equal(repeated.GetAdmittedMask(), replayed.response.GetAdmittedMask()) {
 		t.Errorf("repeated join returns %v, expected %v", repeated, replayed.response)
 	}
 	_, err := replayed.sendJoin(replayed.client.newParticipation(first).request)
@@ -193,7 +200,12 @@ func testInvalidJoins(t *testing.T, cluster *testCluster) {
 	}
 
 	joined := study.joinClients(announced, study.clients)
-	_, err := client.getService(announced.address).GetClientKeys(t.Context(), &pomonav1.GetClientKeysRequest{Attempt: announced.GetAttempt(), KeyIds: [][]byte{make([]byte, 32)}})
+	_, err := client.getService(
+		announced.address,
+	).GetClientKeys(
+		t.Context(),
+		&pomonav1.GetClientKeysRequest{Attempt: announced.GetAttempt(), KeyIds: [][]byte{make([]byte, 32)}},
+	)
 	checkError(t, err, apierror.NotFound, "key_ids[0]")
 	study.uploadVectors(joined)
 	study.waitForRelease(joined)
@@ -231,7 +243,10 @@ func testInvalidUploads(t *testing.T, cluster *testCluster) {
 func testRefusals(t *testing.T, cluster *testCluster) {
 	checkAborted := func(study *testStudy, announced announcedAttempt, expectedReason string) {
 		t.Helper()
-		if outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED); outcome.GetReason() != expectedReason {
+		if outcome := study.waitForOutcome(
+			announced.GetAttempt(),
+			pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
+		); outcome.GetReason() != expectedReason {
 			t.Errorf("outcome is %v, expected reason %q", outcome, expectedReason)
 		}
 		study.waitForSpend("shared", 0)
@@ -244,9 +259,27 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 		checkAborted(study, announced, expectedReason)
 	}
 	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonAwaitingApprovals)
-	checkJoinsRefused(cluster.createStudy(t, "large-cohort", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 }), reasonCohortTooLarge)
+	checkJoinsRefused(
+		cluster.createStudy(
+			t,
+			"large-cohort",
+			threeHospitals,
+			smallParameterCount,
+			func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 },
+		),
+		reasonCohortTooLarge,
+	)
 	// One round at this noise costs more than the whole allowance.
-	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonAllDenied)
+	checkJoinsRefused(
+		cluster.createStudy(
+			t,
+			"all-denied",
+			threeHospitals,
+			smallParameterCount,
+			func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 },
+		),
+		reasonAllDenied,
+	)
 
 	study := cluster.createStudy(t, "too-few-survivors", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.JoinTimeout, spec.UploadTimeout = durationpb.New(3*time.Second), durationpb.New(4*time.Second)
@@ -266,19 +299,44 @@ func testIdleStudy(t *testing.T, cluster *testCluster) {
 	}
 
 	announced = study.awaitAttempt(announced.GetAttempt())
-	requireValue(cluster.admin.SetStudyState(t.Context(), &pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_PAUSED}))(t)
-	response, err := study.clients[0].getService(announced.address).AwaitAttempt(t.Context(), &pomonav1.AwaitAttemptRequest{Study: "idle", After: announced.GetAttempt()})
+	requireValue(
+		cluster.admin.SetStudyState(
+			t.Context(),
+			&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_PAUSED},
+		),
+	)(
+		t,
+	)
+	response, err := study.clients[0].getService(
+		announced.address,
+	).AwaitAttempt(
+		t.Context(),
+		&pomonav1.AwaitAttemptRequest{Study: "idle", After: announced.GetAttempt()},
+	)
 	if response.GetStudyState() != pomonav1.StudyState_STUDY_STATE_PAUSED && apierror.GetReason(err) != apierror.NotLeaseHolder {
 		t.Errorf("wait on a paused study returns %v and error %v", response, err)
 	}
-	requireValue(cluster.admin.SetStudyState(t.Context(), &pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))(t)
+	requireValue(
+		cluster.admin.SetStudyState(
+			t.Context(),
+			&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_RUNNING},
+		),
+	)(
+		t,
+	)
 	_, resumed := study.runAttempt(announced.GetAttempt())
 	study.waitForRelease(resumed)
 	study.checkWeights(joined, resumed)
 }
 
 func testWrongMask(t *testing.T, cluster *testCluster) {
-	study := cluster.createStudy(t, "wrong-mask", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 })
+	study := cluster.createStudy(
+		t,
+		"wrong-mask",
+		threeHospitals,
+		smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 },
+	)
 	announced := study.awaitAttempt(nil)
 	joined := study.joinClients(announced, study.clients)
 	joined[0].masked[len(joined[0].masked)-1]++
@@ -287,7 +345,8 @@ func testWrongMask(t *testing.T, cluster *testCluster) {
 	outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_FAILED)
 	study.waitForSpend("shared", outcome.GetCostUnits()[cluster.policy.GetId()])
 	record := requireValue(cluster.admin.GetStudy(t.Context(), &pomonav1.GetStudyRequest{Study: "wrong-mask"}))(t).GetStudy()
-	if record.GetState() != pomonav1.StudyState_STUDY_STATE_PAUSED || record.GetLatestVersion() != 0 || outcome.GetReason() != reasonUnmaskFailed {
+	if record.GetState() != pomonav1.StudyState_STUDY_STATE_PAUSED || record.GetLatestVersion() != 0 ||
+		outcome.GetReason() != reasonUnmaskFailed {
 		t.Errorf("study is %v after outcome %v, expected it paused with no new version", record, outcome)
 	}
 }

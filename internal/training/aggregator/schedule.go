@@ -49,7 +49,12 @@ func (schedule schedule) planAttempt(now time.Time, chargedSlot uint64) (plan, t
 	}
 	if schedule.period == 0 {
 		uploadDeadline := now.Add(schedule.uploadTimeout)
-		return plan{scheduledStart: now, joinDeadline: now.Add(schedule.joinTimeout), uploadDeadline: uploadDeadline, latestUploadDeadline: uploadDeadline}, 0
+		return plan{
+			scheduledStart:       now,
+			joinDeadline:         now.Add(schedule.joinTimeout),
+			uploadDeadline:       uploadDeadline,
+			latestUploadDeadline: uploadDeadline,
+		}, 0
 	}
 
 	sinceStart := now.Sub(schedule.startTime)

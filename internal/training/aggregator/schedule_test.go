@@ -13,7 +13,12 @@ import (
 	"pgregory.net/rapid"
 )
 
-var testSchedule = schedule{startTime: time.Unix(1_000_000, 0), period: 30 * time.Second, joinTimeout: 3 * time.Second, uploadTimeout: 18 * time.Second}
+var testSchedule = schedule{
+	startTime:     time.Unix(1_000_000, 0),
+	period:        30 * time.Second,
+	joinTimeout:   3 * time.Second,
+	uploadTimeout: 18 * time.Second,
+}
 
 func getScheduleTime(seconds float64) time.Time {
 	return testSchedule.startTime.Add(time.Duration(seconds * float64(time.Second)))
@@ -40,10 +45,24 @@ func TestPlanAttempt(t *testing.T) {
 	} {
 		planned, delay := testSchedule.planAttempt(getScheduleTime(testCase.now), testCase.chargedSlot)
 		if delay != testCase.expectedDelay || planned.slot != testCase.expectedSlot {
-			t.Errorf("%s: slot %d and delay %s, expected %d and %s", testCase.name, planned.slot, delay, testCase.expectedSlot, testCase.expectedDelay)
+			t.Errorf(
+				"%s: slot %d and delay %s, expected %d and %s",
+				testCase.name,
+				planned.slot,
+				delay,
+				testCase.expectedSlot,
+				testCase.expectedDelay,
+			)
 		}
-		if delay == 0 && (!planned.joinDeadline.Equal(getScheduleTime(testCase.expectedJoin)) || !planned.uploadDeadline.Equal(getScheduleTime(testCase.expectedUpload))) {
-			t.Errorf("%s: plan is %+v, expected deadlines at %v s and %v s", testCase.name, planned, testCase.expectedJoin, testCase.expectedUpload)
+		if delay == 0 &&
+			(!planned.joinDeadline.Equal(getScheduleTime(testCase.expectedJoin)) || !planned.uploadDeadline.Equal(getScheduleTime(testCase.expectedUpload))) {
+			t.Errorf(
+				"%s: plan is %+v, expected deadlines at %v s and %v s",
+				testCase.name,
+				planned,
+				testCase.expectedJoin,
+				testCase.expectedUpload,
+			)
 		}
 	}
 }
@@ -52,7 +71,8 @@ func TestPlanAttemptWithoutPeriod(t *testing.T) {
 	backToBack, now := testSchedule, getScheduleTime(100)
 	backToBack.period = 0
 	planned, delay := backToBack.planAttempt(now, 0)
-	if delay != 0 || planned.slot != 0 || !planned.joinDeadline.Equal(getScheduleTime(103)) || !planned.uploadDeadline.Equal(getScheduleTime(118)) {
+	if delay != 0 || planned.slot != 0 || !planned.joinDeadline.Equal(getScheduleTime(103)) ||
+		!planned.uploadDeadline.Equal(getScheduleTime(118)) {
 		t.Errorf("plan is %+v with delay %s, expected full windows from now", planned, delay)
 	}
 }
@@ -60,7 +80,12 @@ func TestPlanAttemptWithoutPeriod(t *testing.T) {
 func TestSlowReservationExtendsUploadsWithinSlot(t *testing.T) {
 	planned, _ := testSchedule.planAttempt(getScheduleTime(0), 0)
 	for admissionTime, expected := range map[float64]float64{3: 18, 10.5: 18, 12: 19.5, 25: 27} {
-		if deadline := testSchedule.computeUploadDeadline(planned, getScheduleTime(admissionTime)); !deadline.Equal(getScheduleTime(expected)) {
+		if deadline := testSchedule.computeUploadDeadline(
+			planned,
+			getScheduleTime(admissionTime),
+		); !deadline.Equal(
+			getScheduleTime(expected),
+		) {
 			t.Errorf("admission at %v s: deadline is %s, expected %v s", admissionTime, deadline.Sub(testSchedule.startTime), expected)
 		}
 	}
@@ -84,7 +109,9 @@ func TestPlansNeverReachNextSlot(t *testing.T) {
 			}
 		}
 		latestDeadline := drawn.computeUploadDeadline(planned, planned.nextSlotStart)
-		if !planned.joinDeadline.After(now) || !planned.uploadDeadline.After(planned.joinDeadline) || latestDeadline.Before(planned.uploadDeadline) || latestDeadline.After(planned.nextSlotStart) {
+		if !planned.joinDeadline.After(now) || !planned.uploadDeadline.After(planned.joinDeadline) ||
+			latestDeadline.Before(planned.uploadDeadline) ||
+			latestDeadline.After(planned.nextSlotStart) {
 			t.Fatalf("plan at %s is %+v with latest deadline %s", now, planned, latestDeadline)
 		}
 		if _, delay := drawn.planAttempt(now, planned.slot); !now.Add(delay).Equal(planned.nextSlotStart) {
@@ -107,7 +134,10 @@ func TestJoiningStaysOpenWhileNewKeysArrive(t *testing.T) {
 		"limited by training time":   {true, 100, 2 * time.Second, 1700 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			definition := &studyDefinition{spec: &studyspec.Spec{}, schedule: schedule{joinTimeout: 1600 * time.Millisecond, uploadTimeout: testCase.uploadTimeout}}
+			definition := &studyDefinition{
+				spec:     &studyspec.Spec{},
+				schedule: schedule{joinTimeout: 1600 * time.Millisecond, uploadTimeout: testCase.uploadTimeout},
+			}
 			planned, _ := definition.schedule.planAttempt(time.Now(), 0)
 			open := &attempt{plan: planned, definition: definition, membersByClient: map[identity.Principal]*member{}}
 			var joins sync.WaitGroup

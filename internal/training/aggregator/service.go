@@ -28,8 +28,20 @@ var permissions = transport.Permissions{
 
 func (aggregator *aggregator) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(pomonav1connect.NewAggregatorServiceHandler(aggregator, transport.NewHandlerOptions(), connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
-	mux.Handle(pomonav1connect.NewJoinBatchServiceHandler(aggregator, transport.NewHandlerOptions(), connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
+	mux.Handle(
+		pomonav1connect.NewAggregatorServiceHandler(
+			aggregator,
+			transport.NewHandlerOptions(),
+			connect.WithReadMaxBytes(roundwire.MaxRequestBytes),
+		),
+	)
+	mux.Handle(
+		pomonav1connect.NewJoinBatchServiceHandler(
+			aggregator,
+			transport.NewHandlerOptions(),
+			connect.WithReadMaxBytes(roundwire.MaxRequestBytes),
+		),
+	)
 	mux.Handle(pomonav1connect.NewAggregatorHealthServiceHandler(aggregator, transport.NewHandlerOptions()))
 	mux.HandleFunc(roundwire.ModelPattern, aggregator.serveModel)
 	mux.HandleFunc(roundwire.UploadPattern, aggregator.serveUpload)
@@ -53,7 +65,10 @@ func (aggregator *aggregator) findAttempt(id *pomonav1.AttemptID) (*attempt, err
 }
 
 // AwaitAttempt implements pomonav1connect.AggregatorServiceHandler.
-func (aggregator *aggregator) AwaitAttempt(ctx context.Context, request *pomonav1.AwaitAttemptRequest) (*pomonav1.AwaitAttemptResponse, error) {
+func (aggregator *aggregator) AwaitAttempt(
+	ctx context.Context,
+	request *pomonav1.AwaitAttemptRequest,
+) (*pomonav1.AwaitAttemptResponse, error) {
 	runner, err := aggregator.findRunner(request.GetStudy())
 	if err != nil {
 		return nil, err
@@ -81,7 +96,10 @@ func (aggregator *aggregator) AwaitAttempt(ctx context.Context, request *pomonav
 }
 
 // GetClientKeys implements pomonav1connect.AggregatorServiceHandler.
-func (aggregator *aggregator) GetClientKeys(_ context.Context, request *pomonav1.GetClientKeysRequest) (*pomonav1.GetClientKeysResponse, error) {
+func (aggregator *aggregator) GetClientKeys(
+	_ context.Context,
+	request *pomonav1.GetClientKeysRequest,
+) (*pomonav1.GetClientKeysResponse, error) {
 	ids, err := roundwire.ParseKeyIDs(request.GetKeyIds())
 	if err != nil {
 		return nil, err
@@ -98,7 +116,13 @@ func (aggregator *aggregator) GetClientKeys(_ context.Context, request *pomonav1
 	for position, id := range ids {
 		clientIndex, found := admission.roster.FindIndex(id)
 		if !found {
-			return nil, apierror.New(apierror.NotFound, "key_ids[%d] is %s, which is not in the roster of %s", position, id, roundwire.FormatAttemptID(attempt.id))
+			return nil, apierror.New(
+				apierror.NotFound,
+				"key_ids[%d] is %s, which is not in the roster of %s",
+				position,
+				id,
+				roundwire.FormatAttemptID(attempt.id),
+			)
 		}
 		response.SignedKeys[position] = admission.members[clientIndex].key.Signed
 	}

@@ -62,7 +62,12 @@ func (clients *trusteeClients) selectProcess(trusteeIndex int, study string) *tr
 
 // callTrustees starts call for each of trusteeIndexes, and returns the channel of their replies.
 // The caller need not receive them all.
-func callTrustees[Value any](clients *trusteeClients, study string, trusteeIndexes []int, call func(int, *trusteeProcess) (Value, error)) <-chan trusteeReply[Value] {
+func callTrustees[Value any](
+	clients *trusteeClients,
+	study string,
+	trusteeIndexes []int,
+	call func(int, *trusteeProcess) (Value, error),
+) <-chan trusteeReply[Value] {
 	replies := make(chan trusteeReply[Value], len(trusteeIndexes))
 	for _, trusteeIndex := range trusteeIndexes {
 		go func() {
@@ -154,7 +159,12 @@ func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, err
 		failures = append(failures, fmt.Errorf("trustee %q: %w", committee.GetName(trusteeIndex), failure))
 	}
 	if nonceCount < committee.GetQuorum() {
-		return nil, fmt.Errorf("%d trustees gave a nonce, expected at least %d: %w", nonceCount, committee.GetQuorum(), errors.Join(failures...))
+		return nil, fmt.Errorf(
+			"%d trustees gave a nonce, expected at least %d: %w",
+			nonceCount,
+			committee.GetQuorum(),
+			errors.Join(failures...),
+		)
 	}
 	return nonces, nil
 }
@@ -184,22 +194,36 @@ type preparation struct {
 
 // collectSignatures returns a quorum's signatures and packages, or else the clients to exclude and
 // an error. The remaining calls continue, so that a slow trustee still learns the clients' keys.
-func (clients *trusteeClients) collectSignatures(ctx context.Context, study string, roster *secagg.Roster, closed *secagg.ClosedRound) (preparation, error) {
+func (clients *trusteeClients) collectSignatures(
+	ctx context.Context,
+	study string,
+	roster *secagg.Roster,
+	closed *secagg.ClosedRound,
+) (preparation, error) {
 	trusteeIndexes := closed.Record.Context.ListTrustees()
-	replies := callTrustees(clients, study, trusteeIndexes, func(trusteeIndex int, process *trusteeProcess) (*pomonav1.PrepareRoundResponse, error) {
-		response, err := process.prepareWithKeys(ctx, closed.BuildPrepareRequest(trusteeIndex), roster)
-		switch {
-		case err != nil:
-		case len(response.GetBadShareIndexes()) > 0:
-			err = fmt.Errorf("the shares of %d clients are invalid", len(response.GetBadShareIndexes()))
-		case !clients.committee.VerifySignature(trusteeIndex, closed.Digest, response.GetSignature()):
-			err = fmt.Errorf("signature does not match digest %x", closed.Digest)
-		case len(response.GetSealedPackage()) != closed.Record.GetPackageSize():
-			// The ledger would refuse an oversized package, and the commit with it.
-			err = fmt.Errorf("sealed_package has %d bytes, expected %d", len(response.GetSealedPackage()), closed.Record.GetPackageSize())
-		}
-		return response, err
-	})
+	replies := callTrustees(
+		clients,
+		study,
+		trusteeIndexes,
+		func(trusteeIndex int, process *trusteeProcess) (*pomonav1.PrepareRoundResponse, error) {
+			response, err := process.prepareWithKeys(ctx, closed.BuildPrepareRequest(trusteeIndex), roster)
+			switch {
+			case err != nil:
+			case len(response.GetBadShareIndexes()) > 0:
+				err = fmt.Errorf("the shares of %d clients are invalid", len(response.GetBadShareIndexes()))
+			case !clients.committee.VerifySignature(trusteeIndex, closed.Digest, response.GetSignature()):
+				err = fmt.Errorf("signature does not match digest %x", closed.Digest)
+			case len(response.GetSealedPackage()) != closed.Record.GetPackageSize():
+				// The ledger would refuse an oversized package, and the commit with it.
+				err = fmt.Errorf(
+					"sealed_package has %d bytes, expected %d",
+					len(response.GetSealedPackage()),
+					closed.Record.GetPackageSize(),
+				)
+			}
+			return response, err
+		},
+	)
 
 	var prepared preparation
 	var failures []error
@@ -225,26 +249,42 @@ func (clients *trusteeClients) collectSignatures(ctx context.Context, study stri
 			return prepared, nil
 		}
 	}
-	return prepared, fmt.Errorf("%d trustees signed, expected at least %d: %w", len(prepared.signatures), clients.committee.GetQuorum(), errors.Join(failures...))
+	return prepared, fmt.Errorf(
+		"%d trustees signed, expected at least %d: %w",
+		len(prepared.signatures),
+		clients.committee.GetQuorum(),
+		errors.Join(failures...),
+	)
 }
 
 // unmaskSum asks every trustee with a package in the commit for its shares, and unmasks as soon as
 // some threshold of them passes the check coordinates. It fails with secagg.ErrCheckFailed only if
 // no trustee's answer can change.
-func (clients *trusteeClients) unmaskSum(ctx context.Context, committed *pomonav1.GetCommittedRoundResponse, record *secagg.Record, maskedSum []uint32) ([]uint32, error) {
+func (clients *trusteeClients) unmaskSum(
+	ctx context.Context,
+	committed *pomonav1.GetCommittedRoundResponse,
+	record *secagg.Record,
+	maskedSum []uint32,
+) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()
 	signerIndexes := slices.DeleteFunc(record.Context.ListTrustees(), func(trusteeIndex int) bool {
-		return len(clients.processes[trusteeIndex]) == 0 || !slices.ContainsFunc(committed.GetSealedSum().GetPackages(), func(sealed *pomonav1.TrusteePackage) bool {
-			return sealed.GetTrustee() == clients.committee.GetName(trusteeIndex)
-		})
+		return len(clients.processes[trusteeIndex]) == 0 ||
+			!slices.ContainsFunc(committed.GetSealedSum().GetPackages(), func(sealed *pomonav1.TrusteePackage) bool {
+				return sealed.GetTrustee() == clients.committee.GetName(trusteeIndex)
+			})
 	})
 	request := &pomonav1.RevealSharesRequest{Attempt: committed.GetAttempt(), Digest: committed.GetCertificate().GetDigest()}
-	replies := callTrustees(clients, request.GetAttempt().GetStudy(), signerIndexes, func(_ int, process *trusteeProcess) (*pomonav1.RevealSharesResponse, error) {
-		return transport.RetryValue(ctx, trusteeRetryPolicy, func(ctx context.Context) (*pomonav1.RevealSharesResponse, error) {
-			return process.RevealShares(ctx, request)
-		})
-	})
+	replies := callTrustees(
+		clients,
+		request.GetAttempt().GetStudy(),
+		signerIndexes,
+		func(_ int, process *trusteeProcess) (*pomonav1.RevealSharesResponse, error) {
+			return transport.RetryValue(ctx, trusteeRetryPolicy, func(ctx context.Context) (*pomonav1.RevealSharesResponse, error) {
+				return process.RevealShares(ctx, request)
+			})
+		},
+	)
 
 	shares := map[int][]byte{}
 	var failures []error

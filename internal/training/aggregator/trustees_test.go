@@ -50,7 +50,10 @@ func (trustee *faultyTrustee) GetNonce(ctx context.Context, request *pomonav1.Ge
 	return trustee.TrusteeServiceClient.GetNonce(ctx, request)
 }
 
-func (trustee *faultyTrustee) AddClientKeys(ctx context.Context, request *pomonav1.AddClientKeysRequest) (*pomonav1.AddClientKeysResponse, error) {
+func (trustee *faultyTrustee) AddClientKeys(
+	ctx context.Context,
+	request *pomonav1.AddClientKeysRequest,
+) (*pomonav1.AddClientKeysResponse, error) {
 	if trustee.hasFault(faultAddKeysRefused) {
 		return nil, apierror.New(apierror.PermissionDenied, "injected by the test")
 	}
@@ -58,7 +61,10 @@ func (trustee *faultyTrustee) AddClientKeys(ctx context.Context, request *pomona
 	return trustee.TrusteeServiceClient.AddClientKeys(ctx, request)
 }
 
-func (trustee *faultyTrustee) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
+func (trustee *faultyTrustee) PrepareRound(
+	ctx context.Context,
+	request *pomonav1.PrepareRoundRequest,
+) (*pomonav1.PrepareRoundResponse, error) {
 	trustee.preparedKeyCount.Add(int32(len(request.GetSignedKeys())))
 	switch {
 	case trustee.hasFault(faultPrepareUnavailable):
@@ -71,7 +77,10 @@ func (trustee *faultyTrustee) PrepareRound(ctx context.Context, request *pomonav
 	return trustee.TrusteeServiceClient.PrepareRound(ctx, request)
 }
 
-func (trustee *faultyTrustee) RevealShares(ctx context.Context, request *pomonav1.RevealSharesRequest) (*pomonav1.RevealSharesResponse, error) {
+func (trustee *faultyTrustee) RevealShares(
+	ctx context.Context,
+	request *pomonav1.RevealSharesRequest,
+) (*pomonav1.RevealSharesResponse, error) {
 	defer trustee.revealCount.Add(1)
 	if trustee.hasFault(faultRevealUnavailable) {
 		return nil, apierror.New(apierror.Unavailable, "injected by the test")
@@ -128,7 +137,13 @@ func TestTrusteeFaults(t *testing.T) {
 			trustees[index].revealCount.Store(0)
 		}
 	}
-	study := cluster.createStudy(t, "trustees", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.RoundCount = 100 })
+	study := cluster.createStudy(
+		t,
+		"trustees",
+		threeHospitals,
+		smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.RoundCount = 100 },
+	)
 	var announced announcedAttempt
 	var joined []*participation
 	var spentUnits uint64
@@ -136,7 +151,10 @@ func TestTrusteeFaults(t *testing.T) {
 	// Two faults leave no quorum. The attempt aborts, and one accuser excludes nobody from the next.
 	setFaults([4]trusteeFault{faultAccusing, faultPrepareUnavailable})
 	announced, _ = study.runAttempt(nil)
-	if outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED); outcome.GetReason() != reasonNoTrusteeQuorum {
+	if outcome := study.waitForOutcome(
+		announced.GetAttempt(),
+		pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
+	); outcome.GetReason() != reasonNoTrusteeQuorum {
 		t.Errorf("outcome is %v, expected reason %q", outcome, reasonNoTrusteeQuorum)
 	}
 

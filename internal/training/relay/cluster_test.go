@@ -49,7 +49,12 @@ func TestRelayDeadlinesOnCluster(t *testing.T) {
 }
 
 func (cluster *testCluster) newHTTPClient(t *testing.T, principal string, peerRole identity.Role) *http.Client {
-	httpClient := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal), nil).NewControlClient(transport.Peer{Role: peerRole})
+	httpClient := transport.NewDialer(
+		identitytest.IssueIdentity(t, cluster.Deployment, principal),
+		nil,
+	).NewControlClient(
+		transport.Peer{Role: peerRole},
+	)
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return httpClient
 }
@@ -58,7 +63,13 @@ func (cluster *testCluster) newHTTPClient(t *testing.T, principal string, peerRo
 func (cluster *testCluster) countVectors(t *testing.T) (uploadCount, modelCount int) {
 	httpClient := cluster.newHTTPClient(t, "hospital/hospital-0/staff", identity.RoleRelay)
 	for _, relay := range cluster.Relays[:2] {
-		response, err := pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(relay.Address)).ProbeRelay(t.Context(), &pomonav1.ProbeRelayRequest{})
+		response, err := pomonav1connect.NewRelayServiceClient(
+			httpClient,
+			transport.FormatURL(relay.Address),
+		).ProbeRelay(
+			t.Context(),
+			&pomonav1.ProbeRelayRequest{},
+		)
 		mustSucceed(t, err)
 		uploadCount += int(response.GetUploadBytes()) / (parameterCount * roundwire.WordSize)
 		modelCount += int(response.GetModelBytes()) / (parameterCount * roundwire.WordSize)
@@ -230,9 +241,19 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 		return err
 	}
 	sendUpload := func(principal, address string, peerRole identity.Role, contributors ...*pomonav1.Contributor) error {
-		httpClient := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal), nil).NewVectorClient(transport.Peer{Role: peerRole})
+		httpClient := transport.NewDialer(
+			identitytest.IssueIdentity(t, cluster.Deployment, principal),
+			nil,
+		).NewVectorClient(
+			transport.Peer{Role: peerRole},
+		)
 		defer httpClient.CloseIdleConnections()
-		request, err := roundwire.NewUploadRequest(study.ctx, address, &pomonav1.UploadHeader{Attempt: id, Contributors: contributors}, study.clients[0].trace.Masked)
+		request, err := roundwire.NewUploadRequest(
+			study.ctx,
+			address,
+			&pomonav1.UploadHeader{Attempt: id, Contributors: contributors},
+			study.clients[0].trace.Masked,
+		)
 		mustSucceed(t, err)
 		_, err = roundwire.SendUpload(httpClient, request)
 		return err
@@ -271,9 +292,15 @@ func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 		credential := identitytest.IssueIdentity(t, cluster.Deployment, keyOwner).GetCredential()
 		signed := credential.SignClientKey(identity.GetEpoch(time.Now()), identity.GenerateExchangeKey().GetPublicKey())
 		keyID := signed.ComputeID()
-		return &pomonav1.RelayedJoin{ClientName: clientName, Request: &pomonav1.JoinRequest{JoinNonce: make([]byte, 16), KeyId: keyID[:], SignedKey: signed}}
+		return &pomonav1.RelayedJoin{
+			ClientName: clientName,
+			Request:    &pomonav1.JoinRequest{JoinNonce: make([]byte, 16), KeyId: keyID[:], SignedKey: signed},
+		}
 	}
-	service := pomonav1connect.NewJoinBatchServiceClient(cluster.newHTTPClient(t, "relay/hospital-0/other", identity.RoleAggregator), transport.FormatURL(cluster.Aggregators[0].Address))
+	service := pomonav1connect.NewJoinBatchServiceClient(
+		cluster.newHTTPClient(t, "relay/hospital-0/other", identity.RoleAggregator),
+		transport.FormatURL(cluster.Aggregators[0].Address),
+	)
 	request := &pomonav1.JoinBatchRequest{Attempt: study.clients[0].attempt.GetID(), Joins: []*pomonav1.RelayedJoin{
 		newJoin("client-3", "client/hospital-1/client-3"),
 		newJoin("client-0", "client/hospital-0/client-1"),
@@ -287,7 +314,16 @@ func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 	for _, result := range response.GetResults() {
 		reasons = append(reasons, result.GetError().GetReason())
 	}
-	if expected := []pomonav1.ErrorReason{apierror.PermissionDenied, apierror.PermissionDenied, apierror.InvalidArgument, apierror.InvalidArgument, apierror.InvalidArgument}; !slices.Equal(reasons, expected) {
+	if expected := []pomonav1.ErrorReason{
+		apierror.PermissionDenied,
+		apierror.PermissionDenied,
+		apierror.InvalidArgument,
+		apierror.InvalidArgument,
+		apierror.InvalidArgument,
+	}; !slices.Equal(
+		reasons,
+		expected,
+	) {
 		t.Errorf("reasons are %v, expected %v", reasons, expected)
 	}
 	request.Joins = slices.Repeat(request.Joins[4:], roundwire.MaxJoinBatchLength+1)

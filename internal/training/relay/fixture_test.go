@@ -61,7 +61,14 @@ func startCluster(t *testing.T) *testCluster {
 	proxyURL, err := cluster.proxy.AddSource(relayEndpoint)
 	mustSucceed(t, err)
 	cluster.Cluster = clustertest.Start(t, localcluster.Options{
-		Topology: localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1, HospitalCount: hospitalCount, RelaysPerHospital: 2},
+		Topology: localcluster.Topology{
+			LedgerNodeCount:    1,
+			ShardCount:         1,
+			DecisionGroupCount: 1,
+			AggregatorCount:    1,
+			HospitalCount:      hospitalCount,
+			RelaysPerHospital:  2,
+		},
 		ConfigureProcess: func(process *localcluster.Process) (options localcluster.ProcessOptions) {
 			if process.Principal.Role == identity.RoleRelay {
 				options.ProxyURL = proxyURL.String()
@@ -76,7 +83,10 @@ func startCluster(t *testing.T) *testCluster {
 	cluster.operator, err = client.NewLedger(config)
 	mustSucceed(t, err)
 	t.Cleanup(cluster.operator.Close)
-	_, err = cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
+	_, err = cluster.operator.CreatePolicy(
+		t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
+	)
 	mustSucceed(t, err)
 	return cluster
 }
@@ -148,10 +158,18 @@ func (cluster *testCluster) createStudyOfRounds(
 	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}})
 	mustSucceed(t, err)
 	approval, err := cluster.operator.SubmitStudy(ctx, &pomonav1.StudySpec{
-		Name: study.name, RoundCount: roundCount,
-		ClipNorm: 1, NoiseMultiplier: 5, SamplingRate: 1, MaxAllowanceShare: 1, MaxDropout: new(0.3),
-		MaxCohortSize: clientCount, ClientCount: clientCount, JoinTimeout: durationpb.New(uploadTimeout * 3 / 4), UploadTimeout: durationpb.New(uploadTimeout),
-		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1},
+		Name:              study.name,
+		RoundCount:        roundCount,
+		ClipNorm:          1,
+		NoiseMultiplier:   5,
+		SamplingRate:      1,
+		MaxAllowanceShare: 1,
+		MaxDropout:        new(0.3),
+		MaxCohortSize:     clientCount,
+		ClientCount:       clientCount,
+		JoinTimeout:       durationpb.New(uploadTimeout * 3 / 4),
+		UploadTimeout:     durationpb.New(uploadTimeout),
+		Optimizer:         &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1},
 	}, model, client.AllowNoisyRounds())
 	mustSucceed(t, err)
 	for index := range clientCount {
@@ -166,7 +184,11 @@ func (cluster *testCluster) createStudyOfRounds(
 
 func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, relays []*localcluster.Process) {
 	t, added := study.t, &testClient{}
-	principal := identity.Principal{Role: identity.RoleClient, Hospital: identity.FormatHospitalName(hospitalIndex), Name: fmt.Sprintf("client-%d", len(study.clients))}
+	principal := identity.Principal{
+		Role:     identity.RoleClient,
+		Hospital: identity.FormatHospitalName(hospitalIndex),
+		Name:     fmt.Sprintf("client-%d", len(study.clients)),
+	}
 	added.name = principal.Hospital + "/" + principal.Name
 	path, err := study.IssueConfig(principal)
 	mustSucceed(t, err)
@@ -182,7 +204,10 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 			if isDirect {
 				added.directCount.Add(1)
 			}
-			if delay := time.Duration(added.probeDelay.Load()); delay > 0 && request.URL.Path == pomonav1connect.RelayServiceProbeRelayProcedure {
+			if delay := time.Duration(
+				added.probeDelay.Load(),
+			); delay > 0 &&
+				request.URL.Path == pomonav1connect.RelayServiceProbeRelayProcedure {
 				added.delayedProbeCount.Add(1)
 				time.Sleep(delay)
 			}
@@ -202,7 +227,14 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 	t.Cleanup(agent.Close)
 	added.handle, err = agent.OpenStudy(study.ctx, approval)
 	mustSucceed(t, err)
-	enrolled, err := study.operator.EnrollTokens(study.ctx, client.Enrollment{Hospital: principal.Hospital, Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(study.name + added.name))}})
+	enrolled, err := study.operator.EnrollTokens(
+		study.ctx,
+		client.Enrollment{
+			Hospital: principal.Hospital,
+			Policy:   "standard",
+			Tokens:   []client.Token{sha256.Sum256([]byte(study.name + added.name))},
+		},
+	)
 	mustSucceed(t, err)
 	added.patients, study.clients = enrolled.Patients, append(study.clients, added)
 }

@@ -93,7 +93,13 @@ func (context *Context) validateFields() error {
 
 // listIdentifiers returns the byte arrays of a context in the order of their encoding.
 func (context *Context) listIdentifiers() [5][]byte {
-	return [...][]byte{context.Deployment[:], context.CommitteeHash[:], context.Study.SpecificationHash[:], context.WeightsHash[:], context.RosterHash[:]}
+	return [...][]byte{
+		context.Deployment[:],
+		context.CommitteeHash[:],
+		context.Study.SpecificationHash[:],
+		context.WeightsHash[:],
+		context.RosterHash[:],
+	}
 }
 
 // writeFields writes the canonical encoding. Here and in the other layouts,
@@ -140,7 +146,8 @@ func (context *Context) readFields(input *cryptobyte.String) error {
 		*field = math.Float64frombits(bits)
 	}
 	var name cryptobyte.String
-	if !isComplete || !input.ReadUint8LengthPrefixed(&name) || !readList(input, &context.TrusteeNonces, func(nonce *Nonce) []byte { return nonce[:] }) {
+	if !isComplete || !input.ReadUint8LengthPrefixed(&name) ||
+		!readList(input, &context.TrusteeNonces, func(nonce *Nonce) []byte { return nonce[:] }) {
 		return errTruncated
 	}
 	context.Study.Name, settings.ParameterCount, settings.MaxCohortSize = string(name), int(parameterCount), int(maxCohortSize)

@@ -27,8 +27,18 @@ func TestContextEncodingIsStable(t *testing.T) {
 		Study: secagg.Study{Name: "sepsis", SpecificationHash: secagg.Hash{1}, Settings: quantization.Settings{
 			ParameterCount: 1000, ClipNorm: 1.5, NoiseMultiplier: 2, MaxCohortSize: 5000, MaxDropout: 0.3,
 		}},
-		Round: 2, Attempt: 3, Epoch: 4, WeightsHash: secagg.Hash{5}, TrusteeNonces: []secagg.Nonce{{6}, {}, {7}, {8}},
-		Deployment: identity.DeploymentID{9}, CommitteeHash: secagg.Hash{10}, RosterHash: secagg.Hash{11}, ClientCount: 40, LargestHospitalSize: 12,
+		Round:         2,
+		Attempt:       3,
+		Epoch:         4,
+		WeightsHash:   secagg.Hash{5},
+		TrusteeNonces: []secagg.Nonce{{6}, {}, {7}, {8}},
+		Deployment: identity.DeploymentID{
+			9,
+		},
+		CommitteeHash:       secagg.Hash{10},
+		RosterHash:          secagg.Hash{11},
+		ClientCount:         40,
+		LargestHospitalSize: 12,
 	}
 	context.Parameters = deriveParameters(t, &context)
 	const expectedSeed = "eaffdff91bc2d551d874d32744697992995db18f867648cea78d7c01d78b94b3"
@@ -85,7 +95,14 @@ func TestNewRoundRefusesInvalidRosters(t *testing.T) {
 func TestRoundEncodesTheSameAssignment(t *testing.T) {
 	attempt := newFixture(t, 4, 2, 2, 2).startAttempt(t, 8)
 	for clientIndex := range attempt.Roster.GetClientCount() {
-		if encoded, expected := attempt.EncodeAssignment(clientIndex), attempt.GetAssignment(clientIndex).EncodeBytes(); !bytes.Equal(encoded, expected) {
+		if encoded, expected := attempt.EncodeAssignment(
+			clientIndex,
+		), attempt.GetAssignment(
+			clientIndex,
+		).EncodeBytes(); !bytes.Equal(
+			encoded,
+			expected,
+		) {
 			t.Errorf("assignment of client %d is %x, expected %x", clientIndex, encoded, expected)
 		}
 	}

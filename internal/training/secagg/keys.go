@@ -83,7 +83,12 @@ func (parent secret) appendPadded(output []byte, pad byte) []byte {
 // exchangeSecret runs X25519 and binds the result to both parties' names. The
 // binding keeps a hospital that certifies a copy of another client's public key
 // from getting that client's seeds revealed through the copy's dropout.
-func exchangeSecret(privateKey identity.ExchangePrivateKey, publicKey identity.ExchangePublicKey, domain label, firstName, secondName []byte) (secret, error) {
+func exchangeSecret(
+	privateKey identity.ExchangePrivateKey,
+	publicKey identity.ExchangePublicKey,
+	domain label,
+	firstName, secondName []byte,
+) (secret, error) {
 	shared, err := privateKey.ToECDH().ECDH(publicKey.ToECDH())
 	if err != nil {
 		return secret{}, fmt.Errorf("X25519 with public key %x: %w", publicKey, err)

@@ -17,7 +17,16 @@ func TestDeriveSecretMatchesHMAC(t *testing.T) {
 		input := rapid.SliceOfN(rapid.Byte(), 200, 200).Draw(t, "input")[:rapid.IntRange(0, 200).Draw(t, "length")]
 		mac := hmac.New(sha256.New, parent[:])
 		mac.Write(append([]byte(labelPairSeed), input...))
-		if derived, expected := parent.deriveSecret(labelPairSeed, input[:len(input)/2], input[len(input)/2:]), mac.Sum(nil); !bytes.Equal(derived[:], expected) {
+		if derived, expected := parent.deriveSecret(
+			labelPairSeed,
+			input[:len(input)/2],
+			input[len(input)/2:],
+		), mac.Sum(
+			nil,
+		); !bytes.Equal(
+			derived[:],
+			expected,
+		) {
 			t.Fatalf("derived secret is %x, expected %x", derived, expected)
 		}
 	})
@@ -97,7 +106,8 @@ func TestMerkleProofVerifiesOnlyItsOwnLeaf(t *testing.T) {
 					t.Fatalf("leaf %d of %d at index %d: valid is %t", index, leafCount, claimedIndex, isValid)
 				}
 			}
-			if verifyMerkleProof(tree.getRoot(), Hash{}, index, leafCount, proof) || verifyMerkleProof(tree.getRoot(), leaf, index, leafCount, append(proof, leaf)) ||
+			if verifyMerkleProof(tree.getRoot(), Hash{}, index, leafCount, proof) ||
+				verifyMerkleProof(tree.getRoot(), leaf, index, leafCount, append(proof, leaf)) ||
 				leafCount > 1 && verifyMerkleProof(tree.getRoot(), leaf, index, leafCount, proof[1:]) {
 				t.Fatalf("leaf %d of %d: a wrong leaf or proof length verifies", index, leafCount)
 			}

@@ -65,7 +65,12 @@ func (fixture *fixture) startAttempt(t testutil.T, vectorLength int) *secaggtest
 }
 
 // sendPrepare repeats request once, after adding the keys that the trustee lacks.
-func (fixture *fixture) sendPrepare(t testutil.T, attempt *secaggtest.Attempt, trusteeIndex int, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
+func (fixture *fixture) sendPrepare(
+	t testutil.T,
+	attempt *secaggtest.Attempt,
+	trusteeIndex int,
+	request *pomonav1.PrepareRoundRequest,
+) (*pomonav1.PrepareRoundResponse, error) {
 	trustee, study := fixture.trustees[trusteeIndex], attempt.GetContext().Study
 	response, err := trustee.Prepare(request, study)
 	if len(response.GetMissingKeyIndexes()) == 0 {
@@ -78,7 +83,12 @@ func (fixture *fixture) sendPrepare(t testutil.T, attempt *secaggtest.Attempt, t
 }
 
 // commitRound prepares closed at the given trustees.
-func (fixture *fixture) commitRound(t testutil.T, attempt *secaggtest.Attempt, closed *secagg.ClosedRound, signers []int) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
+func (fixture *fixture) commitRound(
+	t testutil.T,
+	attempt *secaggtest.Attempt,
+	closed *secagg.ClosedRound,
+	signers []int,
+) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
 	t.Helper()
 	responses := map[int]*pomonav1.PrepareRoundResponse{}
 	for _, trusteeIndex := range signers {
@@ -128,7 +138,13 @@ func TestSumIsExactWithDropoutAtEveryStage(t *testing.T) {
 		uploadsThroughRelay
 		uploadsDirectly
 	)
-	stages := rapid.SampledFrom(slices.Concat([]int{uploadsThroughRelay, uploadsThroughRelay}, slices.Repeat([]int{uploadsDirectly}, 12), []int{absent, dropsAfterJoin, dropsAfterMask, uploadsLate}))
+	stages := rapid.SampledFrom(
+		slices.Concat(
+			[]int{uploadsThroughRelay, uploadsThroughRelay},
+			slices.Repeat([]int{uploadsDirectly}, 12),
+			[]int{absent, dropsAfterJoin, dropsAfterMask, uploadsLate},
+		),
+	)
 	for _, fixture := range []*fixture{newFixture(t, 4, 16, 12, 8, 6, 4), newFixture(t, 7, 4, 3, 3, 2)} {
 		unmaskedCount := 0
 		rapid.Check(t, func(t *rapid.T) {
@@ -308,7 +324,14 @@ func TestUnmaskDetectsVectorAddedTwice(t *testing.T) {
 	_, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked)
 	testutil.RequireNoError(t, err)
 	closed := attempt.FinishUploads(t, 0)
-	if _, err := secagg.Unmask(closed.Record, closed.MaskedSum, fixture.revealShares(t, attempt, closed)); !errors.Is(err, secagg.ErrCheckFailed) {
+	if _, err := secagg.Unmask(
+		closed.Record,
+		closed.MaskedSum,
+		fixture.revealShares(t, attempt, closed),
+	); !errors.Is(
+		err,
+		secagg.ErrCheckFailed,
+	) {
 		t.Errorf("error %v, expected ErrCheckFailed", err)
 	}
 }
@@ -339,7 +362,11 @@ func TestUploadIsAddedWholeOrNotAtAll(t *testing.T) {
 
 	closed := attempt.FinishUploads(t, 0, 1)
 	var overlap *secagg.OverlapError
-	if _, err := attempt.AddUpload([]secagg.Contribution{first}, firstMasked); !errors.As(err, &overlap) || !slices.Equal(overlap.AcceptedIndexes, []int{0}) {
+	if _, err := attempt.AddUpload(
+		[]secagg.Contribution{first},
+		firstMasked,
+	); !errors.As(err, &overlap) ||
+		!slices.Equal(overlap.AcceptedIndexes, []int{0}) {
 		t.Errorf("resend after Close: error %v, expected an overlap with client 0", err)
 	}
 	requireSum(t, closed, fixture.revealShares(t, attempt, closed), attempt.ExpectedSum)

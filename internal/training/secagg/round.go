@@ -153,7 +153,13 @@ func (round *Round) validateUpload(contributions []Contribution, vector []uint32
 			return fmt.Errorf("upload has ClientIndex %d, expected distinct values from 0 to %d", index, len(round.neighbors)-1)
 		}
 		seenIndexes[index] = true
-		if expectedSize := len(round.trustees) * getSealedSize(len(round.neighbors[index])); len(contribution.SealedShares) != expectedSize {
+		if expectedSize := len(
+			round.trustees,
+		) * getSealedSize(
+			len(round.neighbors[index]),
+		); len(
+			contribution.SealedShares,
+		) != expectedSize {
 			return fmt.Errorf("SealedShares of client %d has %d bytes, expected %d", index, len(contribution.SealedShares), expectedSize)
 		}
 	}
@@ -198,7 +204,12 @@ func (round *Round) FixSurvivors() (survived []bool) {
 
 func (round *Round) buildClosedRound(survived []bool, honestCount int) *ClosedRound {
 	trusteeCount := len(round.context.TrusteeNonces)
-	record := &Record{Context: round.context, Survived: survived, shareHashes: make([]Hash, trusteeCount), seedCounts: countResidualSeeds(round.neighbors, survived)}
+	record := &Record{
+		Context:     round.context,
+		Survived:    survived,
+		shareHashes: make([]Hash, trusteeCount),
+		seedCounts:  countResidualSeeds(round.neighbors, survived),
+	}
 	totalSize := 0
 	for _, sealed := range round.sealedShares {
 		totalSize += len(sealed)
@@ -226,5 +237,9 @@ func (round *Round) buildClosedRound(survived []bool, honestCount int) *ClosedRo
 // BuildPrepareRequest returns the request for one of Context.ListTrustees,
 // without signed keys. The caller must not modify the contents of its slices.
 func (closed *ClosedRound) BuildPrepareRequest(trusteeIndex int) *pomonav1.PrepareRoundRequest {
-	return &pomonav1.PrepareRoundRequest{Record: closed.encodedRecord, Roster: closed.compactRoster, SealedShares: closed.sealedShares[trusteeIndex]}
+	return &pomonav1.PrepareRoundRequest{
+		Record:       closed.encodedRecord,
+		Roster:       closed.compactRoster,
+		SealedShares: closed.sealedShares[trusteeIndex],
+	}
 }

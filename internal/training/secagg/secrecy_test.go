@@ -30,7 +30,9 @@ func TestLateUploadStaysMasked(t *testing.T) {
 	vector, assignment := attempt.GenerateVector(lateIndex), attempt.GetAssignment(lateIndex)
 	_, masked := attempt.MaskVector(t, lateIndex, assignment, vector)
 	closed := attempt.FinishUploads(t, lateIndex)
-	revealedSeeds := slices.Collect(slices.Chunk(secagg.ReconstructSeeds(fixture.revealShares(t, attempt, closed), []int{0, 1}), secagg.SeedSize))
+	revealedSeeds := slices.Collect(
+		slices.Chunk(secagg.ReconstructSeeds(fixture.revealShares(t, attempt, closed), []int{0, 1}), secagg.SeedSize),
+	)
 	if len(revealedSeeds) != 8+8 {
 		t.Fatalf("%d seeds were revealed, expected 8 self seeds and 8 pairwise seeds", len(revealedSeeds))
 	}
@@ -168,7 +170,8 @@ func TestTrusteeNamesClientWithDifferentView(t *testing.T) {
 		_, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked)
 		testutil.RequireNoError(t, err)
 		response, err := fixture.sendPrepare(t, attempt, 0, attempt.FinishUploads(t, clientIndex).BuildPrepareRequest(0))
-		if err != nil || !slices.Equal(response.GetBadShareIndexes(), []uint32{clientIndex}) || response.GetSignature() != nil || response.GetSealedPackage() != nil {
+		if err != nil || !slices.Equal(response.GetBadShareIndexes(), []uint32{clientIndex}) || response.GetSignature() != nil ||
+			response.GetSealedPackage() != nil {
 			t.Errorf("different %s: response %v, error %v; expected only bad_share_indexes [%d]", name, response, err, clientIndex)
 		}
 	}
@@ -263,7 +266,12 @@ func TestOnlyOneSurvivorSetReachesQuorum(t *testing.T) {
 		for trusteeIndex := 1; trusteeIndex < 4; trusteeIndex++ {
 			firstSet := split >> (trusteeIndex - 1) & 1
 			for _, set := range []int{firstSet, 1 - firstSet} {
-				if response, _ := fixture.sendPrepare(t, attempt, trusteeIndex, sets[set].BuildPrepareRequest(trusteeIndex)); response.GetSignature() != nil {
+				if response, _ := fixture.sendPrepare(
+					t,
+					attempt,
+					trusteeIndex,
+					sets[set].BuildPrepareRequest(trusteeIndex),
+				); response.GetSignature() != nil {
 					signatureCounts[set]++
 				}
 			}
@@ -296,7 +304,10 @@ func TestTwoSessionsInOneContextUseDifferentKeys(t *testing.T) {
 	attempt := fixture.startAttempt(t, 4)
 	member := attempt.Members[0]
 	sessions := [2]*secagg.Session{attempt.Sessions[0], member.Client.Join(attempt.GetContext().Study)}
-	assignments := attempt.BuildAssignmentPair(0, [2]secagg.RosterEntry{{Key: member.Key, JoinNonce: sessions[0].GetNonce()}, {Key: member.Key, JoinNonce: sessions[1].GetNonce()}})
+	assignments := attempt.BuildAssignmentPair(
+		0,
+		[2]secagg.RosterEntry{{Key: member.Key, JoinNonce: sessions[0].GetNonce()}, {Key: member.Key, JoinNonce: sessions[1].GetNonce()}},
+	)
 	var sealed [2]secagg.Contribution
 	for index, session := range sessions {
 		attempt.Sessions[0] = session

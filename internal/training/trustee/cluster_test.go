@@ -44,7 +44,10 @@ func (ledger *mockLedger) GetStudy(_ context.Context, request *pomonav1.GetStudy
 	return &pomonav1.GetStudyResponse{Study: &pomonav1.Study{Name: studyName, Spec: ledger.spec}}, nil
 }
 
-func (ledger *mockLedger) GetCommittedRound(_ context.Context, request *pomonav1.GetCommittedRoundRequest) (*pomonav1.GetCommittedRoundResponse, error) {
+func (ledger *mockLedger) GetCommittedRound(
+	_ context.Context,
+	request *pomonav1.GetCommittedRoundRequest,
+) (*pomonav1.GetCommittedRoundResponse, error) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	if ledger.commit == nil {
@@ -87,7 +90,11 @@ func startCluster(t *testing.T) *cluster {
 }
 
 func (cluster *cluster) issueTrusteeIdentity(trusteeIndex int) *identity.Identity {
-	return identitytest.IssueIdentity(cluster.t, cluster.Deployment, cluster.Deployment.GetManifest().Trustees[trusteeIndex].GetPrincipal().String())
+	return identitytest.IssueIdentity(
+		cluster.t,
+		cluster.Deployment,
+		cluster.Deployment.GetManifest().Trustees[trusteeIndex].GetPrincipal().String(),
+	)
 }
 
 func (cluster *cluster) restartTrustee(trusteeIndex int) {
@@ -125,7 +132,11 @@ func (cluster *cluster) startAttempt(round uint64, attempt uint32) *secaggtest.A
 }
 
 // sendPrepare repeats the request once, with the keys that the trustee lacks.
-func (cluster *cluster) sendPrepare(trusteeIndex int, attempt *secaggtest.Attempt, closed *secagg.ClosedRound) (*pomonav1.PrepareRoundResponse, error) {
+func (cluster *cluster) sendPrepare(
+	trusteeIndex int,
+	attempt *secaggtest.Attempt,
+	closed *secagg.ClosedRound,
+) (*pomonav1.PrepareRoundResponse, error) {
 	request := closed.BuildPrepareRequest(trusteeIndex)
 	response, err := cluster.trustees[trusteeIndex].PrepareRound(cluster.t.Context(), request)
 	if len(response.GetMissingKeyIndexes()) == 0 {
@@ -138,7 +149,10 @@ func (cluster *cluster) sendPrepare(trusteeIndex int, attempt *secaggtest.Attemp
 }
 
 // prepareQuorum prepares closed at trustees 0 to 2, and commits nothing.
-func (cluster *cluster) prepareQuorum(attempt *secaggtest.Attempt, closed *secagg.ClosedRound) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
+func (cluster *cluster) prepareQuorum(
+	attempt *secaggtest.Attempt,
+	closed *secagg.ClosedRound,
+) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
 	cluster.t.Helper()
 	responses := map[int]*pomonav1.PrepareRoundResponse{}
 	for trusteeIndex := range cluster.Committee.GetQuorum() {

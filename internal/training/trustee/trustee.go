@@ -29,7 +29,12 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	}
 	ledger := ledgerclient.New(configuration.NewDialer(), configuration.LedgerAddresses)
 	defer ledger.Close()
-	options, err := NewServerOptions(configuration.Identity, configuration.TrusteeKeys, ledger, connect.WithInterceptors(monitoring.NewCallInterceptor(ctx)))
+	options, err := NewServerOptions(
+		configuration.Identity,
+		configuration.TrusteeKeys,
+		ledger,
+		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx)),
+	)
 	if err != nil {
 		return err
 	}
@@ -45,7 +50,12 @@ func Run(ctx context.Context, configuration *config.Config) error {
 
 // NewServerOptions returns the handler and permissions of a newly started
 // trustee, which has a fresh nonce.
-func NewServerOptions(local *identity.Identity, keys *identity.TrusteeKeys, ledger pomonav1connect.LedgerServiceClient, handlerOptions ...connect.HandlerOption) (transport.ServerOptions, error) {
+func NewServerOptions(
+	local *identity.Identity,
+	keys *identity.TrusteeKeys,
+	ledger pomonav1connect.LedgerServiceClient,
+	handlerOptions ...connect.HandlerOption,
+) (transport.ServerOptions, error) {
 	manifest := local.GetManifest()
 	committee, err := secagg.NewCommittee(manifest)
 	if err != nil {
@@ -63,7 +73,11 @@ func NewServerOptions(local *identity.Identity, keys *identity.TrusteeKeys, ledg
 		keyAdditions: semaphore.NewWeighted(maxConcurrentPrepares),
 	}
 	service.membership.Store(&membership{trustee, manifest})
-	_, handler := pomonav1connect.NewTrusteeServiceHandler(service, transport.NewHandlerOptions(), connect.WithHandlerOptions(handlerOptions...))
+	_, handler := pomonav1connect.NewTrusteeServiceHandler(
+		service,
+		transport.NewHandlerOptions(),
+		connect.WithHandlerOptions(handlerOptions...),
+	)
 	return transport.ServerOptions{
 		Identity:     local,
 		Handler:      handler,

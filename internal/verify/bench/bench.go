@@ -74,7 +74,14 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}
 	injector := fault.NewInjector(definition, options.Logger)
 	defer injector.Close()
-	cluster, err := localcluster.Open(localcluster.Options{Directory: options.Directory, BinaryPath: options.BinaryPath, Topology: topology, ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess)})
+	cluster, err := localcluster.Open(
+		localcluster.Options{
+			Directory:        options.Directory,
+			BinaryPath:       options.BinaryPath,
+			Topology:         topology,
+			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess),
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +124,21 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	if err := cluster.Start(startCtx); err != nil {
 		return nil, err
 	}
-	options.Logger.Info("cluster started", "directory", cluster.Directory, "ledger_nodes", len(cluster.LedgerNodes), "shards", cluster.Topology.ShardCount,
-		"decision_groups", cluster.Topology.DecisionGroupCount, "aggregators", len(cluster.Aggregators), "trustees", len(cluster.Trustees))
+	options.Logger.Info(
+		"cluster started",
+		"directory",
+		cluster.Directory,
+		"ledger_nodes",
+		len(cluster.LedgerNodes),
+		"shards",
+		cluster.Topology.ShardCount,
+		"decision_groups",
+		cluster.Topology.DecisionGroupCount,
+		"aggregators",
+		len(cluster.Aggregators),
+		"trustees",
+		len(cluster.Trustees),
+	)
 	if competing := options.CompetingLoad; competing != nil {
 		load.Hooks.EnrollOtherPatients = func(ctx context.Context) error { return competing.PrepareLoad(ctx, cluster) }
 	}
@@ -139,7 +159,13 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	return measureWorkload(ctx, options, cluster, load, injector)
 }
 
-func measureWorkload(ctx context.Context, options Options, cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector) (*history.History, error) {
+func measureWorkload(
+	ctx context.Context,
+	options Options,
+	cluster *localcluster.Cluster,
+	load *generator.Generator,
+	injector *fault.Injector,
+) (*history.History, error) {
 	// The first rounds' patient lists are built before time zero.
 	finished := make(chan error, 1)
 	go func() { finished <- load.RunWorkload(ctx) }()

@@ -49,7 +49,16 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 	}
 	for range 3 {
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-		record, err := Run(t.Context(), Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Topology: topology, Logger: logger})
+		record, err := Run(
+			t.Context(),
+			Options{
+				Workload:   definition,
+				BinaryPath: clustertest.BuildBinary(t),
+				Directory:  t.TempDir(),
+				Topology:   topology,
+				Logger:     logger,
+			},
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -81,7 +90,10 @@ func TestRunReplaysTransactionsInFlightAtFault(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	definition.Duration = 6
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	record, err := Run(t.Context(), Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger})
+	record, err := Run(
+		t.Context(),
+		Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger},
+	)
 	testutil.RequireNoError(t, err)
 
 	plans, replayedCount := slices.Collect(population.PlanTransactions(definition)), 0

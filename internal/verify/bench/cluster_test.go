@@ -13,7 +13,11 @@ func TestIndependentGroupsShareAtMostOneNode(t *testing.T) {
 		}
 		for index, group := range groups {
 			for _, other := range groups[:index] {
-				if union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(group, other)))); len(union) < 2*testCase.replicaCount-1 {
+				if union := slices.Compact(
+					slices.Sorted(slices.Values(slices.Concat(group, other))),
+				); len(
+					union,
+				) < 2*testCase.replicaCount-1 {
 					t.Errorf("%+v: groups %v and %v share more than one node", testCase, group, other)
 				}
 			}

@@ -21,7 +21,10 @@ type usageSnapshot struct {
 // readUsage counts the CPU time of the harness's subprocesses as the generator's.
 func readUsage(cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector) usageSnapshot {
 	injectorCPUTime, _ := injector.GetSubprocessCPUTime() // Injector.Finish reports the error.
-	snapshot := usageSnapshot{service: map[string]localcluster.Usage{}, generatorCPUTime: subprocess.ReadOwnCPUTime() + load.GetSubprocessCPUTime() + injectorCPUTime}
+	snapshot := usageSnapshot{
+		service:          map[string]localcluster.Usage{},
+		generatorCPUTime: subprocess.ReadOwnCPUTime() + load.GetSubprocessCPUTime() + injectorCPUTime,
+	}
 	for _, process := range cluster.ListProcesses() {
 		if process.Principal.Role == identity.RoleRelay {
 			snapshot.relayCPUTime += process.GetUsage().CPUTime

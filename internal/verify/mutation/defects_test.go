@@ -32,13 +32,24 @@ var defects = []defect{
 	{"reveal_of_uncommitted_attempt", "training/secagg/trustee.go", []string{
 		"[]*pomonav1.AttemptID{commit.GetAttempt(), request.GetAttempt()}", "[]*pomonav1.AttemptID{}",
 	}, []check{trusteeTests}},
-	{"follower_stale_read", readPath, []string{
-		"case !replica.isLeader():", "case !replica.isLeader() && replica.HasRecovered() && replica.applier.machine != nil:\ndone(nil)\ncase !replica.isLeader():",
-	}, ledgerChecks},
-	{"no_recovery_at_start", recoveryPath, []string{
-		"replica.startRecoveryRound(nil)\n\t} else",
-		"replica.startRecoveryRound(nil)\nif replica.checkpoint.Position.Index != 0 { replica.recovery.pathCounter = new(uint64); replica.startEmptyTransfer() }\n} else",
-	}, ledgerChecks},
+	{
+		"follower_stale_read",
+		readPath,
+		[]string{
+			"case !replica.isLeader():",
+			"case !replica.isLeader() && replica.HasRecovered() && replica.applier.machine != nil:\ndone(nil)\ncase !replica.isLeader():",
+		},
+		ledgerChecks,
+	},
+	{
+		"no_recovery_at_start",
+		recoveryPath,
+		[]string{
+			"replica.startRecoveryRound(nil)\n\t} else",
+			"replica.startRecoveryRound(nil)\nif replica.checkpoint.Position.Index != 0 { replica.recovery.pathCounter = new(uint64); replica.startEmptyTransfer() }\n} else",
+		},
+		ledgerChecks,
+	},
 	{"shard_expires_hold", "ledger/state/budget/reserve.go", []string{
 		"key := makeHoldKey(decisionGroup, sequence)\n",
 		`key := makeHoldKey(decisionGroup, sequence)
@@ -66,9 +77,15 @@ var defects = []defect{
 	{"value_collected_with_its_entry", "replication/valuestore/allocator.go", []string{
 		"case 1:", "default:",
 	}, ledgerChecks},
-	{"vote_without_values", receiverPath, []string{
-		"replica.group.SetPairs(", "for index, pair := range chunk.Pairs { if len(pair.Value) >= 48 { chunk = &wire.TransferChunk{Pairs: chunk.Pairs[:index]}; break } }\nreplica.group.SetPairs(",
-	}, ledgerChecks},
+	{
+		"vote_without_values",
+		receiverPath,
+		[]string{
+			"replica.group.SetPairs(",
+			"for index, pair := range chunk.Pairs { if len(pair.Value) >= 48 { chunk = &wire.TransferChunk{Pairs: chunk.Pairs[:index]}; break } }\nreplica.group.SetPairs(",
+		},
+		ledgerChecks,
+	},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
 		"claims = append(claims, pass.slots.claimPatients(indexes))",
 		"claims = append(claims, 0)\n" +
@@ -109,22 +126,53 @@ var defects = []defect{
 		"resolutions[index].ChargedUnits", "resolutions[index].GetChargedUnits()",
 	}, ledgerChecks},
 
-	{"deposed_leader_stale_read", readPath, []string{"\tdefault:\n", "case replica.isReadyLeader():\ndone(nil)\ndefault:\n"}, replicationChecks},
-	{"recovery_awaits_one_reply_fewer", recoveryPath, []string{
-		"requiredPeers := replica.listRequiredPeers()\n",
-		"requiredPeers := slices.DeleteFunc(replica.listRequiredPeers(), func(nodeID uint64) bool { return recovery.responses[nodeID] == nil })\n",
-		"len(replica.listAwaitedPeers()) > 0", "len(replica.listAwaitedPeers()) > 1",
-	}, replicationChecks},
-	{"earlier_incarnation_not_fenced", "replication/replica/replica.go", []string{"message.EchoedToken != sender.issuedToken", "false"}, replicationChecks},
-	{"barrier_not_committed", recoveryPath, []string{"HasBarrier: replica.hasBarrier(recipient)", "HasBarrier: replica.isLeader()"}, replicationChecks},
+	{
+		"deposed_leader_stale_read",
+		readPath,
+		[]string{"\tdefault:\n", "case replica.isReadyLeader():\ndone(nil)\ndefault:\n"},
+		replicationChecks,
+	},
+	{
+		"recovery_awaits_one_reply_fewer",
+		recoveryPath,
+		[]string{
+			"requiredPeers := replica.listRequiredPeers()\n",
+			"requiredPeers := slices.DeleteFunc(replica.listRequiredPeers(), func(nodeID uint64) bool { return recovery.responses[nodeID] == nil })\n",
+			"len(replica.listAwaitedPeers()) > 0",
+			"len(replica.listAwaitedPeers()) > 1",
+		},
+		replicationChecks,
+	},
+	{
+		"earlier_incarnation_not_fenced",
+		"replication/replica/replica.go",
+		[]string{"message.EchoedToken != sender.issuedToken", "false"},
+		replicationChecks,
+	},
+	{
+		"barrier_not_committed",
+		recoveryPath,
+		[]string{"HasBarrier: replica.hasBarrier(recipient)", "HasBarrier: replica.isLeader()"},
+		replicationChecks,
+	},
 	{"recovery_keeps_vote", receiverPath, []string{"state.Vote = replica.nodeID", "state.Vote = 0"}, replicationChecks},
 	{"recovery_ignores_highest_term", receiverPath, []string{"max(state.Term, replica.recovery.maxTerm)", "state.Term"}, replicationChecks},
-	{"recovery_takes_one_round", recoveryPath, []string{"!maps.Equal(nonces, recovery.previousNonces)", "false && maps.Equal(nonces, recovery.previousNonces)"}, replicationChecks},
+	{
+		"recovery_takes_one_round",
+		recoveryPath,
+		[]string{"!maps.Equal(nonces, recovery.previousNonces)", "false && maps.Equal(nonces, recovery.previousNonces)"},
+		replicationChecks,
+	},
 	{"recovery_ignores_removed_voter", recoveryPath, []string{"[]uint64{membership.RemovedVoter}", "nil"}, replicationChecks},
 	{"recovery_ignores_proposed_membership", recoveryPath, []string{
 		"replica.recovery.committed, replica.recovery.latest}", "replica.recovery.committed}",
 	}, replicationChecks},
-	{"recovery_awaits_overwritten_membership", recoveryPath, []string{"!last.IsBefore(recovery.maxLast)", "latest.Index > recovery.latest.Index"}, replicationChecks},
+	{
+		"recovery_awaits_overwritten_membership",
+		recoveryPath,
+		[]string{"!last.IsBefore(recovery.maxLast)", "latest.Index > recovery.latest.Index"},
+		replicationChecks,
+	},
 	{"removal_not_confirmed", "replication/replica/membership.go", []string{
 		"\treplica.proposals.add(proposal{kind: proposalEmpty",
 		"if change != nil { change.done(nil); return }\nreplica.proposals.add(proposal{kind: proposalEmpty",

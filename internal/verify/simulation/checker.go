@@ -74,7 +74,12 @@ func (checker *checker) appendHistory(committed *proposal) {
 	committed.isApplied, committed.result = true, checker.reference.Apply(committed.command)
 	checker.history = append(checker.history, committed)
 	checker.simulation.IncrementCounter("command/committed")
-	if err := checker.simulation.config.Workload.CheckCommand(checker.groupID, committed.command, committed.result, checker.reference); err != nil {
+	if err := checker.simulation.config.Workload.CheckCommand(
+		checker.groupID,
+		committed.command,
+		committed.result,
+		checker.reference,
+	); err != nil {
 		checker.fail("command %d: %w", len(checker.history), err)
 	}
 }

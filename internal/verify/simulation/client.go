@@ -76,7 +76,10 @@ func (simulation *Simulation) ReadLeaders(groupID uint32, read func(leader Leade
 	for _, running := range simulation.groups[groupID].listLeaders() {
 		if leadership := running.core.GetLeadership(); leadership.IsLeader && !running.node.isPaused() {
 			running.core.ReadMachine(func(machine statestore.StateMachine) {
-				read(Leader{NodeID: running.node.id, Term: leadership.Term, Clock: running.node.clock}, machine.(*checkedMachine).StateMachine)
+				read(
+					Leader{NodeID: running.node.id, Term: leadership.Term, Clock: running.node.clock},
+					machine.(*checkedMachine).StateMachine,
+				)
 			})
 		}
 	}

@@ -17,8 +17,15 @@ func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
 		withdrawn:      patient.NewSet(8, 9),
 		withExcess:     patient.NewSet(),
 	}
-	shard.policies[0], shard.policies[2] = &pomonav1.Policy{CapacityUnits: 1000}, &pomonav1.Policy{Id: 2, CapacityUnits: accounting.MaxCapacityUnits}
-	query := &statev1.ShardQuery_GetAllowanceHistogram{GetAllowanceHistogram: &pomonav1.GetAllowanceHistogramRequest{ThresholdUnits: []uint64{10}}}
+	shard.policies[0], shard.policies[2] = &pomonav1.Policy{
+		CapacityUnits: 1000,
+	}, &pomonav1.Policy{
+		Id:            2,
+		CapacityUnits: accounting.MaxCapacityUnits,
+	}
+	query := &statev1.ShardQuery_GetAllowanceHistogram{
+		GetAllowanceHistogram: &pomonav1.GetAllowanceHistogramRequest{ThresholdUnits: []uint64{10}},
+	}
 	histograms := shard.answer(&statev1.ShardQuery{Operation: query}).AllowanceHistograms.GetHistograms()
 	if len(histograms) != 2 {
 		t.Fatalf("histograms are %v, expected 2", histograms)

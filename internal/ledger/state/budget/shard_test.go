@@ -73,7 +73,9 @@ func (shard *testShard) mustApply(command *statev1.ShardCommand) *statev1.ShardR
 
 func (shard *testShard) queryBalance(hospital string, number int) *statev1.ShardResult {
 	query := &statev1.GetBalance{Hospital: hospital, TokenDigest: makeDigests([]int{number})}
-	return shard.decodeResult(shard.Query(statestore.Marshal(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}})))
+	return shard.decodeResult(
+		shard.Query(statestore.Marshal(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}})),
+	)
 }
 
 func (shard *testShard) expectRemaining(expectedUnits ...uint64) {
@@ -151,7 +153,10 @@ func TestRepeatedReserveReturnsFirstAnswer(t *testing.T) {
 	shard.mustApply(makeSettle(0, 1, &statev1.ShardDecision{Sequence: 0}))
 	shard.restart()
 	// Patient 0 has enough budget by now.
-	if repeated := shard.mustApply(makeReserve(1, 60, makeSet(0, 1))); !proto.Equal(repeated, first) || !slices.Equal(first.AdmittedPatientSet, makeSet(1)) {
+	if repeated := shard.mustApply(
+		makeReserve(1, 60, makeSet(0, 1)),
+	); !proto.Equal(repeated, first) ||
+		!slices.Equal(first.AdmittedPatientSet, makeSet(1)) {
 		t.Errorf("the answers are %v and %v, expected slot 1 in both", first, repeated)
 	}
 	shard.expectRemaining(100, 40)
@@ -273,7 +278,10 @@ func TestLaterEnrollmentAddsOnlyTheHospital(t *testing.T) {
 		{makeEnroll("south", testPolicy, []int{0, 1}, nil), nil},
 		{makeEnroll("south", generous, []int{1}, nil), []uint32{0}},
 	} {
-		if response := shard.mustApply(testCase.command).Enrollment; response.EnrolledCount != 0 || !slices.Equal(response.ConflictPositions, testCase.expectedConflicts) {
+		if response := shard.mustApply(
+			testCase.command,
+		).Enrollment; response.EnrolledCount != 0 ||
+			!slices.Equal(response.ConflictPositions, testCase.expectedConflicts) {
 			t.Errorf("response is %v, expected no new patients and conflicts %v", response, testCase.expectedConflicts)
 		}
 	}
@@ -281,7 +289,14 @@ func TestLaterEnrollmentAddsOnlyTheHospital(t *testing.T) {
 	if own := shard.queryBalance("south", 1); own.Balance.GetRemainingUnits() != 80 || own.Balance.Policy.Name != "standard" {
 		t.Errorf("the hospital's own patient reads %v", own)
 	}
-	if foreign, unknown := shard.queryBalance("south", 2), shard.queryBalance("south", 9); foreign.Error.GetReason() != apierror.UnknownPatient || !proto.Equal(foreign, unknown) {
+	if foreign, unknown := shard.queryBalance(
+		"south",
+		2,
+	), shard.queryBalance(
+		"south",
+		9,
+	); foreign.Error.GetReason() != apierror.UnknownPatient ||
+		!proto.Equal(foreign, unknown) {
 		t.Errorf("another hospital's patient reads %v and an unknown one %v, expected the same error", foreign, unknown)
 	}
 }
@@ -401,7 +416,8 @@ func FuzzApply(f *testing.F) {
 		shard.restart()
 		budgets := shard.listBudgets(&pomonav1.ListBudgetsRequest{}).Budgets
 		for slot, remainingUnits := range budgets.RemainingUnits {
-			if capacityUnits := shard.policies[budgets.PolicyIds[slot]].CapacityUnits; remainingUnits > capacityUnits || budgets.HeldUnits[slot] > capacityUnits-remainingUnits {
+			if capacityUnits := shard.policies[budgets.PolicyIds[slot]].CapacityUnits; remainingUnits > capacityUnits ||
+				budgets.HeldUnits[slot] > capacityUnits-remainingUnits {
 				t.Errorf("slot %d has %d units remaining and %d held, of %d", slot, remainingUnits, budgets.HeldUnits[slot], capacityUnits)
 			}
 		}

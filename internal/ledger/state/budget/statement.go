@@ -57,7 +57,10 @@ func (shard *Shard) recordStudyCharge(studyName string, admitted patient.PackedS
 	shard.studies.Set(studyName, study)
 
 	for firstIndex, members := range admitted.Subtract(uncharged).SplitByBlock() {
-		key := statestore.AppendIntegerKey(makeStudyKey(recentChargePrefix, study, patient.GetSlot(firstIndex)/blockSlotCount), study.RoundCount)
+		key := statestore.AppendIntegerKey(
+			makeStudyKey(recentChargePrefix, study, patient.GetSlot(firstIndex)/blockSlotCount),
+			study.RoundCount,
+		)
 		shard.store.Set(key, statestore.Marshal(&statev1.RecentChargeRecord{CostUnits: decision.CostUnits, PatientSet: members.Encode()}))
 	}
 	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
@@ -126,7 +129,11 @@ func addCharge(totals *[segmentSlotCount]studyTotal, bitmap []byte, policyIDs []
 	return hasCharge
 }
 
-func (shard *Shard) visitRecentCharges(study *statev1.ChargingStudyRecord, block uint32, visit func(key []byte, charged patient.PackedSet, costUnits []uint64)) {
+func (shard *Shard) visitRecentCharges(
+	study *statev1.ChargingStudyRecord,
+	block uint32,
+	visit func(key []byte, charged patient.PackedSet, costUnits []uint64),
+) {
 	prefix := makeStudyKey(recentChargePrefix, study, block)
 	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, encoded []byte) bool {
 		charged, costUnits := shard.decodeRecentCharge(key, encoded)

@@ -82,7 +82,12 @@ var cursorCodec = statestore.Codec[uint64, *decisionCursor]{
 	Decode: func(encoded []byte) (uint64, *decisionCursor, error) {
 		var record statev1.DecisionCursorRecord
 		recordError := proto.Unmarshal(encoded, &record)
-		row := &decisionCursor{decisionGroup: record.DecisionGroup, position: record.Cursor, floorSequence: record.FloorSequence, decided: roaring64.New()}
+		row := &decisionCursor{
+			decisionGroup: record.DecisionGroup,
+			position:      record.Cursor,
+			floorSequence: record.FloorSequence,
+			decided:       roaring64.New(),
+		}
 		return uint64(record.DecisionGroup), row, errors.Join(recordError, row.decided.UnmarshalBinary(record.DecidedSequences))
 	},
 }
@@ -154,7 +159,13 @@ func (shard *Shard) loadColumns(patientCount int) error {
 		patientPage, _ := shard.store.Get(makePageKey(patientPagePrefix, firstSlot))
 		balancePage, _ := shard.store.Get(makePageKey(balancePagePrefix, firstSlot))
 		if len(patientPage) != slotCount*patientRecordSize || len(balancePage) != slotCount*balanceRecordSize {
-			return fmt.Errorf("the pages at slot %d have %d and %d bytes, which does not match %d slots", firstSlot, len(patientPage), len(balancePage), slotCount)
+			return fmt.Errorf(
+				"the pages at slot %d have %d and %d bytes, which does not match %d slots",
+				firstSlot,
+				len(patientPage),
+				len(balancePage),
+				slotCount,
+			)
 		}
 		for offset := range slotCount {
 			slot, record := firstSlot+offset, patientPage[offset*patientRecordSize:]

@@ -14,7 +14,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-var listQuery = statestore.Marshal(&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}})
+var listQuery = statestore.Marshal(
+	&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}},
+)
 
 func encodeCreation(name string, delta float64, capacityUnits uint64) []byte {
 	return statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_CreatePolicy{CreatePolicy: &statev1.CreatePolicy{
@@ -45,7 +47,11 @@ func TestCreatePolicyAppendsEachNameOnce(t *testing.T) {
 	store := statestore.MemoryStore{}
 	catalog := openCatalog(t, store)
 	for id := range budget.MaxPolicyCount {
-		if policies := decodeResult(t, catalog.Apply(encodeCreation(fmt.Sprint(id), 0.1, 100))).Policies; len(policies) != id+1 || policies[id].Id != uint32(id) {
+		if policies := decodeResult(
+			t,
+			catalog.Apply(encodeCreation(fmt.Sprint(id), 0.1, 100)),
+		).Policies; len(policies) != id+1 ||
+			policies[id].Id != uint32(id) {
 			t.Fatalf("creating policy %d returned %v", id, policies)
 		}
 	}
@@ -70,7 +76,9 @@ func TestCreatePolicyAppendsEachNameOnce(t *testing.T) {
 }
 
 func TestOpenRefusesAnUnknownFormat(t *testing.T) {
-	if _, err := Open(statestore.MemoryStore{recordKey: statestore.Marshal(&statev1.CatalogRecord{FormatVersion: formatVersion + 1})}); err == nil {
+	if _, err := Open(
+		statestore.MemoryStore{recordKey: statestore.Marshal(&statev1.CatalogRecord{FormatVersion: formatVersion + 1})},
+	); err == nil {
 		t.Error("Open succeeded, expected an error")
 	}
 }
@@ -101,9 +109,17 @@ func TestOnlyOneChainOfManifestsIsRecorded(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordManifest{RecordManifest: &statev1.RecordManifest{Digests: bytes.Split([]byte(step.chain), nil)}}}
+		command := &statev1.CatalogCommand{
+			Operation: &statev1.CatalogCommand_RecordManifest{
+				RecordManifest: &statev1.RecordManifest{Digests: bytes.Split([]byte(step.chain), nil)},
+			},
+		}
 		var result statev1.CatalogResult
-		if err := proto.Unmarshal(reopened.Apply(statestore.Marshal(command)), &result); err != nil || (result.Error.GetReason() == apierror.Conflict) != step.isConflict {
+		if err := proto.Unmarshal(
+			reopened.Apply(statestore.Marshal(command)),
+			&result,
+		); err != nil ||
+			(result.Error.GetReason() == apierror.Conflict) != step.isConflict {
 			t.Errorf("chain %q: result is %v with error %v, expected a conflict: %t", step.chain, &result, err, step.isConflict)
 		}
 	}

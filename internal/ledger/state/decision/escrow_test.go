@@ -45,7 +45,10 @@ func newEscrowSystem(t *rapid.T) *escrowSystem {
 		system.shards[shard] = system.openShard(shard, system.stores[shard])
 		system.steadyShards[shard] = system.openShard(shard, system.steadyStores[shard])
 		for slot := range byte(escrowSlotCount) {
-			system.applyToShard(shard, &statev1.Enroll{Policy: &pomonav1.Policy{CapacityUnits: escrowCapacityUnits}, TokenDigests: makeDigest(slot)})
+			system.applyToShard(
+				shard,
+				&statev1.Enroll{Policy: &pomonav1.Policy{CapacityUnits: escrowCapacityUnits}, TokenDigests: makeDigest(slot)},
+			)
 		}
 	}
 	return system
@@ -87,12 +90,27 @@ func (system *escrowSystem) startTransaction(t *rapid.T) {
 	sequence := system.group.mustApply(open).Reservation.Sequence
 
 	for shard := range uint32(escrowShardCount) {
-		indexes := rapid.SliceOfN(rapid.Uint32Range(patient.MakeIndex(shard, 0), patient.MakeIndex(shard, escrowSlotCount-1)), 1, 3).Draw(t, "indexes")
+		indexes := rapid.SliceOfN(
+			rapid.Uint32Range(patient.MakeIndex(shard, 0), patient.MakeIndex(shard, escrowSlotCount-1)),
+			1,
+			3,
+		).Draw(
+			t,
+			"indexes",
+		)
 		system.send(func() {
-			answer := system.applyToShard(shard, &statev1.Reserve{Id: &statev1.HoldID{Sequence: sequence}, CostUnits: open.CostUnits, PatientSet: makeSet(indexes...)})
+			answer := system.applyToShard(
+				shard,
+				&statev1.Reserve{Id: &statev1.HoldID{Sequence: sequence}, CostUnits: open.CostUnits, PatientSet: makeSet(indexes...)},
+			)
 			if answer.Error == nil {
 				system.send(func() {
-					system.group.apply(&statev1.Admit{Subject: named, Admitted: []*statev1.ShardPatients{{Shard: shard, PatientSet: answer.AdmittedPatientSet}}})
+					system.group.apply(
+						&statev1.Admit{
+							Subject:  named,
+							Admitted: []*statev1.ShardPatients{{Shard: shard, PatientSet: answer.AdmittedPatientSet}},
+						},
+					)
 				})
 			}
 		})
@@ -116,7 +134,12 @@ func (system *escrowSystem) sendCommit(named *statev1.Subject, reservation *stat
 			}
 		}
 	}
-	commit := &statev1.Commit{Subject: named, RequestDigest: fmt.Append(nil, len(system.messages)), CostUnits: []uint64{actualUnits}, UnchargedPatientSet: makeSet(uncharged...)}
+	commit := &statev1.Commit{
+		Subject:             named,
+		RequestDigest:       fmt.Append(nil, len(system.messages)),
+		CostUnits:           []uint64{actualUnits},
+		UnchargedPatientSet: makeSet(uncharged...),
+	}
 	isAcknowledged := false
 	system.send(func() {
 		if system.group.apply(commit).Error == nil && !isAcknowledged {
@@ -153,8 +176,16 @@ func (system *escrowSystem) checkBalances() (holdCount int) {
 				holdCount++
 			}
 			chargedUnits := system.chargedUnits[balance.PatientIndex]
-			if chargedUnits > escrowCapacityUnits || balance.RemainingUnits > escrowCapacityUnits-chargedUnits || committedUnits != chargedUnits {
-				system.t.Fatalf("patient %#x was charged %d of %d units, and reads %d committed in %v", balance.PatientIndex, chargedUnits, escrowCapacityUnits, committedUnits, balance)
+			if chargedUnits > escrowCapacityUnits || balance.RemainingUnits > escrowCapacityUnits-chargedUnits ||
+				committedUnits != chargedUnits {
+				system.t.Fatalf(
+					"patient %#x was charged %d of %d units, and reads %d committed in %v",
+					balance.PatientIndex,
+					chargedUnits,
+					escrowCapacityUnits,
+					committedUnits,
+					balance,
+				)
 			}
 		}
 	}
@@ -182,7 +213,9 @@ func TestEscrowInvariantHoldsUnderAnyDeliveryOrder(t *testing.T) {
 				}
 			},
 			"advance clock": func(t *rapid.T) {
-				system.group.mustApply(&statev1.AdvanceClock{NowMs: system.group.GetNowMs() + rapid.Uint64Range(0, 1000).Draw(t, "elapsedMs")})
+				system.group.mustApply(
+					&statev1.AdvanceClock{NowMs: system.group.GetNowMs() + rapid.Uint64Range(0, 1000).Draw(t, "elapsedMs")},
+				)
 			},
 			"restart shard": func(t *rapid.T) {
 				shard := shards.Draw(t, "shard")

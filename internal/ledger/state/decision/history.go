@@ -107,7 +107,10 @@ func (group *Group) listAttempts(query *pomonav1.ListAttemptsRequest) *statev1.D
 	for _, historyKey := range historyKeys {
 		response.Attempts = append(response.Attempts, group.readHistory(historyKey).Outcome)
 	}
-	if latest := group.findUndecidedAttempt(study); latest != nil && len(historyKeys) < limit && makeSubjectKey(latest.Outcome) >= makeSubjectKey(first) {
+	if latest := group.findUndecidedAttempt(
+		study,
+	); latest != nil && len(historyKeys) < limit &&
+		makeSubjectKey(latest.Outcome) >= makeSubjectKey(first) {
 		response.Attempts = append(response.Attempts, latest.Outcome)
 	}
 	return &statev1.DecisionResult{Attempts: response}

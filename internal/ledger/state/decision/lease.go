@@ -86,7 +86,8 @@ func (group *Group) isNeededAsSpare(lease *statev1.LeaseRecord, loads map[uint64
 	}
 	better := group.leases.Select(func(other *statev1.LeaseRecord) bool {
 		_, hasStudies := loads[other.Incarnation]
-		return !hasStudies && !other.Draining && cmp.Or(cmp.Compare(other.OtherLoad, lease.OtherLoad), cmp.Compare(getRank(other), getRank(lease))) < 0
+		return !hasStudies && !other.Draining &&
+			cmp.Or(cmp.Compare(other.OtherLoad, lease.OtherLoad), cmp.Compare(getRank(other), getRank(lease))) < 0
 	})
 	return len(better) < maxSpareLeaseCount
 }
@@ -148,7 +149,16 @@ func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 	if len(candidates) == 0 {
 		return
 	}
-	if lease := findLeastLoaded(candidates, loads); getTotalLoad(lease, loads)+study.Definition.Load < getTotalLoad(group.leases.Get(study.Incarnation), loads) {
+	if lease := findLeastLoaded(
+		candidates,
+		loads,
+	); getTotalLoad(
+		lease,
+		loads,
+	)+study.Definition.Load < getTotalLoad(
+		group.leases.Get(study.Incarnation),
+		loads,
+	) {
 		group.moveStudy(study, lease.Incarnation)
 	}
 }

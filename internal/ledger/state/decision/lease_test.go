@@ -35,7 +35,14 @@ func newLeaseModel(t *testing.T, groupCount, aggregatorCount, studyCount int) *l
 	}
 	model.renewLeases()
 	for index := range studyCount {
-		model.groups[model.random.IntN(groupCount)].saveStudy(&statev1.StudyRecord{State: studyRunning, CurrentRound: 1, Models: []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}}, Definition: &statev1.CreateStudy{Name: fmt.Sprint(index), Load: 1}})
+		model.groups[model.random.IntN(groupCount)].saveStudy(
+			&statev1.StudyRecord{
+				State:        studyRunning,
+				CurrentRound: 1,
+				Models:       []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}},
+				Definition:   &statev1.CreateStudy{Name: fmt.Sprint(index), Load: 1},
+			},
+		)
 	}
 	return model
 }
@@ -97,7 +104,11 @@ func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
 		for maxLoads[len(maxLoads)-1] > expectedMaxLoad {
 			model.renewLeases()
 			model.releaseRounds()
-			if maxLoads = append(maxLoads, model.getMaxLoad()); len(maxLoads) > 60 || maxLoads[len(maxLoads)-1] > maxLoads[len(maxLoads)-2] {
+			if maxLoads = append(
+				maxLoads,
+				model.getMaxLoad(),
+			); len(maxLoads) > 60 ||
+				maxLoads[len(maxLoads)-1] > maxLoads[len(maxLoads)-2] {
 				t.Fatalf("%s: the highest load by round is %v, expected it to fall to %d and never rise", event, maxLoads, expectedMaxLoad)
 			}
 		}
@@ -111,7 +122,11 @@ func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
 	convergeTo("start", 5)
 
 	for _, group := range model.groups {
-		group.renewLease(&statev1.RenewLease{Request: &statev1.LeaseRenewal{Incarnation: model.incarnations[0], Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED}})
+		group.renewLease(
+			&statev1.RenewLease{
+				Request: &statev1.LeaseRenewal{Incarnation: model.incarnations[0], Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED},
+			},
+		)
 		if unassignedLoad := group.sumLoads()[0]; unassignedLoad > 0 {
 			t.Errorf("group %d has %d studies without an aggregator, expected 0", group.id, unassignedLoad)
 		}

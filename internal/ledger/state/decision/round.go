@@ -41,7 +41,12 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 	}
 	round := study.CommittedRound
 	if round == nil || study.CurrentRound != query.Request.GetRound() {
-		return reject(apierror.Stale, "round %d of study %q is not between its commit and its release", query.Request.GetRound(), study.Definition.Name)
+		return reject(
+			apierror.Stale,
+			"round %d of study %q is not between its commit and its release",
+			query.Request.GetRound(),
+			study.Definition.Name,
+		)
 	}
 	sealedSum := &pomonav1.SealedSum{UnmaskingRecord: group.readBlob(round.UnmaskingRecord)}
 	var unreadSum *statev1.Blob
@@ -50,7 +55,10 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 	}
 	for _, staged := range round.Packages {
 		if query.Trustee == "" || query.Trustee == staged.Trustee {
-			sealedSum.Packages = append(sealedSum.Packages, &pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)})
+			sealedSum.Packages = append(
+				sealedSum.Packages,
+				&pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)},
+			)
 		}
 	}
 	return &statev1.DecisionResult{MaskedSum: unreadSum, CommittedRound: &pomonav1.GetCommittedRoundResponse{
@@ -73,7 +81,10 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 	study.OptimizerState = command.OptimizerState
 	study.Models = append(study.Models, &statev1.ModelRecord{
 		Metadata: &pomonav1.ModelVersion{
-			Version: study.CurrentRound, Sha256: command.WeightsSha256, SizeBytes: command.Weights.GetSizeBytes(), SumSha256: command.SumSha256,
+			Version:    study.CurrentRound,
+			Sha256:     command.WeightsSha256,
+			SizeBytes:  command.Weights.GetSizeBytes(),
+			SumSha256:  command.SumSha256,
 			Evaluation: command.Evaluation,
 		},
 		Weights:   command.Weights,
@@ -116,7 +127,10 @@ func (group *Group) failRound(command *statev1.FailRound) *statev1.DecisionResul
 // findPendingRound returns the study whose committed round is attempt.
 // Otherwise it returns the command's result, which is a success if the attempt
 // has already reached finalState.
-func (group *Group) findPendingRound(attempt *pomonav1.AttemptID, finalState pomonav1.OutcomeState) (*statev1.StudyRecord, *statev1.DecisionResult) {
+func (group *Group) findPendingRound(
+	attempt *pomonav1.AttemptID,
+	finalState pomonav1.OutcomeState,
+) (*statev1.StudyRecord, *statev1.DecisionResult) {
 	study, rejection := group.findStudy(attempt.GetStudy())
 	if rejection != nil {
 		return nil, rejection

@@ -25,11 +25,22 @@ func newStudyGroup(t reporter, roundCount uint64) *testGroup {
 }
 
 func (group *testGroup) addStudy(name string, roundCount uint64) {
-	group.mustApply(&statev1.CreateStudy{Name: name, RoundCount: roundCount, RetainedVersionCount: 2, Load: 1, InitialWeights: group.stage("weights 0")})
+	group.mustApply(
+		&statev1.CreateStudy{
+			Name:                 name,
+			RoundCount:           roundCount,
+			RetainedVersionCount: 2,
+			Load:                 1,
+			InitialWeights:       group.stage("weights 0"),
+		},
+	)
 }
 
 func makeRenewal(incarnation uint64, mode pomonav1.LeaseMode) *statev1.RenewLease {
-	return &statev1.RenewLease{AggregatorName: fmt.Sprint("aggregator-", incarnation), Request: &statev1.LeaseRenewal{Incarnation: incarnation, Mode: mode}}
+	return &statev1.RenewLease{
+		AggregatorName: fmt.Sprint("aggregator-", incarnation),
+		Request:        &statev1.LeaseRenewal{Incarnation: incarnation, Mode: mode},
+	}
 }
 
 func makeOpenAttempt(incarnation, requestID uint64) *statev1.OpenAttempt {
@@ -44,8 +55,13 @@ func (group *testGroup) reserveAttempt(open *statev1.OpenAttempt) *statev1.Commi
 	named := MakeAttemptSubject(group.mustApply(open).OpenedAttempt.Attempt)
 	group.mustApply(makeAdmit(named))
 	return &statev1.Commit{Subject: named, Round: &statev1.RoundCommit{
-		MaskedSum: group.stage("sum"), UnmaskingRecord: group.stage("record"), Survivors: group.stage("north/a\nsouth/b"),
-		Packages: []*statev1.StagedPackage{{Trustee: "first", Package: group.stage("shares 1")}, {Trustee: "second", Package: group.stage("shares 2")}},
+		MaskedSum:       group.stage("sum"),
+		UnmaskingRecord: group.stage("record"),
+		Survivors:       group.stage("north/a\nsouth/b"),
+		Packages: []*statev1.StagedPackage{
+			{Trustee: "first", Package: group.stage("shares 1")},
+			{Trustee: "second", Package: group.stage("shares 2")},
+		},
 	}}
 }
 
@@ -54,7 +70,11 @@ func (group *testGroup) commitRound(incarnation uint64) *pomonav1.AttemptID {
 }
 
 func (group *testGroup) makeRelease(attempt *pomonav1.AttemptID) *statev1.ReleaseModel {
-	return &statev1.ReleaseModel{Attempt: attempt, Weights: group.stage(fmt.Sprint("weights ", attempt.Round)), OptimizerState: group.stage("state")}
+	return &statev1.ReleaseModel{
+		Attempt:        attempt,
+		Weights:        group.stage(fmt.Sprint("weights ", attempt.Round)),
+		OptimizerState: group.stage("state"),
+	}
 }
 
 func (group *testGroup) getTestStudy() *pomonav1.Study {
@@ -62,7 +82,9 @@ func (group *testGroup) getTestStudy() *pomonav1.Study {
 }
 
 func (group *testGroup) queryCommittedRound(round uint64, trustee string) *statev1.DecisionResult {
-	return group.query(&statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: testStudy, Round: round}, Trustee: trustee})
+	return group.query(
+		&statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: testStudy, Round: round}, Trustee: trustee},
+	)
 }
 
 func TestGateOpensOnlyBetweenCommitAndRelease(t *testing.T) {
@@ -75,7 +97,10 @@ func TestGateOpensOnlyBetweenCommitAndRelease(t *testing.T) {
 	group.expectRejection(release, apierror.Stale, "is not committed")
 
 	group.mustApply(commit)
-	expected := &pomonav1.SealedSum{UnmaskingRecord: []byte("record"), Packages: []*pomonav1.TrusteePackage{{Trustee: "second", Package: []byte("shares 2")}}}
+	expected := &pomonav1.SealedSum{
+		UnmaskingRecord: []byte("record"),
+		Packages:        []*pomonav1.TrusteePackage{{Trustee: "second", Package: []byte("shares 2")}},
+	}
 	if sealedSum := group.queryCommittedRound(1, "second").CommittedRound.GetSealedSum(); !proto.Equal(sealedSum, expected) {
 		t.Errorf("the trustee reads %v, expected only the record and its own package", sealedSum)
 	}
@@ -121,12 +146,30 @@ func TestOnlyTheLatestAttemptCommits(t *testing.T) {
 
 func TestDelayedRetryDoesNotUndoLaterCall(t *testing.T) {
 	group := newStudyGroup(t, 5)
-	pause, pin := &statev1.SetStudyState{Study: testStudy, State: studyPaused, RequestId: 1}, &statev1.PinModel{Study: testStudy, Pinned: true, RequestId: 2}
-	resume, unpin := &statev1.SetStudyState{Study: testStudy, State: studyRunning, RequestId: 3}, &statev1.PinModel{Study: testStudy, RequestId: 4}
+	pause, pin := &statev1.SetStudyState{
+		Study:     testStudy,
+		State:     studyPaused,
+		RequestId: 1,
+	}, &statev1.PinModel{
+		Study:     testStudy,
+		Pinned:    true,
+		RequestId: 2,
+	}
+	resume, unpin := &statev1.SetStudyState{
+		Study:     testStudy,
+		State:     studyRunning,
+		RequestId: 3,
+	}, &statev1.PinModel{
+		Study:     testStudy,
+		RequestId: 4,
+	}
 	for _, command := range []proto.Message{pause, pin, resume, unpin, pause, pin} {
 		group.mustApply(command)
 	}
-	if state, model := group.getTestStudy().State, group.query(&pomonav1.GetModelRequest{Study: testStudy}).Model.Model; state != studyRunning || model.Pinned {
+	if state, model := group.getTestStudy().State, group.query(
+		&pomonav1.GetModelRequest{Study: testStudy},
+	).Model.Model; state != studyRunning ||
+		model.Pinned {
 		t.Errorf("the study is %v and its model is %v, expected running and not pinned", state, model)
 	}
 }
@@ -179,8 +222,13 @@ func TestFailedRoundStaysChargedAndPausesTheStudy(t *testing.T) {
 	attempt := group.commitRound(1)
 	group.mustApply(&statev1.FailRound{Attempt: attempt, Reason: "bad shares"})
 	group.expectState(MakeAttemptSubject(attempt), stateFailed)
-	if study := group.getTestStudy(); study.State != studyPaused || study.LatestVersion != 0 || study.SpentUnits[0] != 10 || group.countStoredChunks() != 1 {
-		t.Errorf("the study is %v with %d chunks, expected it paused and charged with only its initial weights", study, group.countStoredChunks())
+	if study := group.getTestStudy(); study.State != studyPaused || study.LatestVersion != 0 || study.SpentUnits[0] != 10 ||
+		group.countStoredChunks() != 1 {
+		t.Errorf(
+			"the study is %v with %d chunks, expected it paused and charged with only its initial weights",
+			study,
+			group.countStoredChunks(),
+		)
 	}
 	group.expectRejection(group.makeRelease(attempt), apierror.Stale, "failed, because bad shares")
 	group.mustApply(&statev1.SetStudyState{Study: testStudy, State: studyRunning})
@@ -200,7 +248,10 @@ func TestSpendLimitDeniesPolicyAndThenPausesTheStudy(t *testing.T) {
 		}
 		group.mustApply(group.makeRelease(outcome.GetAttempt()))
 	}
-	if rejection := group.apply(open).Error; !strings.Contains(rejection.GetMessage(), "max_allowance_share") || group.getTestStudy().State != studyPaused {
+	if rejection := group.apply(
+		open,
+	).Error; !strings.Contains(rejection.GetMessage(), "max_allowance_share") ||
+		group.getTestStudy().State != studyPaused {
 		t.Errorf("error is %v and the study is %v, expected a pause for max_allowance_share", rejection, group.getTestStudy().State)
 	}
 }
@@ -214,7 +265,11 @@ func TestRetentionKeepsLatestAndPinnedVersions(t *testing.T) {
 		}
 	}
 	for version, expectedWeights := range []string{"", "weights 1", "", "", "weights 4", "weights 5"} {
-		if result := group.query(&pomonav1.GetModelRequest{Study: testStudy, Version: proto.Uint64(uint64(version))}); string(result.Model.GetWeights()) != expectedWeights {
+		if result := group.query(
+			&pomonav1.GetModelRequest{Study: testStudy, Version: proto.Uint64(uint64(version))},
+		); string(
+			result.Model.GetWeights(),
+		) != expectedWeights {
 			t.Errorf("version %d reads %v, expected %q", version, result, expectedWeights)
 		}
 	}
@@ -245,7 +300,12 @@ func TestBlobNeedsEveryChunkAndExpiresUnlessClaimed(t *testing.T) {
 		weights = append(weights, group.query(&statev1.ReadChunk{Blob: named, ChunkIndex: chunkIndex}).Chunk...)
 	}
 	if !slices.Equal(weights, value) || group.countStoredChunks() != 3 {
-		t.Errorf("read %d of %d bytes with %d chunks stored, expected the whole value in 3", len(weights), len(value), group.countStoredChunks())
+		t.Errorf(
+			"read %d of %d bytes with %d chunks stored, expected the whole value in 3",
+			len(weights),
+			len(value),
+			group.countStoredChunks(),
+		)
 	}
 }
 

@@ -99,11 +99,16 @@ func (group *Group) load() error {
 
 func (group *Group) loadQueues(cursors []*statev1.ShardCursor) (err error) {
 	for _, confirmed := range cursors {
-		group.queues[uint8(confirmed.Shard)] = shardQueue{cursor: confirmed.Cursor, storedCursor: confirmed.Cursor, storedEnd: confirmed.Cursor}
+		group.queues[uint8(confirmed.Shard)] = shardQueue{
+			cursor:       confirmed.Cursor,
+			storedCursor: confirmed.Cursor,
+			storedEnd:    confirmed.Cursor,
+		}
 	}
 	group.store.Scan([]byte{queuePrefix}, []byte{queuePrefix + 1}, func(key, encoded []byte) bool {
 		var record statev1.QueuedDecisionRecord
-		if proto.Unmarshal(encoded, &record) != nil || record.Decision == nil || record.Position != group.queues[uint8(record.Shard)].getEnd() {
+		if proto.Unmarshal(encoded, &record) != nil || record.Decision == nil ||
+			record.Position != group.queues[uint8(record.Shard)].getEnd() {
 			err = fmt.Errorf("the queued decision at key %q is corrupt or out of sequence", key)
 			return false
 		}

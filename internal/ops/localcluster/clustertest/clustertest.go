@@ -51,7 +51,8 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", errModuleDirectory
 	}
 	arguments, variant := []string{"build", "-buildvcs=false"}, "plain"
-	if buildInfo, found := debug.ReadBuildInfo(); found && slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if buildInfo, found := debug.ReadBuildInfo(); found &&
+		slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		arguments, variant = append(arguments, "-race"), "race"
 	}
 	// The build inherits GOEXPERIMENT, and must not replace a binary that has other kernels.

@@ -59,7 +59,14 @@ func newFinding(subject, detail string, err error) Finding {
 func CheckSetup(ctx context.Context, path string) []Finding {
 	loaded, err := config.Load(path)
 	if err != nil {
-		return []Finding{{"configuration", SeverityFailed, err.Error(), "correct the file that is named, check this machine's clock, or get a new certificate with 'pomona agent init'"}}
+		return []Finding{
+			{
+				"configuration",
+				SeverityFailed,
+				err.Error(),
+				"correct the file that is named, check this machine's clock, or get a new certificate with 'pomona agent init'",
+			},
+		}
 	}
 	var records []approval.Record
 	approvals, err := OpenApprovals(loaded)
@@ -71,12 +78,18 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 		return findings
 	}
 	manifest := loaded.Identity.GetManifest()
-	findings = append(findings,
-		newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s", manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil),
+	findings = append(
+		findings,
+		newFinding(
+			"manifest",
+			fmt.Sprintf("sequence %d, %d hospitals, digest %s", manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()),
+			nil,
+		),
 		checkCertificate(loaded),
 		newFinding("private key", "only this user can read it", config.CheckPrivatePath(loaded.PrivateKeyPath)),
 		checkDataDirectory(loaded.Agent.DataDirectory),
-		checkDaemon(ctx, loaded.Agent.SocketPath))
+		checkDaemon(ctx, loaded.Agent.SocketPath),
+	)
 
 	dialer := loaded.NewDialer()
 	nodeFindings := checkInParallel(ctx, loaded.LedgerAddresses, func(ctx context.Context, address string) Finding {
@@ -135,7 +148,11 @@ func checkCertificate(loaded *config.Config) Finding {
 	if err != nil {
 		return newFinding("certificate", "", err)
 	}
-	finding := newFinding("certificate", fmt.Sprintf("%s, valid until %s", certificate.Principal, certificate.NotAfter.Format(time.DateOnly)), nil)
+	finding := newFinding(
+		"certificate",
+		fmt.Sprintf("%s, valid until %s", certificate.Principal, certificate.NotAfter.Format(time.DateOnly)),
+		nil,
+	)
 	if time.Until(certificate.NotAfter) < expiryWarningPeriod {
 		finding.Severity, finding.Remedy = SeverityWarning, "renew it with 'pomona agent init', and restart the agent"
 	}

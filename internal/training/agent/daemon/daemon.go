@@ -65,7 +65,11 @@ func Run(ctx context.Context, loaded *config.Config) error {
 	if err != nil {
 		return err
 	}
-	daemon := &daemon{approvals: approvals, tokenEncoding: loaded.Identity.GetManifest().TokenEncoding, runnersByStudy: map[string]*runner{}}
+	daemon := &daemon{
+		approvals:      approvals,
+		tokenEncoding:  loaded.Identity.GetManifest().TokenEncoding,
+		runnersByStudy: map[string]*runner{},
+	}
 	if daemon.ledger, err = client.NewLedger(clientConfig); err != nil {
 		return err
 	}
@@ -99,7 +103,12 @@ func Run(ctx context.Context, loaded *config.Config) error {
 // bound, and keeps another user from putting their own at its path.
 func checkSocketPath(path string) error {
 	if len(path) > maxSocketPathBytes {
-		return fmt.Errorf("agent.socket is %s, which has %d bytes, expected at most %d: set a shorter one", path, len(path), maxSocketPathBytes)
+		return fmt.Errorf(
+			"agent.socket is %s, which has %d bytes, expected at most %d: set a shorter one",
+			path,
+			len(path),
+			maxSocketPathBytes,
+		)
 	}
 	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("directory of agent.socket: %w", err)

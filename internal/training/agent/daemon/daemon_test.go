@@ -122,7 +122,10 @@ func (agent *testAgent) startSession(t *testing.T, study, expectedMessage string
 		lines = fmt.Appendf(lines, "%x\n", token[:])
 	}
 	_, patients := session.sendRequest(request{Operation: "resolve", payload: lines}, "")
-	session.sendRequest(request{Operation: "start", PatientCount: patientsPerHospital, payload: append(patients, patients[:len(patients)/2]...)}, expectedMessage)
+	session.sendRequest(
+		request{Operation: "start", PatientCount: patientsPerHospital, payload: append(patients, patients[:len(patients)/2]...)},
+		expectedMessage,
+	)
 	return session
 }
 
@@ -141,14 +144,20 @@ func startTestCluster(t *testing.T) *testCluster {
 	cluster.operator, err = client.NewLedger(operatorConfig)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(cluster.operator.Close)
-	_, err = cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 1000}, Delta: 1e-5})
+	_, err = cluster.operator.CreatePolicy(
+		t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 1000}, Delta: 1e-5},
+	)
 	testutil.RequireNoError(t, err)
 	for index := range hospitalCount {
 		agent := &testAgent{config: clustertest.LoadConfig(t, cluster.Cluster, fmt.Sprintf("agent-%d", index))}
 		for number := range patientsPerHospital {
 			agent.tokens = append(agent.tokens, sha256.Sum256(fmt.Appendf(nil, "%d/%d", index, number)))
 		}
-		_, err = cluster.operator.EnrollTokens(t.Context(), client.Enrollment{Hospital: agent.config.Identity.GetPrincipal().Hospital, Policy: "standard", Tokens: agent.tokens})
+		_, err = cluster.operator.EnrollTokens(
+			t.Context(),
+			client.Enrollment{Hospital: agent.config.Identity.GetPrincipal().Hospital, Policy: "standard", Tokens: agent.tokens},
+		)
 		testutil.RequireNoError(t, err)
 		agent.approvals, err = OpenApprovals(agent.config)
 		testutil.RequireNoError(t, err)
@@ -170,7 +179,10 @@ func (cluster *testCluster) createStudy(t *testing.T, spec *pomonav1.StudySpec, 
 	testutil.RequireNoError(t, err)
 	// An attempt that is still open would delay the aggregator's shutdown. A complete study refuses this.
 	t.Cleanup(func() {
-		_, _ = cluster.operator.SetStudyState(context.Background(), &pomonav1.SetStudyStateRequest{Study: spec.Name, State: pomonav1.StudyState_STUDY_STATE_STOPPED})
+		_, _ = cluster.operator.SetStudyState(
+			context.Background(),
+			&pomonav1.SetStudyStateRequest{Study: spec.Name, State: pomonav1.StudyState_STUDY_STATE_STOPPED},
+		)
 	})
 	for _, agent := range cluster.agents {
 		_, err := agent.approvals.ApproveStudy(spec.Name, approved.SpecHash, spec.RoundCount)
@@ -219,7 +231,12 @@ func TestDaemon(t *testing.T) {
 }
 
 func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "train", RoundCount: 2, Evaluation: &pomonav1.EvaluationSpec{}}, testTimeout, 2*testTimeout)
+	cluster.createStudy(
+		t,
+		&pomonav1.StudySpec{Name: "train", RoundCount: 2, Evaluation: &pomonav1.EvaluationSpec{}},
+		testTimeout,
+		2*testTimeout,
+	)
 	sessions := cluster.startSessions(t, "train")
 	gradient := make([]float32, parameterCount)
 	gradient[0] = 1000
@@ -232,7 +249,10 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 			}
 		}
 		session.sendRequest(request{Operation: "add_evaluation"}, "is_evaluation false")
-		session.sendRequest(request{Operation: "add_clipped_sum", PatientCount: 1, payload: make([]byte, 8*parameterCount)}, "more patients than were sampled")
+		session.sendRequest(
+			request{Operation: "add_clipped_sum", PatientCount: 1, payload: make([]byte, 8*parameterCount)},
+			"more patients than were sampled",
+		)
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
 	for _, session := range sessions {
@@ -261,8 +281,13 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 			t.Errorf("%s is %v, expected %v ± %v", name, values[0], values[1], values[2])
 		}
 	}
-	if trained.Evaluation != nil || string(trained.ModelSha256) != string(evaluated.ModelSha256) || evaluated.ChargedCount != 200 || evaluated.CostUnits[0] != trained.CostUnits[0] {
-		t.Errorf("outcomes are %v and %v, expected the second to keep the weights and charge 200 patients the same cost", trained, evaluated)
+	if trained.Evaluation != nil || string(trained.ModelSha256) != string(evaluated.ModelSha256) || evaluated.ChargedCount != 200 ||
+		evaluated.CostUnits[0] != trained.CostUnits[0] {
+		t.Errorf(
+			"outcomes are %v and %v, expected the second to keep the weights and charge 200 patients the same cost",
+			trained,
+			evaluated,
+		)
 	}
 }
 
@@ -274,8 +299,14 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	session.sendRequest(request{Operation: "open", ProtocolVersion: 2, Study: "invalid"}, "protocol_version is 2")
 	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "other"}, "not approved")
 	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "invalid"}, "")
-	session.sendRequest(request{Operation: "resolve", payload: fmt.Appendf(nil, "%X\n\n", agent.tokens[0][:])}, "position 1: token is empty")
-	session.sendRequest(request{Operation: "resolve", payload: fmt.Appendf(nil, "%x\n", cluster.agents[1].tokens[0][:])}, "position 0 is not enrolled")
+	session.sendRequest(
+		request{Operation: "resolve", payload: fmt.Appendf(nil, "%X\n\n", agent.tokens[0][:])},
+		"position 1: token is empty",
+	)
+	session.sendRequest(
+		request{Operation: "resolve", payload: fmt.Appendf(nil, "%x\n", cluster.agents[1].tokens[0][:])},
+		"position 0 is not enrolled",
+	)
 	session.sendRequest(request{Operation: "start", PatientCount: 1}, "patient_count is 1")
 	session.sendRequest(request{Operation: "start", TrainingSeconds: -1}, "training_seconds is -1")
 	session.sendRequest(request{Operation: "start", TrainingSeconds: 1e300}, "longer upload_timeout")
@@ -338,7 +369,10 @@ func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	if outcome := cluster.awaitRelease(t, "sampled", 1); outcome.GetSurvivorCount() != hospitalCount {
 		t.Errorf("outcome is %v, expected uploads for the closed session and the late one too", outcome)
 	}
-	if header, _ := sessions[1].sendRequest(request{Operation: "add_clipped_sum", payload: make([]byte, 8*parameterCount)}, ""); header["is_expired"] != true {
+	if header, _ := sessions[1].sendRequest(
+		request{Operation: "add_clipped_sum", payload: make([]byte, 8*parameterCount)},
+		"",
+	); header["is_expired"] != true {
 		t.Errorf("response to a late sum is %v, expected is_expired", header)
 	}
 }
@@ -377,7 +411,8 @@ func (cluster *testCluster) testProxy(t *testing.T) {
 		command := exec.Command(clustertest.BuildBinary(t), "agent", "check", "--config", path)
 		command.Env = []string{"HTTPS_PROXY=" + proxyURL, clustertest.RaceEnvironment}
 		output, err := command.CombinedOutput()
-		if (err != nil) != isRefused || strings.Contains(string(output), "allows CONNECT") != isRefused || (tunnelCount.Load() == 0) != isRefused {
+		if (err != nil) != isRefused || strings.Contains(string(output), "allows CONNECT") != isRefused ||
+			(tunnelCount.Load() == 0) != isRefused {
 			t.Errorf("with isRefused %t: error %v, %d tunnels and output:\n%s", isRefused, err, tunnelCount.Load(), output)
 		}
 	}

@@ -45,7 +45,10 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 	daemon.goroutines.Go(func() {
 		for {
 			request, err := readRequest(conn)
-			if _, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			if _, isNetworkError := errors.AsType[*net.OpError](
+				err,
+			); isNetworkError || errors.Is(err, io.EOF) ||
+				errors.Is(err, io.ErrUnexpectedEOF) {
 				cancel()
 				return
 			}
@@ -118,7 +121,11 @@ func (session *session) handleRequest(request *request) (response, error) {
 
 func (session *session) openStudy(request *request) (response, error) {
 	if request.ProtocolVersion != protocolVersion {
-		return response{}, fmt.Errorf("protocol_version is %d, expected %d: install the package and the agent from the same release", request.ProtocolVersion, protocolVersion)
+		return response{}, fmt.Errorf(
+			"protocol_version is %d, expected %d: install the package and the agent from the same release",
+			request.ProtocolVersion,
+			protocolVersion,
+		)
 	}
 	approved, err := session.daemon.approvals.FindApproval(request.Study)
 	if err != nil {
@@ -220,7 +227,12 @@ func (session *session) awaitOffer(reportsMisses bool) (response, error) {
 	id := offer.update.GetAttemptID()
 	deadline, _ := offer.ctx.Deadline()
 	return response{
-		header:  map[string]any{"round": id.GetRound(), "attempt": id.GetAttempt(), "is_evaluation": offer.isEvaluation, "seconds_left": time.Until(deadline).Seconds()},
+		header: map[string]any{
+			"round":         id.GetRound(),
+			"attempt":       id.GetAttempt(),
+			"is_evaluation": offer.isEvaluation,
+			"seconds_left":  time.Until(deadline).Seconds(),
+		},
 		payload: appendValues(appendValues(nil, offer.model.GetWeights()), offer.update.GetSampledPatients()),
 	}, nil
 }

@@ -59,7 +59,12 @@ func (accounts *accounts) countDeniedWithRoom(positions []uint32, begin, end tim
 
 // countRoundAdmission judges one round at admissionTime. attempt is nil if no client was admitted;
 // such a round counts as late, not as a denial of each patient.
-func (accounts *accounts) countRoundAdmission(model *population.Model, roundIndex int, attempt *history.Attempt, admissionTime time.Duration) {
+func (accounts *accounts) countRoundAdmission(
+	model *population.Model,
+	roundIndex int,
+	attempt *history.Attempt,
+	admissionTime time.Duration,
+) {
 	var own *attemptHold
 	if attempt != nil {
 		own = accounts.getHold(attempt)

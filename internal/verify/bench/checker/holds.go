@@ -57,7 +57,8 @@ func (checker *checker) listHoldEvents() (events []event) {
 // its contributors.
 func listUnchargedSets(record *history.Model, attempt *history.Attempt) []*roaring.Bitmap {
 	sets, round := []*roaring.Bitmap{attempt.Unused}, record.Rounds[attempt.RoundIndex]
-	if round.AdmittingAttempt != attempt.ID && slices.ContainsFunc(attempt.Clients, func(client history.Client) bool { return client.AdmissionTime == 0 }) {
+	if round.AdmittingAttempt != attempt.ID &&
+		slices.ContainsFunc(attempt.Clients, func(client history.Client) bool { return client.AdmissionTime == 0 }) {
 		// Replies were lost, so the attempt may have held any patient named in the round.
 		sets = append(sets, round.Denied)
 		if other := record.FindAttempt(round.AdmittingAttempt); other != nil {

@@ -22,7 +22,16 @@ func splitModel(model *history.Model) (observed history.Model, parts []history.M
 	parts = []history.Model{{Rounds: slices.Clone(model.Rounds)}, {Rounds: slices.Clone(model.Rounds)}}
 	parts[1].Versions = model.Versions
 	for _, attempt := range model.Attempts {
-		observed.Attempts = append(observed.Attempts, history.Attempt{ID: attempt.ID, OpenTime: attempt.OpenTime, DecisionTime: attempt.DecisionTime, Decision: attempt.Decision, Final: attempt.Final})
+		observed.Attempts = append(
+			observed.Attempts,
+			history.Attempt{
+				ID:           attempt.ID,
+				OpenTime:     attempt.OpenTime,
+				DecisionTime: attempt.DecisionTime,
+				Decision:     attempt.Decision,
+				Final:        attempt.Final,
+			},
+		)
 		first, second := attempt, attempt
 		first.Clients, second.Clients = attempt.Clients[:2], attempt.Clients[2:]
 		first.Contributed = roaring.BitmapOf(attempt.Contributed.Minimum())

@@ -26,8 +26,16 @@ const (
 // TestPromisesUnderFaults waits for states and asserts no duration; the fault workloads measure those.
 func TestPromisesUnderFaults(t *testing.T) {
 	fixture := startFixture(t, []workload.Fault{
-		{Target: workload.Target{Kind: workload.TargetAggregator, Index: afterCommitModel}, Action: workload.ActionKill, Trigger: workload.TriggerAfterCommit},
-		{Target: workload.Target{Kind: workload.TargetAggregator, Index: afterUnmaskModel}, Action: workload.ActionKill, Trigger: workload.TriggerAfterUnmask},
+		{
+			Target:  workload.Target{Kind: workload.TargetAggregator, Index: afterCommitModel},
+			Action:  workload.ActionKill,
+			Trigger: workload.TriggerAfterCommit,
+		},
+		{
+			Target:  workload.Target{Kind: workload.TargetAggregator, Index: afterUnmaskModel},
+			Action:  workload.ActionKill,
+			Trigger: workload.TriggerAfterUnmask,
+		},
 		// This one never fires. It puts every connection through the proxy, and fsync under supervision.
 		{Target: workload.Target{Kind: workload.TargetLedgerLeader}, Action: workload.ActionSlow, Trigger: workload.TriggerAfterAdmission},
 	})
@@ -68,13 +76,21 @@ func (fixture *fixture) testDecisionGroupLoss(t *testing.T) {
 // Every replica's copy predates the round, so the restored leader has lost an acknowledged charge.
 func (fixture *fixture) testSlowNodeAndOldDisk(t *testing.T) {
 	study := fixture.createStudy(t, diskModel)
-	testutil.RequireNoError(t, fixture.copyDisks(&injection{Fault: workload.Fault{Target: workload.Target{Kind: workload.TargetLedgerLeader, Index: replicatedGroup}}}))
+	testutil.RequireNoError(
+		t,
+		fixture.copyDisks(
+			&injection{Fault: workload.Fault{Target: workload.Target{Kind: workload.TargetLedgerLeader, Index: replicatedGroup}}},
+		),
+	)
 	updates := study.joinRound()
 	endFault := fixture.beginFault(t, workload.TargetLedgerFollower, replicatedGroup, workload.ActionSlow)
 	study.sendUploads(updates)
 	costUnits := study.awaitRelease(1, 1)
 	fixture.waitUntil(t, func() error {
-		if !slices.ContainsFunc(fixture.nodes, func(node *node) bool { return node.syncSupervisor != nil && node.syncSupervisor.GetDelayedCount() > 0 }) {
+		if !slices.ContainsFunc(
+			fixture.nodes,
+			func(node *node) bool { return node.syncSupervisor != nil && node.syncSupervisor.GetDelayedCount() > 0 },
+		) {
 			return errors.New("no fsync was delayed")
 		}
 		return nil

@@ -26,7 +26,9 @@ func TestProxyIsUsedOnlyWhereAFaultNeedsIt(t *testing.T) {
 		{workload.TargetHospital, workload.ActionKill, workload.TriggerTime, "hospital-1"},
 	} {
 		definition := loadWorkload(t, "smoke")
-		definition.Faults = []workload.Fault{{Target: workload.Target{Kind: testCase.kind, Index: 1}, Action: testCase.action, Trigger: testCase.trigger}}
+		definition.Faults = []workload.Fault{
+			{Target: workload.Target{Kind: testCase.kind, Index: 1}, Action: testCase.action, Trigger: testCase.trigger},
+		}
 		injector := NewInjector(definition, slog.Default())
 		var sources []string
 		for _, role := range []identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee, identity.RoleOperator} {
@@ -35,7 +37,11 @@ func TestProxyIsUsedOnlyWhereAFaultNeedsIt(t *testing.T) {
 			}
 		}
 		for hospitalIndex := range 2 {
-			if hospital := identity.FormatHospitalName(hospitalIndex); injector.GetProxyURL(identity.Principal{Role: identity.RoleClient, Hospital: hospital}) != nil {
+			if hospital := identity.FormatHospitalName(
+				hospitalIndex,
+			); injector.GetProxyURL(
+				identity.Principal{Role: identity.RoleClient, Hospital: hospital},
+			) != nil {
 				sources = append(sources, hospital)
 			}
 		}

@@ -21,10 +21,23 @@ const (
 )
 
 var (
-	allActions = []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition, workload.ActionSlow, workload.ActionEmptyDisk, workload.ActionOldDisk}
+	allActions = []workload.Action{
+		workload.ActionKill,
+		workload.ActionPause,
+		workload.ActionPartition,
+		workload.ActionSlow,
+		workload.ActionEmptyDisk,
+		workload.ActionOldDisk,
+	}
 	// diskPreservingActions are for a whole group, whose data would otherwise be lost for good.
 	diskPreservingActions = allActions[:4]
-	allTriggers           = []workload.Trigger{workload.TriggerTime, workload.TriggerAfterAdmission, workload.TriggerAfterUploads, workload.TriggerAfterCommit, workload.TriggerAfterUnmask}
+	allTriggers           = []workload.Trigger{
+		workload.TriggerTime,
+		workload.TriggerAfterAdmission,
+		workload.TriggerAfterUploads,
+		workload.TriggerAfterCommit,
+		workload.TriggerAfterUnmask,
+	}
 
 	replicaKinds    = []workload.TargetKind{workload.TargetLedgerLeader, workload.TargetLedgerFollower, workload.TargetDecisionLeader}
 	wholeGroupKinds = []workload.TargetKind{workload.TargetLedgerShard, workload.TargetDecisionGroup}
@@ -108,5 +121,11 @@ func (drawer *faultDrawer) drawFault(at workload.Seconds, kinds []workload.Targe
 	if drawer.drawIndex(longFaultOdds) == 0 {
 		duration = drawer.drawSeconds(61, 75)
 	}
-	return workload.Fault{At: at, Target: target, Action: actions[drawer.drawIndex(len(actions))], Duration: duration, Trigger: allTriggers[drawer.drawIndex(len(allTriggers))]}
+	return workload.Fault{
+		At:       at,
+		Target:   target,
+		Action:   actions[drawer.drawIndex(len(actions))],
+		Duration: duration,
+		Trigger:  allTriggers[drawer.drawIndex(len(allTriggers))],
+	}
 }

@@ -23,7 +23,8 @@ func TestDrawFaultsStaysWithinPromisesAndCoversEveryKind(t *testing.T) {
 	drawn := map[any]bool{}
 	for seed := range uint64(20) {
 		definition.Faults = DrawFaults(definition, seed)
-		if !slices.Equal(definition.Faults, DrawFaults(definition, seed)) || slices.Equal(definition.Faults, DrawFaults(definition, seed+1)) {
+		if !slices.Equal(definition.Faults, DrawFaults(definition, seed)) ||
+			slices.Equal(definition.Faults, DrawFaults(definition, seed+1)) {
 			t.Fatalf("seed %d: the faults are not a function of the seed", seed)
 		}
 		text, _ := json.Marshal(definition)

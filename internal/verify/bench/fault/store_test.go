@@ -21,7 +21,13 @@ func TestStoreCopyIsTheStateAtItsFinish(t *testing.T) {
 
 	// Pebble recycles a log by renaming it and overwriting it in place.
 	testutil.RequireNoError(t, os.Rename(filepath.Join(copier.source, "999997.log"), filepath.Join(copier.source, "1000002.log")))
-	expected := map[string]string{"999998.log": "closed", "1000000.log": "open, then closed", "1000002.log": "recycled", "1000001.sst": "table", "MANIFEST-000001": "second"}
+	expected := map[string]string{
+		"999998.log":      "closed",
+		"1000000.log":     "open, then closed",
+		"1000002.log":     "recycled",
+		"1000001.sst":     "table",
+		"MANIFEST-000001": "second",
+	}
 	writeFiles(expected)
 	testutil.RequireNoError(t, copier.finishCopy())
 	writeFiles(map[string]string{"1000002.log": "later", "MANIFEST-000001": "later"})

@@ -62,7 +62,8 @@ func (injection *injection) rearm() {
 
 // runTimers takes the copies for action old_disk, and fires a fault whose trigger is time.
 func (injector *Injector) runTimers(injection *injection) {
-	if injection.Action == workload.ActionOldDisk && transport.Sleep(injector.ctx, injection.At.ToDuration()-oldDiskAge-injector.getElapsed()) == nil {
+	if injection.Action == workload.ActionOldDisk &&
+		transport.Sleep(injector.ctx, injection.At.ToDuration()-oldDiskAge-injector.getElapsed()) == nil {
 		if err := injector.copyDisks(injection); err != nil {
 			injector.recordFailure(fmt.Errorf("%s: %w", injection, err))
 		}
@@ -131,8 +132,21 @@ func (injector *Injector) fireAfterUnmask(injection *injection) error {
 		defer logFile.Close()
 		ctx, cancel := context.WithTimeout(injector.ctx, unmaskTimeout)
 		defer cancel()
-		if err := waitForLogLine(ctx, logFile, "stage=unmask", "study="+injector.environment.GetStudyName(injection.GetTriggerModel())); err != nil {
-			injector.logger.Warn("fault waits for another reveal, because the aggregator did not unmask", "index", injection.index, "aggregator", aggregator.Name, "error", err)
+		if err := waitForLogLine(
+			ctx,
+			logFile,
+			"stage=unmask",
+			"study="+injector.environment.GetStudyName(injection.GetTriggerModel()),
+		); err != nil {
+			injector.logger.Warn(
+				"fault waits for another reveal, because the aggregator did not unmask",
+				"index",
+				injection.index,
+				"aggregator",
+				aggregator.Name,
+				"error",
+				err,
+			)
 			removeHold()
 			injection.rearm()
 			return
@@ -179,8 +193,21 @@ func (injector *Injector) fireFault(injection *injection, onEnd func()) {
 	onset, duration := injector.getElapsed(), injection.Duration.ToDuration()
 	injector.environment.Log.RecordFault(injection.index, onset, onset+duration)
 	endAction := injector.beginAction(injection, target)
-	injector.logger.Info("fault began", "index", injection.index, "action", injection.Action, "target", injection.Target, "trigger", injection.Trigger,
-		"endpoints", target.endpoints, "time", onset.Round(time.Millisecond))
+	injector.logger.Info(
+		"fault began",
+		"index",
+		injection.index,
+		"action",
+		injection.Action,
+		"target",
+		injection.Target,
+		"trigger",
+		injection.Trigger,
+		"endpoints",
+		target.endpoints,
+		"time",
+		onset.Round(time.Millisecond),
+	)
 	injector.tasks.Go(func() {
 		_ = transport.Sleep(injector.ctx, onset+duration-injector.getElapsed())
 		endAction()

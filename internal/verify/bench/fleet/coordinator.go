@@ -98,7 +98,13 @@ func (local *member) scheduleStudies(ctx context.Context) error {
 		return err
 	}
 	local.exchange.publishValue(itemSchedule, schedule)
-	local.Logger.Info("scheduled", "time_until_start", time.Until(schedule.StartTime).Round(time.Millisecond), "start_unix_ms", schedule.StartTime.UnixMilli())
+	local.Logger.Info(
+		"scheduled",
+		"time_until_start",
+		time.Until(schedule.StartTime).Round(time.Millisecond),
+		"start_unix_ms",
+		schedule.StartTime.UnixMilli(),
+	)
 	return nil
 }
 
@@ -112,7 +118,12 @@ func (local *member) pollContributors(ctx context.Context, stop <-chan struct{})
 		}
 		pollCtx, cancel := context.WithTimeout(ctx, time.Second)
 		// After a failure the readers keep their earlier patients.
-		positions, _, _ := fetchOnce[[]uint32](pollCtx, local.exchange, local.MemberAddresses[1+index%local.layout.getGeneratorCount()], itemContributors)
+		positions, _, _ := fetchOnce[[]uint32](
+			pollCtx,
+			local.exchange,
+			local.MemberAddresses[1+index%local.layout.getGeneratorCount()],
+			itemContributors,
+		)
 		cancel()
 		local.load.SetRecentContributors(positions)
 	}

@@ -99,7 +99,11 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if local.layout, err = newLayout(options.Workload, len(options.MemberAddresses)-1, options.HospitalGroupCount); err != nil {
 		return nil, err
 	}
-	if local.exchange, err = openExchange(options.Deployment, cmp.Or(options.ListenAddress, options.MemberAddresses[options.MemberIndex]), options.MemberIndex); err != nil {
+	if local.exchange, err = openExchange(
+		options.Deployment,
+		cmp.Or(options.ListenAddress, options.MemberAddresses[options.MemberIndex]),
+		options.MemberIndex,
+	); err != nil {
 		return nil, err
 	}
 	defer func() { local.exchange.closeExchange(err) }()
@@ -114,11 +118,20 @@ func (options *Options) validateFields() error {
 		return fmt.Errorf("member index is %d, expected 0 to %d", options.MemberIndex, len(options.MemberAddresses)-1)
 	}
 	if count := len(options.Deployment.GetManifest().Hospitals); count < options.Workload.HospitalCount {
-		return fmt.Errorf("the deployment has %d hospitals, expected at least the workload's hospital_count %d", count, options.Workload.HospitalCount)
+		return fmt.Errorf(
+			"the deployment has %d hospitals, expected at least the workload's hospital_count %d",
+			count,
+			options.Workload.HospitalCount,
+		)
 	}
 	for index, fault := range options.Workload.Faults {
 		if fault.Trigger != workload.TriggerTime {
-			return fmt.Errorf("faults[%d] has trigger %s, expected %s for a fault that is injected from outside", index, fault.Trigger, workload.TriggerTime)
+			return fmt.Errorf(
+				"faults[%d] has trigger %s, expected %s for a fault that is injected from outside",
+				index,
+				fault.Trigger,
+				workload.TriggerTime,
+			)
 		}
 	}
 	return nil

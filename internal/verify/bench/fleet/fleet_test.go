@@ -51,10 +51,19 @@ func runMembers(t *testing.T, definition *workload.Workload) (result *report.Rep
 	members.Go(func() error { return RunMonitor(ctx, cluster.Deployment, cluster.Directory, addresses[3]) })
 	for index := range 3 {
 		options := Options{
-			Workload: definition, Deployment: cluster.Deployment, LedgerAddresses: cluster.ListLedgerAddresses(),
-			MemberAddresses: addresses[:3], MemberIndex: index, HospitalGroupCount: 2, MonitorAddresses: addresses[3:],
-			Clients:         generator.ClientOptions{TransactionClientCount: 3, HasSeparateAgents: true},
-			RelayBinaryPath: clustertest.BuildBinary(t), RelayDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Workload:           definition,
+			Deployment:         cluster.Deployment,
+			LedgerAddresses:    cluster.ListLedgerAddresses(),
+			MemberAddresses:    addresses[:3],
+			MemberIndex:        index,
+			HospitalGroupCount: 2,
+			MonitorAddresses:   addresses[3:],
+			Clients:            generator.ClientOptions{TransactionClientCount: 3, HasSeparateAgents: true},
+			RelayBinaryPath: clustertest.BuildBinary(
+				t,
+			),
+			RelayDirectory: t.TempDir(),
+			Logger:         slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
 		members.Go(func() error {
 			built, err := Run(ctx, options)
@@ -75,7 +84,8 @@ func TestTwoGeneratorsProduceOneCheckedReport(t *testing.T) {
 	definition := testutil.Must(workload.Parse([]byte(tinyWorkload)))
 	for range 3 {
 		result := testutil.Must(runMembers(t, definition))
-		if result.ViolationCount > 0 || result.ScheduledRoundCount != 4 || len(result.ProcessCPUSeconds) != 9 || !slices.Equal(result.Omissions, checkOmissions) {
+		if result.ViolationCount > 0 || result.ScheduledRoundCount != 4 || len(result.ProcessCPUSeconds) != 9 ||
+			!slices.Equal(result.Omissions, checkOmissions) {
 			t.Fatalf("report is %+v, expected no violation, 4 scheduled rounds and the usage of 9 processes", result)
 		}
 		if result.ReleasedRoundCount > 0 {

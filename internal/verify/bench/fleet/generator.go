@@ -30,7 +30,15 @@ func (local *member) runGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	local.exchange.publishValue(itemFinished, history.History{Usage: record.Usage, SchedulingLag: record.SchedulingLag, RequestErrorCounts: record.RequestErrorCounts, Failures: record.Failures})
+	local.exchange.publishValue(
+		itemFinished,
+		history.History{
+			Usage:              record.Usage,
+			SchedulingLag:      record.SchedulingLag,
+			RequestErrorCounts: record.RequestErrorCounts,
+			Failures:           record.Failures,
+		},
+	)
 	local.publishModels(record)
 	checked, err := local.checkModels(ctx, record)
 	if err != nil {
@@ -63,7 +71,15 @@ func (local *member) runClients(ctx context.Context, relays *localcluster.Cluste
 	if err := relays.CheckProcesses(); err != nil {
 		record.Failures = append(record.Failures, err.Error())
 	}
-	local.Logger.Info("finished", "cpu_time", cpuTime, "relay_cpu_time", record.Usage.RelayCPUTime, "lag_p99", record.SchedulingLag.GetQuantile(0.99))
+	local.Logger.Info(
+		"finished",
+		"cpu_time",
+		cpuTime,
+		"relay_cpu_time",
+		record.Usage.RelayCPUTime,
+		"lag_p99",
+		record.SchedulingLag.GetQuantile(0.99),
+	)
 	return record, nil
 }
 
@@ -74,7 +90,12 @@ func (local *member) startRelays(share *generator.Share) (*localcluster.Cluster,
 			hospitals = append(hospitals, identity.FormatHospitalName(index))
 		}
 	}
-	return localcluster.StartRelays(localcluster.Options{Directory: local.RelayDirectory, BinaryPath: local.RelayBinaryPath}, local.Deployment, local.LedgerAddresses, hospitals)
+	return localcluster.StartRelays(
+		localcluster.Options{Directory: local.RelayDirectory, BinaryPath: local.RelayBinaryPath},
+		local.Deployment,
+		local.LedgerAddresses,
+		hospitals,
+	)
 }
 
 func (local *member) setUpClients(ctx context.Context) error {
@@ -83,7 +104,10 @@ func (local *member) setUpClients(ctx context.Context) error {
 		return err
 	}
 	if plan != local.hashPlan() {
-		return fmt.Errorf("member %d differs from the coordinator in its workload, members, hospital groups, relays or client flags, expected the same", local.MemberIndex)
+		return fmt.Errorf(
+			"member %d differs from the coordinator in its workload, members, hospital groups, relays or client flags, expected the same",
+			local.MemberIndex,
+		)
 	}
 	begin, end := local.layout.splitRange(local.Workload.PatientCount, local.layout.enrollerCount, local.MemberIndex)
 	ledgerIndexes, err := local.load.EnrollPatients(ctx, begin, end)
@@ -130,7 +154,15 @@ func (local *member) checkModels(ctx context.Context, own *history.History) (ver
 			parts = append(parts, byIndex[index])
 			delete(byIndex, index)
 		}
-		record.Models[index], models = history.MergeModel(local.Workload, own.Faults, parts[0], parts[1:]), append(models, local.layout.models[index])
+		record.Models[index], models = history.MergeModel(
+			local.Workload,
+			own.Faults,
+			parts[0],
+			parts[1:],
+		), append(
+			models,
+			local.layout.models[index],
+		)
 	}
 	local.load.DownloadRetainedVersions(ctx, record.Models)
 	local.exchange.publishFunc(itemAccounts, func(recipient int) any {
@@ -141,7 +173,10 @@ func (local *member) checkModels(ctx context.Context, own *history.History) (ver
 		}
 		return selected
 	})
-	return verdict{checker.CheckScope(local.Workload, record, checker.Scope{ModelIndexes: indexes, AreRevealsUnobserved: true}), report.ListRounds(local.Workload, record, models)}, nil
+	return verdict{
+		checker.CheckScope(local.Workload, record, checker.Scope{ModelIndexes: indexes, AreRevealsUnobserved: true}),
+		report.ListRounds(local.Workload, record, models),
+	}, nil
 }
 
 // checkAccounts replays every charge on this member's shards, and adds to result.

@@ -52,7 +52,11 @@ func readMachineUsage(directory string) map[string]processUsage {
 	for _, process := range processes {
 		arguments, _ := process.CmdLine()
 		index := slices.Index(arguments, "--config") + 1
-		if index < 4 || index == len(arguments) || arguments[2] != "run" || !slices.Contains([]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee}, identity.Role(arguments[1])) {
+		if index < 4 || index == len(arguments) || arguments[2] != "run" ||
+			!slices.Contains(
+				[]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee},
+				identity.Role(arguments[1]),
+			) {
 			continue
 		}
 		path := arguments[index]
@@ -114,7 +118,10 @@ func recordUsageDifference(before, after map[string]processUsage, usage *history
 		usage.PeakServiceMemoryBytes += process.PeakMemoryBytes
 	}
 	if slices.Sort(interrupted); len(interrupted) > 0 {
-		omissions = append(omissions, "usage: these processes ended, and count only from their last restart: "+strings.Join(interrupted, ", "))
+		omissions = append(
+			omissions,
+			"usage: these processes ended, and count only from their last restart: "+strings.Join(interrupted, ", "),
+		)
 	}
 	return omissions
 }

@@ -22,7 +22,13 @@ func (round *round) runClient(ctx context.Context, attempt *attempt, number int,
 	if plan.Dropout == population.DropAfterAdmission {
 		return
 	}
-	pending := &pendingUpload{requestTrace: trace, member: member, update: update, dueTime: member.AdmissionTime + plan.TrainingDelay, isTruncated: plan.Dropout == population.DropDuringUpload}
+	pending := &pendingUpload{
+		requestTrace: trace,
+		member:       member,
+		update:       update,
+		dueTime:      member.AdmissionTime + plan.TrainingDelay,
+		isTruncated:  plan.Dropout == population.DropDuringUpload,
+	}
 	round.scheduleTask(ctx, &round.clients, pending.dueTime, func() {
 		if !generator.hasHospitalCrashed(member.Hospital, member.JoinTime) {
 			pending.sendUpload(ctx)

@@ -65,10 +65,14 @@ func (generator *Generator) VerifyAuditLog(ctx context.Context) {
 // are empty.
 func (generator *Generator) GetHistory() *history.History {
 	record := &history.History{
-		Directory:     generator.enrollment.Directory,
-		Faults:        generator.Faults.ListFaults(),
-		Models:        make([]history.Model, len(generator.Workload.ListModels())),
-		Usage:         history.Usage{WANBytes: generator.wanTraffic.TotalBytes.Load(), WANUploadBytes: generator.wanTraffic.UploadBytes.Load(), WANModelBytes: generator.wanTraffic.ModelBytes.Load()},
+		Directory: generator.enrollment.Directory,
+		Faults:    generator.Faults.ListFaults(),
+		Models:    make([]history.Model, len(generator.Workload.ListModels())),
+		Usage: history.Usage{
+			WANBytes:       generator.wanTraffic.TotalBytes.Load(),
+			WANUploadBytes: generator.wanTraffic.UploadBytes.Load(),
+			WANModelBytes:  generator.wanTraffic.ModelBytes.Load(),
+		},
 		SchedulingLag: generator.schedulingLag,
 	}
 	for _, study := range generator.studies {
@@ -163,7 +167,14 @@ func (generator *Generator) ReadFinalBalances(ctx context.Context, beginShard, e
 			}
 			hasOtherPatients := generator.Hooks.EnrollOtherPatients != nil && page.GetPatientCount() > expectedCount
 			if page.GetPatientCount() != expectedCount && !hasOtherPatients || len(page.GetRemainingUnits()) == 0 {
-				return final, fmt.Errorf("shard %d has %d patients and %d balances from slot %d, expected %d patients", shard, page.GetPatientCount(), len(page.GetRemainingUnits()), slot, expectedCount)
+				return final, fmt.Errorf(
+					"shard %d has %d patients and %d balances from slot %d, expected %d patients",
+					shard,
+					page.GetPatientCount(),
+					len(page.GetRemainingUnits()),
+					slot,
+					expectedCount,
+				)
 			}
 			if slot == 0 {
 				final.HoldCount += int(page.GetHoldCount())

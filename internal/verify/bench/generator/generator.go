@@ -207,7 +207,11 @@ func New(options Options) (_ *Generator, err error) {
 }
 
 func getClientPrincipal(id population.ClientID) identity.Principal {
-	return identity.Principal{Role: identity.RoleClient, Hospital: identity.FormatHospitalName(int(id.Hospital)), Name: fmt.Sprintf("client-%d", id.Index)}
+	return identity.Principal{
+		Role:     identity.RoleClient,
+		Hospital: identity.FormatHospitalName(int(id.Hospital)),
+		Name:     fmt.Sprintf("client-%d", id.Index),
+	}
 }
 
 func getLedgerPrincipal(role identity.Role) identity.Principal {
@@ -316,12 +320,20 @@ func (generator *Generator) addFailure(format string, arguments ...any) {
 var callRetryPolicy = transport.RetryPolicy{InitialDelay: retryDelay, MaxDelay: retryDelay}
 
 // callWithRetry repeats a call that can succeed later every retryDelay, until ctx ends.
-func callWithRetry[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func callWithRetry[Request, Response any](
+	ctx context.Context,
+	call func(context.Context, Request) (Response, error),
+	request Request,
+) (Response, error) {
 	return transport.RetryValue(ctx, callRetryPolicy, func(ctx context.Context) (Response, error) { return call(ctx, request) })
 }
 
 // callOnce makes a call with history.ReadTimeout.
-func callOnce[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func callOnce[Request, Response any](
+	ctx context.Context,
+	call func(context.Context, Request) (Response, error),
+	request Request,
+) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, history.ReadTimeout)
 	defer cancel()
 	return call(ctx, request)
@@ -352,7 +364,8 @@ func (generator *Generator) hasOverdueFault(instant time.Duration) bool {
 func (generator *Generator) hasHospitalCrashed(hospital uint16, begin time.Duration) bool {
 	for index, fault := range generator.Faults.ListFaults() {
 		definition := generator.Workload.Faults[index]
-		if definition.Target == (workload.Target{Kind: workload.TargetHospital, Index: int(hospital)}) && definition.Action.IsCrash() && fault.HasOnsetDuring(begin, generator.getTime()) {
+		if definition.Target == (workload.Target{Kind: workload.TargetHospital, Index: int(hospital)}) && definition.Action.IsCrash() &&
+			fault.HasOnsetDuring(begin, generator.getTime()) {
 			return true
 		}
 	}
@@ -413,6 +426,16 @@ func (generator *Generator) logProgress(ctx context.Context) {
 		generator.mutex.Lock()
 		transactionCount, errorCounts := len(generator.transactions), maps.Clone(generator.errorCounts)
 		generator.mutex.Unlock()
-		generator.Logger.Info("running", "time", instant, "released_rounds", generator.releasedCount.Load(), "transactions", transactionCount, "failed_requests", errorCounts)
+		generator.Logger.Info(
+			"running",
+			"time",
+			instant,
+			"released_rounds",
+			generator.releasedCount.Load(),
+			"transactions",
+			transactionCount,
+			"failed_requests",
+			errorCounts,
+		)
 	}
 }

@@ -36,11 +36,16 @@ func (generator *Generator) recordLag(action string, scheduledTime time.Duration
 // own backlog, and would only prolong it. That reduces the load, so it happens only once the lag has
 // made the run invalid. A straggler is late by plan, and always sends its upload.
 func (generator *Generator) skipBackloggedUpload(dueTime, deadline time.Duration) bool {
-	if generator.laggedCount.Load() <= generator.maxLaggedCount || dueTime >= deadline || generator.getTime() <= max(deadline, dueTime+time.Second) {
+	if generator.laggedCount.Load() <= generator.maxLaggedCount || dueTime >= deadline ||
+		generator.getTime() <= max(deadline, dueTime+time.Second) {
 		return false
 	}
 	generator.skipReportOnce.Do(func() {
-		generator.addFailure("over %d actions lagged by more than %v, so uploads that missed their deadline were not sent", generator.maxLaggedCount, history.MaxSchedulingLag)
+		generator.addFailure(
+			"over %d actions lagged by more than %v, so uploads that missed their deadline were not sent",
+			generator.maxLaggedCount,
+			history.MaxSchedulingLag,
+		)
 	})
 	return true
 }

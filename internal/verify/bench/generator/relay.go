@@ -25,7 +25,8 @@ const relayPollInterval = time.Second
 func (generator *Generator) canRelayFail(hospital string) bool {
 	return slices.ContainsFunc(generator.Workload.Faults, func(fault workload.Fault) bool {
 		kind := fault.Target.Kind
-		return (kind == workload.TargetHospital || kind == workload.TargetRelay) && identity.FormatHospitalName(fault.Target.Index) == hospital
+		return (kind == workload.TargetHospital || kind == workload.TargetRelay) &&
+			identity.FormatHospitalName(fault.Target.Index) == hospital
 	})
 }
 
@@ -83,12 +84,18 @@ func (generator *Generator) addRelayMeters(hospital string, addresses []string) 
 		if generator.relayMeters[address] != nil {
 			continue
 		}
-		issued, err := generator.Deployment.IssueIdentity(identity.Principal{Role: identity.RoleHospital, Hospital: hospital, Name: "bench"})
+		issued, err := generator.Deployment.IssueIdentity(
+			identity.Principal{Role: identity.RoleHospital, Hospital: hospital, Name: "bench"},
+		)
 		if err != nil {
 			return err
 		}
 		httpClient := transport.NewDialer(issued, nil).NewControlClient(transport.Peer{Role: identity.RoleRelay})
-		generator.relayMeters[address] = &relayMeter{httpClient, generator.canRelayFail(hospital), pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(address), transport.NewClientOptions())}
+		generator.relayMeters[address] = &relayMeter{
+			httpClient,
+			generator.canRelayFail(hospital),
+			pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(address), transport.NewClientOptions()),
+		}
 	}
 	return nil
 }

@@ -12,7 +12,12 @@ import (
 
 // sealUpdate builds a client's upload, describes its vector in record, and stores the noised,
 // unmasked vector in plaintext.
-func (round *round) sealUpdate(ctx context.Context, update *client.Update, record *history.Client, plaintext *[]uint32) (*client.Upload, error) {
+func (round *round) sealUpdate(
+	ctx context.Context,
+	update *client.Update,
+	record *history.Client,
+	plaintext *[]uint32,
+) (*client.Upload, error) {
 	enrollment, admitted := round.generator.enrollment, update.GetAdmittedPatients()
 	signal := make([]float64, workload.SignalCoordinateCount)
 	for coordinate, count := range enrollment.CountSignal(admitted) {

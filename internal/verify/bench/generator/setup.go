@@ -62,7 +62,10 @@ func (generator *Generator) SetUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	schedule, err := generator.SubmitStudies(ctx, baseStartDelay+time.Duration(len(generator.studies))*startDelayPerStudy+generator.EstimateConnectTime())
+	schedule, err := generator.SubmitStudies(
+		ctx,
+		baseStartDelay+time.Duration(len(generator.studies))*startDelayPerStudy+generator.EstimateConnectTime(),
+	)
 	if err != nil {
 		return err
 	}
@@ -198,7 +201,13 @@ func (generator *Generator) EnrollPatients(ctx context.Context, begin, end int) 
 
 const unknownLedgerIndex = math.MaxUint32
 
-func (generator *Generator) enrollBatch(ctx context.Context, hospital, class int, patientIndexes []int, firstIndex int, ledgerIndexes []uint32) error {
+func (generator *Generator) enrollBatch(
+	ctx context.Context,
+	hospital, class int,
+	patientIndexes []int,
+	firstIndex int,
+	ledgerIndexes []uint32,
+) error {
 	enrollment := client.Enrollment{
 		Hospital:        identity.FormatHospitalName(hospital),
 		Policy:          formatPolicyName(class),
@@ -223,7 +232,11 @@ func (generator *Generator) enrollBatch(ctx context.Context, hospital, class int
 	}
 	for offset, patientIndex := range patientIndexes {
 		index := result.Patients[offset]
-		if previous := atomic.SwapUint32(&ledgerIndexes[patientIndex-firstIndex], index); previous != unknownLedgerIndex && previous != index {
+		if previous := atomic.SwapUint32(
+			&ledgerIndexes[patientIndex-firstIndex],
+			index,
+		); previous != unknownLedgerIndex &&
+			previous != index {
 			return fmt.Errorf("patient %d has ledger indexes %#x and %#x, expected one", patientIndex, previous, index)
 		}
 	}
@@ -243,20 +256,24 @@ func (study *study) submitStudy(ctx context.Context) error {
 		return err
 	}
 	study.approval, err = study.generator.operator.SubmitStudy(ctx, &pomonav1.StudySpec{
-		Name:                 study.name,
-		RoundCount:           uint64(study.RoundCount) + 1,
-		ClipNorm:             1,
-		NoiseMultiplier:      study.NoiseMultiplier,
-		SamplingRate:         1,
-		MaxDropout:           new(quantization.DefaultMaxDropout),
-		MaxCohortSize:        uint64(study.CohortSize),
-		MaxAllowanceShare:    1,
-		ClientCount:          uint32(study.ClientCount),
-		Period:               durationpb.New(study.Period.ToDuration()),
-		StartTime:            timestamppb.New(study.generator.startTime.Add(study.GetScheduledStart(0))),
-		JoinTimeout:          durationpb.New(study.GetPeriodFraction(workload.JoinFraction)),
-		UploadTimeout:        durationpb.New(study.GetPeriodFraction(workload.UploadFraction)),
-		Optimizer:            &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}}},
+		Name:              study.name,
+		RoundCount:        uint64(study.RoundCount) + 1,
+		ClipNorm:          1,
+		NoiseMultiplier:   study.NoiseMultiplier,
+		SamplingRate:      1,
+		MaxDropout:        new(quantization.DefaultMaxDropout),
+		MaxCohortSize:     uint64(study.CohortSize),
+		MaxAllowanceShare: 1,
+		ClientCount:       uint32(study.ClientCount),
+		Period:            durationpb.New(study.Period.ToDuration()),
+		StartTime:         timestamppb.New(study.generator.startTime.Add(study.GetScheduledStart(0))),
+		JoinTimeout:       durationpb.New(study.GetPeriodFraction(workload.JoinFraction)),
+		UploadTimeout:     durationpb.New(study.GetPeriodFraction(workload.UploadFraction)),
+		Optimizer: &pomonav1.OptimizerSpec{
+			LearningRate: 1,
+			Divisor:      1,
+			Algorithm:    &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
+		},
 		RetainedVersionCount: retainedVersionCount,
 	}, initialModel, client.AllowNoisyRounds())
 	return err

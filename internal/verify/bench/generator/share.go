@@ -65,7 +65,8 @@ func (round *round) pollSurvivors(ctx context.Context, attempt *attempt) {
 	_ = generator.sleepUntil(ctx, round.start+round.GetPeriodFraction(workload.UploadFraction)) // The loop tests ctx.
 	for transport.Sleep(ctx, interval) == nil {
 		outcomes, err := round.readAttempts(ctx, attempt.id)
-		if err == nil && len(outcomes) > 0 && convertAttemptID(outcomes[0].GetAttempt()) == attempt.id && outcomes[0].GetState() == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
+		if err == nil && len(outcomes) > 0 && convertAttemptID(outcomes[0].GetAttempt()) == attempt.id &&
+			outcomes[0].GetState() == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
 			var survivors []string
 			survivors, err = round.readVersion(ctx, &history.Version{Number: attempt.id.Round}, false)
 			if err == nil {

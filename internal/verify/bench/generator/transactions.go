@@ -37,7 +37,11 @@ type HotPatient struct {
 func (generator *Generator) listHotPatients(ledgerIndexes []uint32) []HotPatient {
 	patients := make([]HotPatient, generator.Workload.HotPatientCount)
 	for index := range patients {
-		patients[index] = HotPatient{Token: generator.tokens.GetToken(index), Position: generator.enrollment.Positions[index], LedgerIndex: ledgerIndexes[index]}
+		patients[index] = HotPatient{
+			Token:       generator.tokens.GetToken(index),
+			Position:    generator.enrollment.Positions[index],
+			LedgerIndex: ledgerIndexes[index],
+		}
 	}
 	return patients
 }
@@ -131,7 +135,10 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 	transaction.ReserveTime = generator.getTime()
 	admitted, err := client.DecodePatientSet(reserved.GetAdmittedPatientSet())
 	for _, ledgerIndex := range admitted {
-		index := slices.IndexFunc(plan.PatientIndexes, func(patientIndex int) bool { return generator.hotPatients[patientIndex].LedgerIndex == ledgerIndex })
+		index := slices.IndexFunc(
+			plan.PatientIndexes,
+			func(patientIndex int) bool { return generator.hotPatients[patientIndex].LedgerIndex == ledgerIndex },
+		)
 		if index < 0 {
 			err = fmt.Errorf("ledger index %#x was not named", ledgerIndex)
 			break
@@ -155,7 +162,12 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 }
 
 // sendRequest sends request with retries, records the outcome, and keeps the request for a replay.
-func sendRequest[Request any, Response interface{ GetTransaction() *pomonav1.Outcome }](ctx context.Context, transaction *transaction, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func sendRequest[Request any, Response interface{ GetTransaction() *pomonav1.Outcome }](
+	ctx context.Context,
+	transaction *transaction,
+	call func(context.Context, Request) (Response, error),
+	request Request,
+) (Response, error) {
 	transaction.requests = append(transaction.requests, func(ctx context.Context) (*pomonav1.Outcome, error) {
 		response, err := call(ctx, request)
 		return response.GetTransaction(), err

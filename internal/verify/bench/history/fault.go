@@ -36,7 +36,8 @@ func (fault Fault) HasOnsetDuring(begin, end time.Duration) bool {
 // IsHospitalFaulty reports whether a fault of the hospital overlaps the interval from begin to end.
 func IsHospitalFaulty(definition *workload.Workload, faults []Fault, hospital uint16, begin, end time.Duration) bool {
 	for index, fault := range faults {
-		if definition.Faults[index].Target == (workload.Target{Kind: workload.TargetHospital, Index: int(hospital)}) && fault.IsActiveDuring(begin, end) {
+		if definition.Faults[index].Target == (workload.Target{Kind: workload.TargetHospital, Index: int(hospital)}) &&
+			fault.IsActiveDuring(begin, end) {
 			return true
 		}
 	}

@@ -98,7 +98,9 @@ type Outcome struct {
 // IsCharged reports whether the state is the commit or follows it.
 func (outcome Outcome) IsCharged() bool {
 	switch outcome.State {
-	case pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED, pomonav1.OutcomeState_OUTCOME_STATE_FAILED:
+	case pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED,
+		pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
+		pomonav1.OutcomeState_OUTCOME_STATE_FAILED:
 		return true
 	default:
 		return false

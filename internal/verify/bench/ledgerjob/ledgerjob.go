@@ -162,10 +162,22 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 
 // String returns a summary of a few lines.
 func (report *Report) String() string {
-	summary := fmt.Sprintf("enrollment %.1f s, restart %.2f s, peak memory %d MiB, disk writes %d MiB\n"+
-		"%s: passed %t, %.0f charges/s, %.1f transactions/s, p50 %.2f ms, p99 %.2f ms, %.2f service CPU s in %.2f s\n",
-		report.EnrollmentSeconds, report.RestartSeconds, report.PeakServiceMemoryBytes>>20, report.DiskBytesWritten>>20,
-		report.Job, report.Passed, report.ChargesPerSecond, report.TransactionsPerSecond, report.P50Milliseconds, report.P99Milliseconds, report.ServiceCPUSeconds, report.ElapsedSeconds)
+	summary := fmt.Sprintf(
+		"enrollment %.1f s, restart %.2f s, peak memory %d MiB, disk writes %d MiB\n"+
+			"%s: passed %t, %.0f charges/s, %.1f transactions/s, p50 %.2f ms, p99 %.2f ms, %.2f service CPU s in %.2f s\n",
+		report.EnrollmentSeconds,
+		report.RestartSeconds,
+		report.PeakServiceMemoryBytes>>20,
+		report.DiskBytesWritten>>20,
+		report.Job,
+		report.Passed,
+		report.ChargesPerSecond,
+		report.TransactionsPerSecond,
+		report.P50Milliseconds,
+		report.P99Milliseconds,
+		report.ServiceCPUSeconds,
+		report.ElapsedSeconds,
+	)
 	for _, violation := range report.Violations {
 		summary += "violation: " + violation + "\n"
 	}

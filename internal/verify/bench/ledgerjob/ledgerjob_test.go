@@ -48,8 +48,21 @@ func TestJobsCheckEveryBalance(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	hotKeys := Options{Job: JobHotKeys, Seed: 2, PatientCount: 200, CohortSize: 10, CallerCount: 4, ClientCount: 2, Duration: 300 * time.Millisecond}
-	if report, err = Run(t.Context(), Target{Config: config, Logger: logger}, hotKeys); err != nil || !report.Passed || report.TransactionsPerSecond == 0 {
+	hotKeys := Options{
+		Job:          JobHotKeys,
+		Seed:         2,
+		PatientCount: 200,
+		CohortSize:   10,
+		CallerCount:  4,
+		ClientCount:  2,
+		Duration:     300 * time.Millisecond,
+	}
+	if report, err = Run(
+		t.Context(),
+		Target{Config: config, Logger: logger},
+		hotKeys,
+	); err != nil || !report.Passed ||
+		report.TransactionsPerSecond == 0 {
 		t.Fatalf("report is %v with error %v, expected a pass with transactions", report, err)
 	}
 

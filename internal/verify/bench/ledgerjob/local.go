@@ -20,7 +20,12 @@ const (
 
 // RunLocally runs a job on a new local cluster without aggregators, and then
 // times the restart of one node.
-func RunLocally(ctx context.Context, clusterOptions localcluster.Options, options Options, logger *slog.Logger) (report *Report, err error) {
+func RunLocally(
+	ctx context.Context,
+	clusterOptions localcluster.Options,
+	options Options,
+	logger *slog.Logger,
+) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,11 @@ func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *rou
 					atomic.AddUint32(&patients.ChargeCounts[number], 1)
 				}
 			}
-			load.rounds[roundIndex] = round{named: client.SelectPatients(named), uncharged: client.SelectPatients(uncharged), expectedAdmitted: patient.NewSet(admitted...)}
+			load.rounds[roundIndex] = round{
+				named:            client.SelectPatients(named),
+				uncharged:        client.SelectPatients(uncharged),
+				expectedAdmitted: patient.NewSet(admitted...),
+			}
 			return nil
 		})
 	}
@@ -86,7 +90,12 @@ func (load *roundLoad) checkAnswers() (transactionCount, chargeCount int) {
 	for roundIndex, current := range load.rounds {
 		admitted, err := patient.DecodeSet(current.reserved.AdmittedPatientSet)
 		if err != nil || !admitted.Equals(current.expectedAdmitted) {
-			load.patients.AddViolation("round %d admitted %d patients, expected exactly the %d named ones with room", roundIndex, current.committed.AdmittedCount, current.expectedAdmitted.GetCardinality())
+			load.patients.AddViolation(
+				"round %d admitted %d patients, expected exactly the %d named ones with room",
+				roundIndex,
+				current.committed.AdmittedCount,
+				current.expectedAdmitted.GetCardinality(),
+			)
 		}
 		chargeCount += int(current.expectedAdmitted.GetCardinality())
 	}

@@ -140,7 +140,15 @@ func (cohort *Cohort) ListNamedPatients() [][]patient.Index {
 		// The first and last loops have no unpredictable branch, so their cache misses overlap.
 		members, namings = members[:0], namings[:0]
 		for _, position := range positions {
-			members = append(members, member{position, enrollment.PatientIndexes[position], enrollment.hospitalOffsets[position], enrollment.hospitalOffsets[position+1]})
+			members = append(
+				members,
+				member{
+					position,
+					enrollment.PatientIndexes[position],
+					enrollment.hospitalOffsets[position],
+					enrollment.hospitalOffsets[position+1],
+				},
+			)
 		}
 		for _, member := range members {
 			if model.SamplingRate < 1 && samplingSeed.Derive(int(member.patientIndex)).ToFraction() >= model.SamplingRate {

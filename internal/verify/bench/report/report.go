@@ -114,7 +114,11 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 		return report
 	}
 	for _, count := range []checker.AdmissionCount{result.HotAdmission, result.OtherAdmission} {
-		if fraction := computeRatio(count.Admitted, count.WithRoom); fraction != nil && (report.AdmissionFraction == nil || *fraction < *report.AdmissionFraction) {
+		if fraction := computeRatio(
+			count.Admitted,
+			count.WithRoom,
+		); fraction != nil &&
+			(report.AdmissionFraction == nil || *fraction < *report.AdmissionFraction) {
 			report.AdmissionFraction = fraction
 		}
 	}
@@ -128,7 +132,12 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 	report.applyCriteria(definition.PassCriteria)
 	report.applyCoverage(result)
 	if record.Soak != nil {
-		result, failures := soak.Evaluate(record.Soak.Samples, definition.Duration.ToDuration(), report.ReleasedRoundCount, soak.ComputePermanentBytes(record))
+		result, failures := soak.Evaluate(
+			record.Soak.Samples,
+			definition.Duration.ToDuration(),
+			report.ReleasedRoundCount,
+			soak.ComputePermanentBytes(record),
+		)
 		report.Soak, report.UnmetCriteria = &result, append(report.UnmetCriteria, failures...)
 	}
 	report.Passed = report.ViolationCount == 0 && len(report.UnmetCriteria) == 0
@@ -336,7 +345,11 @@ func (report *Report) applyCriteria(criteria workload.PassCriteria) {
 	requireAtLeast("admission_fraction", report.AdmissionFraction, criteria.MinAdmissionFraction)
 	requireAtMost("p99_overhead_s", report.P99OverheadSeconds, criteria.MaxP99OverheadSeconds)
 	requireAtMost("direct_p99_ms", report.DirectP99Millis, criteria.MaxDirectP99Millis)
-	requireAtMost("the run is invalid: scheduling_lag_p99_ms", &report.SchedulingLagP99Millis, new(convertToMillis(history.MaxSchedulingLag)))
+	requireAtMost(
+		"the run is invalid: scheduling_lag_p99_ms",
+		&report.SchedulingLagP99Millis,
+		new(convertToMillis(history.MaxSchedulingLag)),
+	)
 }
 
 func computeRatio[Number int | uint64 | float64](numerator, denominator Number) *float64 {

@@ -86,7 +86,13 @@ func TestReportFigures(t *testing.T) {
 			result := report.Build(definition, record)
 			unmet := strings.Join(result.UnmetCriteria, "; ")
 			if result.Passed != (testCase.expectedUnmet == "") || !strings.Contains(unmet, testCase.expectedUnmet) {
-				t.Errorf("passed %t, unmet criteria %q, violations %q; expected unmet %q", result.Passed, unmet, result.Violations, testCase.expectedUnmet)
+				t.Errorf(
+					"passed %t, unmet criteria %q, violations %q; expected unmet %q",
+					result.Passed,
+					unmet,
+					result.Violations,
+					testCase.expectedUnmet,
+				)
 			}
 			values := convertToMap(t, result)
 			for key, expected := range testCase.expectedValues {
@@ -121,7 +127,8 @@ func TestViolationFailsRun(t *testing.T) {
 	if err := result.WriteSummary(&summary); err != nil {
 		t.Fatal(err)
 	}
-	if result.Passed || !strings.Contains(summary.String(), "check 5: patient") || !strings.HasSuffix(summary.String(), "FAILED: 1 violations, 0 unmet criteria\n") {
+	if result.Passed || !strings.Contains(summary.String(), "check 5: patient") ||
+		!strings.HasSuffix(summary.String(), "FAILED: 1 violations, 0 unmet criteria\n") {
 		t.Errorf("passed is %t with this summary, expected a failure of check 5:\n%s", result.Passed, &summary)
 	}
 }

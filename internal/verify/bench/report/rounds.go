@@ -49,7 +49,12 @@ func ListRounds(definition *workload.Workload, record *history.History, models [
 			attempts[attempt.RoundIndex] = append(attempts[attempt.RoundIndex], attempt)
 		}
 		for roundIndex := range model.RoundCount {
-			result := Round{ModelIndex: model.Index, RoundIndex: roundIndex, Start: model.GetScheduledStart(roundIndex), Deadline: model.GetScheduledStart(roundIndex + 1)}
+			result := Round{
+				ModelIndex: model.Index,
+				RoundIndex: roundIndex,
+				Start:      model.GetScheduledStart(roundIndex),
+				Deadline:   model.GetScheduledStart(roundIndex + 1),
+			}
 			result.IsRequired = hasEnoughClients(definition, record.Faults, model, roundIndex)
 			var outcomes []string
 			for position, attempt := range attempts[roundIndex] {
@@ -59,13 +64,30 @@ func ListRounds(definition *workload.Workload, record *history.History, models [
 					}
 				}
 				result.ReplayCount += attempt.ReplayCount
-				outcomes = append(outcomes, strings.TrimSpace(fmt.Sprintf("%d joins, %v at %.2f s %s", len(attempt.Clients), attempt.Final.State, attempt.DecisionTime.Seconds(), attempt.Final.Reason)))
+				outcomes = append(
+					outcomes,
+					strings.TrimSpace(
+						fmt.Sprintf(
+							"%d joins, %v at %.2f s %s",
+							len(attempt.Clients),
+							attempt.Final.State,
+							attempt.DecisionTime.Seconds(),
+							attempt.Final.Reason,
+						),
+					),
+				)
 				if version := modelRecord.FindFirstRead(attempt.ID.Round); version != nil && attempt.IsCharged() {
 					result.ReadableTime, result.PatientCount = version.Time, attempt.Contributed.GetCardinality()
 					result.Overhead = computeOverhead(model, attempt, position > 0, version.Time)
 				}
 			}
-			result.Description = fmt.Sprintf("model %d at %.2f s: readable at %.2f s; attempts %q", model.Index, result.Start.Seconds(), result.ReadableTime.Seconds(), outcomes)
+			result.Description = fmt.Sprintf(
+				"model %d at %.2f s: readable at %.2f s; attempts %q",
+				model.Index,
+				result.Start.Seconds(),
+				result.ReadableTime.Seconds(),
+				outcomes,
+			)
 			rounds = append(rounds, result)
 		}
 	}
@@ -78,7 +100,8 @@ func hasEnoughClients(definition *workload.Workload, faults []history.Fault, mod
 	joinClose, uploadClose := start+model.GetPeriodFraction(workload.JoinFraction), start+model.GetPeriodFraction(workload.UploadFraction)
 	admissionTime, largestHospital := start, model.Clients[0].Hospital
 	for number, client := range model.Clients {
-		if plans[number].Dropout == population.DropBeforeJoin || history.IsHospitalFaulty(definition, faults, client.Hospital, start, start) {
+		if plans[number].Dropout == population.DropBeforeJoin ||
+			history.IsHospitalFaulty(definition, faults, client.Hospital, start, start) {
 			admissionTime = joinClose
 		}
 		if model.GetHospitalClientCount(client.Hospital) > model.GetHospitalClientCount(largestHospital) {
@@ -88,7 +111,8 @@ func hasEnoughClients(definition *workload.Workload, faults []history.Fault, mod
 	var completingCount, otherCompletingCount int
 	for number, client := range model.Clients {
 		uploadTime := admissionTime + plans[number].TrainingDelay
-		if plans[number].Dropout >= population.DropAfterUpload && uploadTime < uploadClose && !history.IsHospitalFaulty(definition, faults, client.Hospital, start, uploadTime) {
+		if plans[number].Dropout >= population.DropAfterUpload && uploadTime < uploadClose &&
+			!history.IsHospitalFaulty(definition, faults, client.Hospital, start, uploadTime) {
 			completingCount++
 			if client.Hospital != largestHospital {
 				otherCompletingCount++
@@ -96,7 +120,8 @@ func hasEnoughClients(definition *workload.Workload, faults []history.Fault, mod
 		}
 	}
 	otherCount := len(plans) - model.GetHospitalClientCount(largestHospital)
-	return completingCount >= minCompletingCount && 100*completingCount >= minCompletingPercent*len(plans) && 100*otherCompletingCount >= minOtherCompletingPercent*otherCount
+	return completingCount >= minCompletingCount && 100*completingCount >= minCompletingPercent*len(plans) &&
+		100*otherCompletingCount >= minOtherCompletingPercent*otherCount
 }
 
 // computeOverhead returns the part of a round's duration that was not spent waiting for clients.
@@ -111,7 +136,10 @@ func computeOverhead(model *population.Model, attempt *history.Attempt, isRetry 
 	if isRetry {
 		uploadClose = attempt.UploadDeadline
 	}
-	isAnyMissing := slices.ContainsFunc(attempt.Clients, func(client history.Client) bool { return client.AdmissionTime != 0 && !client.IsSurvivor })
+	isAnyMissing := slices.ContainsFunc(
+		attempt.Clients,
+		func(client history.Client) bool { return client.AdmissionTime != 0 && !client.IsSurvivor },
+	)
 	if _, lastUpload := attempt.GetTimeRange((*history.Client).GetUploadTime); !isAnyMissing || readableTime < uploadClose {
 		uploadClose = min(uploadClose, lastUpload, readableTime)
 	}

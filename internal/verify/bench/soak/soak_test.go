@@ -29,7 +29,14 @@ func TestEvaluateSeparatesGrowthFromWarmUpAndCycles(t *testing.T) {
 	} {
 		var samples []history.ResourceSample
 		for second := range uint64(durationSeconds + 10) {
-			samples = append(samples, history.ResourceSample{Time: time.Duration(second) * time.Second, MemoryBytes: testCase.getMemory(second), DiskBytes: testCase.getDisk(second)})
+			samples = append(
+				samples,
+				history.ResourceSample{
+					Time:        time.Duration(second) * time.Second,
+					MemoryBytes: testCase.getMemory(second),
+					DiskBytes:   testCase.getDisk(second),
+				},
+			)
 		}
 		_, failures := Evaluate(samples, durationSeconds*time.Second, testCase.roundCount, testCase.permanentBytes)
 		if len(failures) != min(len(testCase.expectedKey), 1) || !strings.Contains(strings.Join(failures, ""), testCase.expectedKey) {

@@ -20,7 +20,14 @@ type Set struct {
 func (set *Set) InsertTaps(cluster *localcluster.Cluster, observer Observer) error {
 	addresses := map[string][]string{}
 	for index, trustee := range cluster.Trustees {
-		started, err := Listen(Options{Deployment: cluster.Deployment, TrusteeIndex: index % cluster.Topology.TrusteeCount, TrusteeAddress: trustee.Address, Observer: observer})
+		started, err := Listen(
+			Options{
+				Deployment:     cluster.Deployment,
+				TrusteeIndex:   index % cluster.Topology.TrusteeCount,
+				TrusteeAddress: trustee.Address,
+				Observer:       observer,
+			},
+		)
 		if err != nil {
 			return err
 		}

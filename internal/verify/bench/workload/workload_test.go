@@ -25,7 +25,14 @@ func TestExampleFilesLoad(t *testing.T) {
 }
 
 func TestParseReadsRowsAndDefaults(t *testing.T) {
-	text := strings.NewReplacer(`"hospital_count": 12,`, "", `"faults": []`, `"faults": [[5, "hospital:59", "old_disk", 2.5, "after_commit"]]`).Replace(historytest.WorkloadJSON)
+	text := strings.NewReplacer(
+		`"hospital_count": 12,`,
+		"",
+		`"faults": []`,
+		`"faults": [[5, "hospital:59", "old_disk", 2.5, "after_commit"]]`,
+	).Replace(
+		historytest.WorkloadJSON,
+	)
 	definition, err := workload.Parse([]byte(text))
 	if err != nil {
 		t.Fatal(err)
@@ -34,9 +41,18 @@ func TestParseReadsRowsAndDefaults(t *testing.T) {
 		60,
 		workload.AllowanceClass{Fraction: 0.75, Allowance: 2, MinPriorSpend: 0, MaxPriorSpend: 0.5},
 		workload.DirectTransactions{RatePerSecond: 1, MaxPatientCount: 2, Cost: 0.001},
-		workload.Fault{At: 5, Target: workload.Target{Kind: workload.TargetHospital, Index: 59}, Action: workload.ActionOldDisk, Duration: 2.5, Trigger: workload.TriggerAfterCommit},
+		workload.Fault{
+			At:       5,
+			Target:   workload.Target{Kind: workload.TargetHospital, Index: 59},
+			Action:   workload.ActionOldDisk,
+			Duration: 2.5,
+			Trigger:  workload.TriggerAfterCommit,
+		},
 	}
-	if diff := cmp.Diff(expected, []any{definition.HospitalCount, definition.AllowanceClasses[1], definition.DirectTransactions, definition.Faults[0]}); diff != "" {
+	if diff := cmp.Diff(
+		expected,
+		[]any{definition.HospitalCount, definition.AllowanceClasses[1], definition.DirectTransactions, definition.Faults[0]},
+	); diff != "" {
 		t.Errorf("(-expected +parsed):\n%s", diff)
 	}
 }

@@ -138,17 +138,33 @@ func (account *account) checkBudgetRead(enrolled *patientAccount, spentUnitsAtSt
 	account.run.IncrementCounter(fmt.Sprint("read/budget_provisional_", budget.Provisional))
 	switch remainingUnits := capacityUnits[enrolled.policyID] - spentUnitsAtStart; {
 	case budget.RemainingUnits > remainingUnits:
-		account.run.Fail(fmt.Errorf("patient %#x reads remaining_units %d, above the true %d", enrolled.index, budget.RemainingUnits, remainingUnits))
+		account.run.Fail(
+			fmt.Errorf("patient %#x reads remaining_units %d, above the true %d", enrolled.index, budget.RemainingUnits, remainingUnits),
+		)
 	case budget.CommittedUnits > enrolled.spentUnits, budget.CommittedUnits < spentUnitsAtStart && !budget.Provisional:
-		account.run.Fail(fmt.Errorf("patient %#x reads {%v}, expected committed_units from %d to %d", enrolled.index, budget, spentUnitsAtStart, enrolled.spentUnits))
+		account.run.Fail(
+			fmt.Errorf(
+				"patient %#x reads {%v}, expected committed_units from %d to %d",
+				enrolled.index,
+				budget,
+				spentUnitsAtStart,
+				enrolled.spentUnits,
+			),
+		)
 	}
 }
 
 // checkModel accepts only the first release of a committed round, of minimumVersion or later.
 func (study *studyAccount) checkModel(result *statev1.DecisionResult, minimumVersion uint64) error {
 	version := result.Model.GetModel().GetVersion()
-	if expected, found := study.weightsByVersion[version]; !found || version < minimumVersion || !bytes.Equal(result.Model.GetWeights(), expected) {
-		return fmt.Errorf("the latest model is {%v}, expected a released version from %d on, with weights %q", result, minimumVersion, expected)
+	if expected, found := study.weightsByVersion[version]; !found || version < minimumVersion ||
+		!bytes.Equal(result.Model.GetWeights(), expected) {
+		return fmt.Errorf(
+			"the latest model is {%v}, expected a released version from %d on, with weights %q",
+			result,
+			minimumVersion,
+			expected,
+		)
 	}
 	return nil
 }

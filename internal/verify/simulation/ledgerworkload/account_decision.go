@@ -20,7 +20,11 @@ func queryMachine(machine statestore.StateMachine, operation proto.Message) *sta
 	return mustUnmarshal(machine.Query(statestoretest.MarshalOperation(&statev1.DecisionQuery{}, operation)), &statev1.DecisionResult{})
 }
 
-func (account *account) checkDecisionCommand(groupIndex uint32, encodedCommand, encodedResult []byte, machine statestore.StateMachine) error {
+func (account *account) checkDecisionCommand(
+	groupIndex uint32,
+	encodedCommand, encodedResult []byte,
+	machine statestore.StateMachine,
+) error {
 	command, result := mustUnmarshal(encodedCommand, &statev1.DecisionCommand{}), mustUnmarshal(encodedResult, &statev1.DecisionResult{})
 	group := &account.groups[groupIndex]
 	if err := account.applyReports(group, command); err != nil {
@@ -80,7 +84,15 @@ func (account *account) applyDecisionCommand(groupIndex uint32, command *statev1
 		return account.applyOpenTransaction(groupIndex, operation.OpenTransaction, result)
 	case *statev1.DecisionCommand_OpenAttempt:
 		open := operation.OpenAttempt
-		return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, deadlineMs: group.nowMs + open.TimeoutMs, incarnation: open.Request.Incarnation}, result)
+		return account.applyOpen(
+			&transaction{
+				group:         groupIndex,
+				reservedUnits: open.CostUnits,
+				deadlineMs:    group.nowMs + open.TimeoutMs,
+				incarnation:   open.Request.Incarnation,
+			},
+			result,
+		)
 	case *statev1.DecisionCommand_Admit:
 		return account.applyAdmit(group.findTransaction(operation.Admit.Subject), operation.Admit, result)
 	case *statev1.DecisionCommand_Commit:
@@ -105,7 +117,8 @@ func (group *groupAccount) findTransaction(subject *statev1.Subject) *transactio
 	attempt := subject.GetAttempt()
 	for _, opened := range slices.Backward(group.transactions) {
 		other := opened.subject.GetAttempt()
-		if opened.subject.GetTransaction().GetKey() == subject.GetTransaction().GetKey() && other.GetRound() == attempt.GetRound() && other.GetAttempt() == attempt.GetAttempt() {
+		if opened.subject.GetTransaction().GetKey() == subject.GetTransaction().GetKey() && other.GetRound() == attempt.GetRound() &&
+			other.GetAttempt() == attempt.GetAttempt() {
 			return opened
 		}
 	}
@@ -198,7 +211,12 @@ func (account *account) applyCommit(opened *transaction, command *statev1.Commit
 			opened.chargedUnits[enrolled] = cmp.Or(command.CostUnits[enrolled.policyID], opened.reservedUnits[enrolled.policyID])
 			account.run.IncrementCounter("patient/charged")
 			if enrolled.spentUnits += opened.chargedUnits[enrolled]; enrolled.spentUnits > capacityUnits[enrolled.policyID] {
-				return fmt.Errorf("patient %#x has spent %d units, above the allowance of %d", enrolled.index, enrolled.spentUnits, capacityUnits[enrolled.policyID])
+				return fmt.Errorf(
+					"patient %#x has spent %d units, above the allowance of %d",
+					enrolled.index,
+					enrolled.spentUnits,
+					capacityUnits[enrolled.policyID],
+				)
 			}
 			if err := account.checkMergedCharge(enrolled); err != nil {
 				return err

@@ -26,7 +26,13 @@ func (workload *workload) startResearcher(group uint32) {
 	workload.scheduleRepeatedly(500*time.Millisecond, func() bool {
 		if study.weightsByVersion == nil {
 			var chunks []*statev1.DecisionCommand
-			create := &statev1.CreateStudy{Name: studyName, RoundCount: 1 << 20, RetainedVersionCount: 2, Load: 1, InitialWeights: workload.addBlob(&chunks, []byte("initial"))}
+			create := &statev1.CreateStudy{
+				Name:                 studyName,
+				RoundCount:           1 << 20,
+				RetainedVersionCount: 2,
+				Load:                 1,
+				InitialWeights:       workload.addBlob(&chunks, []byte("initial")),
+			}
 			workload.proposeAfter(group, chunks, create, ignoreResult)
 			return true
 		}
@@ -167,7 +173,10 @@ func (aggregator *aggregator) releaseRound(group uint32, round uint64) {
 // releaseModel has different weights at each call, so that a second release would show.
 func (aggregator *aggregator) releaseModel(group uint32, attempt *pomonav1.AttemptID) {
 	var chunks []*statev1.DecisionCommand
-	release := &statev1.ReleaseModel{Attempt: attempt, Weights: aggregator.addBlob(&chunks, fmt.Append(nil, "weights ", aggregator.makeID()))}
+	release := &statev1.ReleaseModel{
+		Attempt: attempt,
+		Weights: aggregator.addBlob(&chunks, fmt.Append(nil, "weights ", aggregator.makeID())),
+	}
 	isHealed := !aggregator.run.HasFaults()
 	aggregator.proposeAfter(group, chunks, release, func(result *statev1.DecisionResult) {
 		if isAccepted(result) {

@@ -96,15 +96,30 @@ func decodeResult[Message any, Pointer interface {
 }
 
 func (workload *workload) proposeToShard(shard uint32, operation proto.Message, done func(*statev1.ShardResult)) {
-	workload.sendRequest(workload.run.Propose, shard, statestoretest.MarshalOperation(&statev1.ShardCommand{}, operation), decodeResult(done))
+	workload.sendRequest(
+		workload.run.Propose,
+		shard,
+		statestoretest.MarshalOperation(&statev1.ShardCommand{}, operation),
+		decodeResult(done),
+	)
 }
 
 func (workload *workload) proposeDecision(group uint32, operation proto.Message, done func(*statev1.DecisionResult)) {
-	workload.sendRequest(workload.run.Propose, shardCount+group, statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation), decodeResult(done))
+	workload.sendRequest(
+		workload.run.Propose,
+		shardCount+group,
+		statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation),
+		decodeResult(done),
+	)
 }
 
 func (workload *workload) queryDecisions(group uint32, operation proto.Message, done func(*statev1.DecisionResult)) {
-	workload.sendRequest(workload.run.Query, shardCount+group, statestoretest.MarshalOperation(&statev1.DecisionQuery{}, operation), decodeResult(done))
+	workload.sendRequest(
+		workload.run.Query,
+		shardCount+group,
+		statestoretest.MarshalOperation(&statev1.DecisionQuery{}, operation),
+		decodeResult(done),
+	)
 }
 
 func ignoreResult[Result any](Result) {}
@@ -120,7 +135,12 @@ func (workload *workload) addBlob(commands *[]*statev1.DecisionCommand, value []
 }
 
 // proposeAfter proposes earlier in parallel, and then last if they all succeed.
-func (workload *workload) proposeAfter(group uint32, earlier []*statev1.DecisionCommand, last proto.Message, done func(*statev1.DecisionResult)) {
+func (workload *workload) proposeAfter(
+	group uint32,
+	earlier []*statev1.DecisionCommand,
+	last proto.Message,
+	done func(*statev1.DecisionResult),
+) {
 	proposeLast := func() { workload.runStep(func() { workload.proposeDecision(group, last, done) }) }
 	remainingCount := len(earlier)
 	if remainingCount == 0 {

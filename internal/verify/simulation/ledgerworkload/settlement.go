@@ -33,7 +33,12 @@ func (workload *workload) startSettlement(group uint32) {
 				statesByTerm[leader.Term] = state
 			}
 			proposeLocally := func(operation proto.Message) {
-				workload.run.ProposeAt(leader.NodeID, shardCount+group, statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation), func([]byte, error) {})
+				workload.run.ProposeAt(
+					leader.NodeID,
+					shardCount+group,
+					statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation),
+					func([]byte, error) {},
+				)
 			}
 			proposeLocally(&statev1.AdvanceClock{NowMs: state.startMs + uint64((leader.Clock - state.startClock).Milliseconds())})
 
@@ -62,7 +67,9 @@ func (workload *workload) deliverSettlement(state *leaderState, shard uint32, se
 			return
 		}
 		if result.Cursor < settle.FirstPosition {
-			workload.run.Fail(fmt.Errorf("shard %d has cursor %d, expected at least first_position %d", shard, result.Cursor, settle.FirstPosition))
+			workload.run.Fail(
+				fmt.Errorf("shard %d has cursor %d, expected at least first_position %d", shard, result.Cursor, settle.FirstPosition),
+			)
 		}
 		state.cursors[shard] = result.Cursor
 	})

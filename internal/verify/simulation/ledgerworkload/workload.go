@@ -40,10 +40,16 @@ func MakeConfig(seed uint64) simulation.Config {
 		config.FaultDuration = time.Minute
 	}
 	for shard := range uint32(shardCount) {
-		config.Groups = append(config.Groups, func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(shard, store) })
+		config.Groups = append(
+			config.Groups,
+			func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(shard, store) },
+		)
 	}
 	for group := range uint32(decisionGroupCount) {
-		config.Groups = append(config.Groups, func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(group, store) })
+		config.Groups = append(
+			config.Groups,
+			func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(group, store) },
+		)
 	}
 	return config
 }

@@ -65,7 +65,11 @@ func Build(t testing.TB, modifiers ...func(*workload.Workload)) (*workload.Workl
 	patients := population.NewPatients(definition)
 	builder := &builder{TB: t, workload: definition, model: population.ListModels(definition)[0], random: rand.New(rand.NewPCG(1, 2))}
 	builder.enrollment = Enroll(t, definition)
-	builder.history = &history.History{Directory: builder.enrollment.Directory, Models: make([]history.Model, 1), SchedulingLag: history.NewHistogram()}
+	builder.history = &history.History{
+		Directory:     builder.enrollment.Directory,
+		Models:        make([]history.Model, 1),
+		SchedulingLag: history.NewHistogram(),
+	}
 	builder.weights = make([]float32, builder.model.ParameterCount)
 	for _, patientIndex := range builder.enrollment.PatientIndexes {
 		class := patients.GetClass(int(patientIndex))
@@ -115,7 +119,11 @@ func (builder *builder) chargePatients(positions []uint32, state pomonav1.Outcom
 	for _, position := range positions {
 		builder.spentUnits[position] += costUnits
 	}
-	return history.Outcome{State: state, CostUnits: slices.Repeat([]uint64{costUnits}, len(builder.workload.AllowanceClasses)), ChargedCount: uint64(len(positions))}
+	return history.Outcome{
+		State:        state,
+		CostUnits:    slices.Repeat([]uint64{costUnits}, len(builder.workload.AllowanceClasses)),
+		ChargedCount: uint64(len(positions)),
+	}
 }
 
 func (builder *builder) hasRoom(position uint32, rho float64) bool {
@@ -125,7 +133,13 @@ func (builder *builder) hasRoom(position uint32, rho float64) bool {
 func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	model, enrollment := builder.model, builder.enrollment
 	start, clientCount := model.GetScheduledStart(roundIndex), len(model.Clients)
-	settings := quantization.Settings{ParameterCount: model.ParameterCount, ClipNorm: 1, NoiseMultiplier: model.NoiseMultiplier, MaxCohortSize: model.CohortSize, MaxDropout: quantization.DefaultMaxDropout}
+	settings := quantization.Settings{
+		ParameterCount:  model.ParameterCount,
+		ClipNorm:        1,
+		NoiseMultiplier: model.NoiseMultiplier,
+		MaxCohortSize:   model.CohortSize,
+		MaxDropout:      quantization.DefaultMaxDropout,
+	}
 	parameters, err := quantization.DeriveParameters(settings, clientCount, model.GetHospitalClientCount(0))
 	builder.checkError(err)
 	attempt := history.Attempt{
@@ -148,9 +162,17 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 			}
 		}
 		client := history.Client{
-			Hospital: id.Hospital, Index: id.Index, JoinTime: start + 1, AdmissionTime: start + AdmissionDelay, Sigma: parameters.Sigma,
-			RosterIndex: uint16(number), Neighbors: []uint16{uint16((number + 1) % clientCount), uint16((number + clientCount - 1) % clientCount)},
-			AdmittedCount: uint32(len(admittedLists[number])), LastJoinTime: start + AdmissionDelay/2,
+			Hospital:      id.Hospital,
+			Index:         id.Index,
+			JoinTime:      start + 1,
+			AdmissionTime: start + AdmissionDelay,
+			Sigma:         parameters.Sigma,
+			RosterIndex: uint16(
+				number,
+			),
+			Neighbors:     []uint16{uint16((number + 1) % clientCount), uint16((number + clientCount - 1) % clientCount)},
+			AdmittedCount: uint32(len(admittedLists[number])),
+			LastJoinTime:  start + AdmissionDelay/2,
 		}
 		if number < clientCount-1 {
 			client.Upload, client.UploadTime, client.IsSurvivor, client.IsInSum = history.UploadAccepted, start+uploadDelay, true, true
@@ -158,13 +180,21 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 		}
 		attempt.Clients = append(attempt.Clients, client)
 	}
-	attempt.Contributed, attempt.Unused = enrollment.MergeLists(admittedLists[:clientCount-1]), enrollment.MergeLists(admittedLists[clientCount-1:])
+	attempt.Contributed, attempt.Unused = enrollment.MergeLists(
+		admittedLists[:clientCount-1],
+	), enrollment.MergeLists(
+		admittedLists[clientCount-1:],
+	)
 	denied := enrollment.MergeLists(namedLists)
 	denied.AndNot(enrollment.MergeLists(admittedLists))
 
 	multiplier, err := parameters.ComputeEffectiveNoiseMultiplier(clientCount - 1 - model.GetHospitalClientCount(0))
 	builder.checkError(err)
-	attempt.Decision = builder.chargePatients(attempt.Contributed.ToArray(), pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED, 1/(2*multiplier*multiplier))
+	attempt.Decision = builder.chargePatients(
+		attempt.Contributed.ToArray(),
+		pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
+		1/(2*multiplier*multiplier),
+	)
 	decoded, err := codec.Decode(attempt.Sum)
 	builder.checkError(err)
 	for coordinate, value := range decoded.Gradient {
@@ -177,12 +207,30 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	record := &builder.history.Models[0]
 	record.Rounds = append(record.Rounds, history.Round{AdmittingAttempt: attempt.ID, Denied: denied})
 	record.Attempts = append(record.Attempts, attempt)
-	record.Versions = append(record.Versions, history.Version{Number: attempt.ID.Round, Time: start + ReadableDelay, FileHash: hash, SumHash: history.HashWords(attempt.Sum), WeightsHash: hash})
-	record.Prepares = append(record.Prepares, history.Prepare{Attempt: attempt.ID, Digest: hash, Survived: append(slices.Repeat([]bool{true}, clientCount-1), false)})
-	record.Reveals = append(record.Reveals, history.Reveal{Attempt: attempt.ID, Digest: hash, Time: start + ReadableDelay - 1, ShareCount: clientCount - 1 + 2})
+	record.Versions = append(
+		record.Versions,
+		history.Version{
+			Number:      attempt.ID.Round,
+			Time:        start + ReadableDelay,
+			FileHash:    hash,
+			SumHash:     history.HashWords(attempt.Sum),
+			WeightsHash: hash,
+		},
+	)
+	record.Prepares = append(
+		record.Prepares,
+		history.Prepare{Attempt: attempt.ID, Digest: hash, Survived: append(slices.Repeat([]bool{true}, clientCount-1), false)},
+	)
+	record.Reveals = append(
+		record.Reveals,
+		history.Reveal{Attempt: attempt.ID, Digest: hash, Time: start + ReadableDelay - 1, ShareCount: clientCount - 1 + 2},
+	)
 
 	contributors := attempt.Contributed.ToArray()
-	builder.addTransactionAndRead(start+8*time.Second, contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.hasRoom(position, 1) })])
+	builder.addTransactionAndRead(
+		start+8*time.Second,
+		contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.hasRoom(position, 1) })],
+	)
 }
 
 func (builder *builder) addVector(client *history.Client, codec *quantization.Codec, admitted []patient.Index, sum []uint32) {
@@ -213,9 +261,18 @@ func (builder *builder) addTransactionAndRead(instant time.Duration, position ui
 	const latency = 20 * time.Millisecond
 	positions := []uint32{position}
 	builder.history.Transactions = append(builder.history.Transactions, history.Transaction{
-		ScheduledTime: instant, ReserveTime: instant + latency/2, FinishTime: instant + latency, DecisionTime: instant + latency,
-		Named: positions, Admitted: positions, IsCommitSent: true,
-		Decision: builder.chargePatients(positions, pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED, builder.workload.DirectTransactions.Cost),
+		ScheduledTime: instant,
+		ReserveTime:   instant + latency/2,
+		FinishTime:    instant + latency,
+		DecisionTime:  instant + latency,
+		Named:         positions,
+		Admitted:      positions,
+		IsCommitSent:  true,
+		Decision: builder.chargePatients(
+			positions,
+			pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED,
+			builder.workload.DirectTransactions.Cost,
+		),
 	})
 	builder.history.Reads = append(builder.history.Reads, history.BudgetRead{
 		Position: position, BeginTime: instant + 2*latency, EndTime: instant + 2*latency + 5*time.Millisecond,

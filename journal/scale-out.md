@@ -160,7 +160,61 @@ All 1,000 ran their start command, but one ledger machine had no network links, 
 were left. Starting all at once would have cost about 100,000 core-seconds less, and the script should have waited only for quorums.
 The attempt cost 982,000 core-seconds. One that finishes needs about 1,200,000, and the full `tenfold.json` took 1,350,000.
 
-## Left open
+## After the data path was rebuilt
+
+All of these had five replicas and seven trustees, and each ran once. The ledger had 16 shards and 4 decision groups, except for 28 of each
+in the full `tenfold.json`. The 4 MB runs had 16 aggregators of 4 cores.
+
+| Run | Commit | Ledger machines | On time | Overhead p50, p99 | Direct p99 | CPU s a round (ledger) | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `consortium.json` | a864c95 | 5 of 8 cores | 100% | 0.74, 3.9 s | 278 ms | 3.01 (1.97) | **Failed** both p99 limits, 1 s and 100 ms |
+| The same, disks at 33 MiB/s | a864c95 | 5 of 8 | 33.5% | 13, 50 s | 10 s | 4.52 (3.09) | **Failed**, also the goal of 40%. Longest reservation 54 s. |
+| The same, after [slow-disks.md](slow-disks.md) | b162089 | 5 of 8 | 36.8% | 8.2, 26 s | 10 s | 5.38 (3.84) | **Failed** likewise. Longest reservation 46 s. |
+| `ceiling_4mb.json`, 125 MiB/s | fdc6edb | 5 of 4 | 100% | 1.26, 3.7 s | 2.2 s | 3.13 (1.44) | **Failed** the direct limit, 250 ms |
+| The same | a668d99 | 5 of 8 | 100% | 0.91, 2.2 s | 767 ms | 3.66 (2.03) | **Failed** the direct limit |
+| 180 s of it on three sites, with faults | 5e8072e | 5 of 4 | 100%; 99.6% or more in fault windows | 2.5, 6.2 s | 10 s | | **Invalid**: lag 1.4 s. It also failed both p99 limits. |
+| A tenth of `tenfold.json` | a864c95 | 5 of 8 | 100% | 0.82, 2.6 s | | 3.89 (2.12) | Passed |
+| `tenfold.json` | a2a478d | 28 of 8 | 97.7% | 1.5, 28 s | | 3.85 (1.99) | **Invalid**: lag 8 s. It failed all three criteria, and reported 6 violations. |
+
+No other run had a violation.
+
+**The ledger's cost** has no peak left at the consortium's load: 35% of a node's samples were in system calls, 18% in Go's scheduler (partly the same samples),
+19% in applying entries and 9% in writing the log. With 3M of 140M patients, 23% were in two loops that miss the cache for each patient. The ledger's
+cost of a round was about the same on 16 and on 28 shards. We ran `tenfold.json` on 28 machines and not on the goal's 20, because the tenth kept five 43% busy. The 28 were 63% busy.
+
+**Four cores leave no slack.** The four decision leaders were about 70% busy. In the last 20 s one machine had up to 33% steal, and refused transactions. That
+explains only part of the p99, because 8 cores had 767 ms. We did not isolate the rest; the disks' writes averaged half of their cap, and reached it in bursts.
+On three sites, transactions were refused after one of the five machines had been destroyed.
+
+**The aggregator's cost** with 600 hospitals was 28% binary searches, in the enrollment of hospitals too small for a flat bitset. A table of buckets, looked up
+in batches, takes 131, 127 and 123 ns a patient against 398, 359 and 420, and 3 more bytes for each enrolled patient. The full run had it, and its aggregators still
+cost 1.73 s a round against the tenth's 1.61 s. That run also had twice the relays and an overloaded start, so we have not shown a gain for a whole round.
+
+**The tenfold run started late.** Its generators finished connecting 19 s after time zero, for want of `--start-delay`. Then 840 rounds opened within 3 s, and
+saturated them. From 40 to 100 s, the cluster released the full 50 rounds a second.
+
+**Its six violations were the generator's.** It repeats an attempt's first upload at once, and took a relay's receipt for acceptance. A relay has then only buffered
+the vector. If the client bypasses it, as overloaded ones did, the copy is the aggregator's first addition, which check 3 counted as the second. All six sums passed check 7 bit for bit.
+The copy now counts only after the aggregator has accepted the upload.
+
+| Million charges/s, with a shard and a decision group for each node of 2 cores | 5 nodes | 10 | 20 | Gains |
+| --- | --- | --- | --- | --- |
+| Before | 25.2 | 46.4 | 65.3 | 1.84, 1.41 |
+| a864c95 | 37.2, 34.9, 36.1 | 53.1, 53.3, 52.9 | 86.7; two runs did not finish | 1.47, 1.63 |
+| 5e8072e | 35.9, 33.1, 36.4 | 50.4, 49.7, 48.2 | No run finished | 1.39 |
+
+Throughput rose, and the gains miss the goal of 1.8. On 20 nodes, three of the five unfinished runs had a reservation that was still refused for overload when the job
+ended. The other two exceeded our script's time limits. The median call took 0.4 s there and the p99 7 s, so admission appears unfair among one caller's calls.
+
+**Runs without a verdict.** We stopped a first three-site run by mistake while it was checking its history. A series of scaling runs had load machines too small to draw
+their cohorts in time. 70 generators ran `ceiling_4mb.json` about 35% busy, so we tried 40. That made the three-site run invalid, and in a run on 8-core ledger machines, one generator
+with 18% steal fell behind until it ran out of memory. 45 were enough without faults. No run on 1,000 machines was attempted.
+
+**A slow leader that stayed.** `faults_groups.json` admitted 97.4 and 98.0% with two of three seeds. When a partition ends, a follower reports its duration as its
+latency. That peak of 75 s kept a leader that became slow 20 s later, and its shard missed most rounds for 30 s. A leader now also hands over after 3 s of being slower than a quorum's
+current latencies, and those seeds admitted 99.8 and 99.7%. By calculation, capping the peak at 1 s would still have kept the leader for about 20 s.
+
+## Left open before that rebuild
 
 - Repeated reservations keep an overloaded ledger overloaded, as [above](#ten-times-the-consortium).
 - A round causes 330 to 400 MiB of disk writes. We did not find out how that splits between the log, checkpoints and compaction.

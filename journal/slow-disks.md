@@ -34,6 +34,9 @@ Without the limit, the fourth version released all 224 rounds of a 45 s run on t
 After a disk fault of 10 s, rounds were shed for another 25 s. The recovery now grows with the square of the recent backlogs' duration.
 That change came after the runs above.
 
+On the five machines, commit b162089 had 36.8% of the rounds on time and 42% released, so it **still misses the goal of 40%**. It had no violation.
+The longest reservation lasted 46 s, and one study had no release in its four slots.
+
 ## What failed
 
 - **Letting the hedged Open return at once.** It answered before the creator's abort, so clients still joined 75 shed rounds.

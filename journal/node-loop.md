@@ -40,6 +40,7 @@ All runs of `consortium.json --duration 40` failed both latency criteria, and th
 | Hot keys, 12 callers | 2,002, 2,096, 2,113/s | 1,302, 1,273, 1,322/s |
 
 It saves 7% and costs waiting callers 38%. The guess was wrong because a busy machine already has few passes; the cost is in the commands.
+One later pair of runs of `consortium_third.json --duration 30`, which leaves cores idle, also saved only 8%, and raised the transactions' p99 from 69 to 121 ms.
 
 ## Followers that apply once a tick, and huge pages
 

@@ -116,8 +116,8 @@ func (run *run) recordModel(
 			source,
 			response.Model.Version,
 			request.Study,
-			err,
-		) //nolint:errorlint // err may be nil
+			err, //nolint:errorlint // err may be nil
+		)
 		run.reportIncident("%v", err)
 		return Version{}, err
 	}

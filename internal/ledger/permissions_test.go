@@ -94,9 +94,10 @@ func newHTTPClient(t *testing.T, cluster *ledgertest.Cluster, principal string) 
 }
 
 func postMessage(cluster *ledgertest.Cluster, client *http.Client, procedure string, message []byte) (statusCode int, body string) {
+	//nolint:bodyclose // The linter does not see through Must.
 	response := testutil.Must(
 		client.Post(transport.FormatURL(cluster.Addresses[0])+procedure, "application/proto", bytes.NewReader(message)),
-	) //nolint:bodyclose // The linter does not see through Must.
+	)
 	defer response.Body.Close()
 	return response.StatusCode, string(testutil.Must(io.ReadAll(response.Body)))
 }

@@ -118,11 +118,11 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 				calls.Go(func() {
 					body := make([]byte, length)
 					rand.Read(body)
-					response, received, err := fixture.sendCall(
+					response, received, err := fixture.sendCall( //nolint:bodyclose // sendCall closes it.
 						t.Context(),
 						"/?count="+strconv.Itoa(repeatCount),
 						body,
-					) //nolint:bodyclose // sendCall closes it.
+					)
 					if err != nil || !bytes.Equal(received, bytes.Repeat(body, repeatCount)) ||
 						response.StatusCode != http.StatusAccepted ||
 						strings.Join(response.Header["Received"], ",") != "first,second" {
@@ -220,12 +220,12 @@ func TestLimitsAndPanicsFailOnlyWhatTheyMust(t *testing.T) {
 			calls.Go(func() { _, _, _ = fixture.sendCall(t.Context(), "/slow", body[1:]) }) //nolint:bodyclose // sendCall closes it.
 			synctest.Wait()
 		}
-		if response, _, err := fixture.sendCall(
+		if response, _, err := fixture.sendCall( //nolint:bodyclose // sendCall closes it.
 			t.Context(),
 			"/",
 			body[1:],
 		); err != nil ||
-			response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // sendCall closes it.
+			response.StatusCode != http.StatusServiceUnavailable {
 			t.Errorf("call past maxCallBytes has response %v and error %v, expected 503", response, err)
 		}
 		calls.Wait()

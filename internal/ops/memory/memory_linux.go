@@ -19,9 +19,8 @@ func allocateHugeBlocks(maxBytes uint64) [][]byte {
 	if unix.Sysinfo(&system) != nil {
 		return nil
 	}
-	byteCount := int(
-		min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4, math.MaxInt/4),
-	) //nolint:unconvert // The types depend on the architecture.
+	//nolint:unconvert // The types depend on the architecture.
+	byteCount := int(min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4, math.MaxInt/4))
 	// A refused allocation is fatal to the runtime, so a mapping first tests for RLIMIT_DATA, RLIMIT_AS and
 	// strict overcommit accounting. Twice byteCount leaves as much again for the rest of the process.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)

@@ -27,6 +27,7 @@ const (
 
 // job is the hospital that sends the load. Its methods are safe for concurrent use after prepareJob.
 type job struct {
+	operator *client.Ledger
 	Options
 	definition jobDefinition
 	ledgers    []*client.Ledger
@@ -59,6 +60,7 @@ func prepareJob(ctx context.Context, request LoadRequest) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
+	job.operator = operator
 	population := ledgerjob.Options{Seed: job.Seed, PatientCount: job.PatientCount, Hospital: request.Hospital}
 	if job.accounts, err = ledgerjob.EnrollPatients(ctx, operator, population); err != nil {
 		return nil, fmt.Errorf("enroll the patients of %s: %w", request.Hospital, err)
@@ -89,6 +91,13 @@ func prepareJob(ctx context.Context, request LoadRequest) (*job, error) {
 		job.drawLargeCohorts()
 	}
 	return job, err
+}
+
+// closeClients ends the clients' background work, which rewrites the manifest file if it is missing.
+func (job *job) closeClients() {
+	for _, ledger := range append([]*client.Ledger{job.operator, job.outcomeReader}, job.ledgers...) {
+		ledger.Close()
+	}
 }
 
 // runOperation returns nil if the operation did all of its work. Only the library retries its calls.

@@ -153,6 +153,7 @@ func TestEachJobRunsOnLedgerAndChecksBalances(t *testing.T) {
 		job := testutil.Must(prepareJob(t.Context(), LoadRequest{
 			options, "hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"),
 		}))
+		defer job.closeClients()
 		job.definition.callTimeout = time.Minute
 		for number := range largeCohortCount + 1 {
 			testutil.RequireNoError(t, job.runOperation(number))

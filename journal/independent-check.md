@@ -181,7 +181,7 @@ fewer than about 100 the daemon's own bound on the sum's norm refuses it.
 
 ### After the ledger was rebuilt
 
-Each ran on 8 cores of a shared machine with a load average of 20 to 75. The first has the earlier load and 23 checks, and the others have 31.
+Each ran on 8 cores of a shared machine with a load average of about 20 to 80. The first has the earlier load and 23 checks, and the others have 31.
 
 | Seed | Commit | Replicas | Duration | Scenarios | Charged rounds (Python) | Transactions | Budget reads | Holds ended after | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -190,6 +190,11 @@ Each ran on 8 cores of a shared machine with a load average of 20 to 75. The fir
 | 642001474 | fdc6edb | 5 | 240 s | 20 | 998 (184) | 11,129 | 116,419 | 7.7 s | 2 of `auditor-only` |
 | 677595768 | 5e2d955 | 3 | 240 s | 22 | 1,017 (201) | 11,835 | 114,630 | 5.8 s | 0 |
 | 545276058 | 4d10503 | 3 | 300 s | 27 | 1,247 (270) | 11,280 | 126,086 | 5.1 s | A false one |
+| 794641219 | a668d99 | 3 | 240 s | 24 | 1,157 (265) | 19,376 | 116,133 | 6.5 s | 0 |
+| 443459447 | a668d99 | 5 | 240 s | 21 | 1,011 (190) | 10,890 | 106,431 | 6.4 s | 0 |
+
+The last two are the final check, with fresh seeds. Each drew all 18 scenarios. In both runs with five replicas, `drain-node`
+found only five nodes and added one instead, so draining ran only with three replicas.
 
 Seed 545276058 had only the scenarios that fail or change ledger nodes. Runs with five replicas skip `shard-outage`.
 

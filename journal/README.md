@@ -5,6 +5,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 ## Starting points
 
+- [The figures of the first release](first-release-figures.md)
+- [The runs behind the second release's figures](second-release-runs.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)
 - [Why the first release could not carry 4 MB rounds](data-path-diagnosis.md)

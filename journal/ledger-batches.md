@@ -38,7 +38,7 @@ and cold keys missed the p99 of 50 ms. Three runs of nearly the same code on ano
 | Hot keys | 26,300/s (25,000 to 26,500) | 44 (42 to 47) | 0.56 |
 | Cold keys | 23,500/s (23,400 to 24,100) | 51 (49 to 53) | 0.66 |
 
-The last set alternated 62fdee5 with dd23d8e, without a warm-up, and is the source of the [current figures](../docs/performance.md#ledger).
+The last set alternated 62fdee5 with dd23d8e, without a warm-up, and is the source of the [current figures](first-release-figures.md#ledger).
 Every balance was right. The host was busy during the first pair.
 
 | | 62fdee5 | dd23d8e |

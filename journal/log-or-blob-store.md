@@ -39,7 +39,7 @@ These ran alternately on one machine. No run broke checks 1 to 7.
 | `ceiling.json`, machine B, 24179a7 | Blob store | 725 | 65 | 1.56 | 104 | No |
 
 Every failed run was invalid for its lag. At the full ceiling the variant released all 900 rounds on time, at 2.31 service CPU s each, with a lag
-of 3.1 s. [Performance](../docs/performance.md#training-rounds) has the log's runs.
+of 3.1 s. [Performance](first-release-figures.md#training-rounds) has the log's runs.
 
 Smaller copies ran once each for 90 s, on 2 cores of a busy machine, with 100,000 patients and 50 direct transactions a second.
 The models kept their sizes. All four runs passed, and single runs do not resolve these differences.
@@ -139,3 +139,9 @@ None of these runs had a violation; those that failed missed only latency limits
 the transactions' p99, and with four the designs tied. The generator's lag was also higher in the log's first two runs (p99 21 and
 49 ms, against 10 and 7 ms), so other jobs may explain that difference. A copy with 30 studies and a period of 6 s ran only with the
 store, and was invalid for its lag.
+
+The whole `consortium.json` then ran three times with each design, alternately, on a quiet 32-core machine. [All six runs](second-release-runs.md) failed
+both latency criteria. The ranges overlapped for CPU (2.8 to 2.9 s a round), disk writes (66 to 68 MB) and every p99: on that machine
+the cores, not the log's order, delay the transactions. `uneven.json` was not run.
+
+Values stay in the log, which gives them recovery, snapshots and backups without further code.

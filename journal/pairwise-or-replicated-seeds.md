@@ -49,7 +49,7 @@ These ran alternately on one machine, with four trustees unless stated. No run b
 | `ceiling.json`, machine B, 24179a7 | Replicated | 2,606 | 136 | 1,328 | 1.84 | No |
 
 The other failed runs with 50 studies were invalid for their lag. At the full ceiling the variant released all 900 rounds on time, at 2.52 service CPU s
-each, with a lag of 2.9 s and a `direct_p99_ms` of 125. [Performance](../docs/performance.md#training-rounds) has the pairwise runs.
+each, with a lag of 2.9 s and a `direct_p99_ms` of 125. [Performance](first-release-figures.md#training-rounds) has the pairwise runs.
 
 ### Small runs
 

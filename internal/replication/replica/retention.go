@@ -87,7 +87,7 @@ func (replica *Replica) trimDiskLog() {
 	if replica.storage.Log.GetSegmentNumber()-previous.segmentNumber < 2*replica.limits.CheckpointSegmentCount {
 		keptCount = 2
 	}
-	droppedCount, lastOffset := max(0, len(checkpoints)-keptCount), checkpoints[len(checkpoints)-1].offset
+	droppedCount, lastOffset := max(0, len(checkpoints)-keptCount), replica.retention.getLatest().offset
 	retainAfter := func(index uint64) {
 		for position, start := range checkpoints[:droppedCount] {
 			if index >= start.Index && index < checkpoints[position+1].Index &&

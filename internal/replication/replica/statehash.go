@@ -28,16 +28,16 @@ type hashScope struct {
 func (scope hashScope) computeDigest(reader statestore.Reader) (digest [sha256.Size]byte, nextKeys [][]byte) {
 	hasher := sha256.New()
 	var header []byte
-	for _, table := range listTables(reader) {
-		start := []byte{table}
+	for _, table := range statestore.ListPrefixes(reader, nil, 1) {
+		start := table
 		for _, key := range scope.startKeys {
-			if bytes.HasPrefix(key, []byte{table}) {
+			if bytes.HasPrefix(key, table) {
 				start = key
 			}
 		}
-		isLimited := bytes.IndexByte(scope.wholeTables, table) < 0
+		isLimited := !bytes.Contains(scope.wholeTables, table)
 		var readBytes uint64
-		reader.Scan(start, statestore.GetPrefixEnd([]byte{table}), func(key, value []byte) bool {
+		reader.Scan(start, statestore.GetPrefixEnd(table), func(key, value []byte) bool {
 			if isLimited && readBytes >= scope.tableBytes {
 				nextKeys = append(nextKeys, key)
 				return false
@@ -50,17 +50,4 @@ func (scope hashScope) computeDigest(reader statestore.Reader) (digest [sha256.S
 		})
 	}
 	return [sha256.Size]byte(hasher.Sum(nil)), nextKeys
-}
-
-// listTables returns the distinct first bytes of the keys, in ascending order.
-func listTables(reader statestore.Reader) (tables []byte) {
-	for next := []byte{0}; next != nil; {
-		start := next
-		next = nil
-		reader.Scan(start, nil, func(key, _ []byte) bool {
-			tables, next = append(tables, key[0]), statestore.GetPrefixEnd(key[:1])
-			return false
-		})
-	}
-	return tables
 }

@@ -8,6 +8,8 @@
 // at a checkpoint.
 package statestore
 
+import "bytes"
+
 // Reader reads a state machine's key space, buffered writes included.
 //
 // Reads return no error because a state machine cannot continue
@@ -79,4 +81,21 @@ func GetPrefixEnd(prefix []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// ListPrefixes returns the distinct first length bytes of the keys that start with commonPrefix, in
+// ascending order. It reads one key for each. None of those keys may be shorter than length.
+func ListPrefixes(reader Reader, commonPrefix []byte, length int) (prefixes [][]byte) {
+	start, end := commonPrefix, GetPrefixEnd(commonPrefix)
+	for {
+		var next []byte
+		reader.Scan(start, end, func(key, _ []byte) bool {
+			prefixes, next = append(prefixes, key[:length:length]), GetPrefixEnd(key[:length])
+			return false
+		})
+		if next == nil || bytes.Equal(next, end) {
+			return prefixes
+		}
+		start = next
+	}
 }

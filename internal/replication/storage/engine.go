@@ -75,9 +75,6 @@ func OpenEngine(disk Disk, directory blockfile.Directory, options Options) *Engi
 // Close closes the log and the value store.
 func (engine *Engine) Close() error { return errors.Join(engine.Log.Close(), engine.values.Close()) }
 
-// GetValueBytes returns the space in use in the value store.
-func (engine *Engine) GetValueBytes() int64 { return engine.values.GetUsedBytes() }
-
 // InitGroups atomically creates groups whose logs start at index 1 and term 1.
 func (engine *Engine) InitGroups(votersByGroup map[uint32][]uint64) error {
 	return engine.ImportGroups(votersByGroup, func() error { return nil })

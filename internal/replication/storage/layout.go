@@ -88,14 +88,8 @@ func checkOwner(value []byte, deploymentID string, nodeID uint64) error {
 
 // listGroups returns the groups that have a key with tag, in ascending order.
 func listGroups(reader statestore.Reader, tag byte) (groupIDs []uint32) {
-	for next := []byte{tag}; next != nil; {
-		start := next
-		next = nil
-		reader.Scan(start, []byte{tag + 1}, func(key, _ []byte) bool {
-			groupID := binary.BigEndian.Uint32(key[1:])
-			groupIDs, next = append(groupIDs, groupID), statestore.GetPrefixEnd(Group(groupID).makeKey(tag))
-			return false
-		})
+	for _, prefix := range statestore.ListPrefixes(reader, []byte{tag}, len(Group(0).makeKey(tag))) {
+		groupIDs = append(groupIDs, binary.BigEndian.Uint32(prefix[1:]))
 	}
 	return groupIDs
 }

@@ -241,13 +241,13 @@ func isRefusalExpected(call Call, final Outcome) bool {
 
 // checkTransactions requires one admitted set and one final state for each key, in every reply.
 func checkTransactions(analysis *analysis, report reporter) {
-	withdrawals, hasAmpleRoom, hasRoomAfterMerge := analysis.getWithdrawals(), map[uint32]bool{}, map[uint32]bool{}
+	withdrawals, hasAmpleBudget, hasBudgetAfterMerge := analysis.getWithdrawals(), map[uint32]bool{}, map[uint32]bool{}
 	for patient := range analysis.Patients {
 		// The holds of all clients together stay far below 1,000.
-		hasAmpleRoom[patient] = analysis.computeFinalTotal(patient)+1000*unitsPerRenyi < analysis.getCapacity(patient)
+		hasAmpleBudget[patient] = analysis.computeFinalTotal(patient)+1000*unitsPerRenyi < analysis.getCapacity(patient)
 	}
 	for _, merge := range analysis.Merges {
-		hasRoomAfterMerge[merge.Kept] = analysis.ListedBudgets[merge.Kept].Remaining > 1000*unitsPerRenyi
+		hasBudgetAfterMerge[merge.Kept] = analysis.ListedBudgets[merge.Kept].Remaining > 1000*unitsPerRenyi
 	}
 	for _, transaction := range analysis.Transactions {
 		key, final, admission := transaction.Key, transaction.Final, transaction.getAdmission()
@@ -295,15 +295,15 @@ func checkTransactions(analysis *analysis, report reporter) {
 		for _, patient := range transaction.Named {
 			merge, isMerged := analysis.merges[patient]
 			if isMerged && merge.Start < admission.End &&
-				(!hasRoomAfterMerge[patient] || transaction.getFirstStart(callReserve) < merge.End) {
+				(!hasBudgetAfterMerge[patient] || transaction.getFirstStart(callReserve) < merge.End) {
 				continue
 			}
 			if analysis.computeCeilingRatio(transaction, patient) > 1-1e-9 {
 				continue
 			}
-			if hasAmpleRoom[patient] && admission.End < withdrawals[patient].Start &&
+			if hasAmpleBudget[patient] && admission.End < withdrawals[patient].Start &&
 				!slices.Contains(admission.Admitted, patient) && !slices.Contains(admission.UnavailableShards, patient>>24) {
-				report("%s denied patient %d, who has room, and did not list that shard as unavailable", key, patient)
+				report("%s denied patient %d, who has enough budget, and did not list that shard as unavailable", key, patient)
 			}
 		}
 	}

@@ -245,7 +245,7 @@ var defects = []recordDefect{
 	{"transactions", "without a commit", func(r *Record) { r.Transactions[0].Calls = r.Transactions[0].Calls[:2] }},
 	{"transactions", "charged_count", func(r *Record) { r.Transactions[0].Final.ChargedCount++ }},
 	{"transactions", "did not name", func(r *Record) { r.Transactions[0].Named = []uint32{0} }},
-	{"transactions", "who has room", func(r *Record) { r.Transactions[0].Named = []uint32{0, 1, 2} }},
+	{"transactions", "who has enough budget", func(r *Record) { r.Transactions[0].Named = []uint32{0, 1, 2} }},
 	{"costs", "key costs", func(r *Record) { r.Transactions[0].CommitMultiplier = 9.999999 }},
 	{"costs", "key costs", func(r *Record) { r.Transactions[0].ReserveMultiplier = 10.000001 }},
 	{"costs", "attempt 1 costs", func(r *Record) { r.Contributions[0].Sigma-- }},

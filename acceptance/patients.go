@@ -27,7 +27,7 @@ type population struct {
 	hot []uint32
 	// cohort patients are in every study. Half have the small policy, and run out during the run.
 	cohort []uint32
-	// scarce patients have room for a few transactions, which compete for it.
+	// scarce patients have budget for a few transactions, which compete for it.
 	scarce []uint32
 	// limited patients have a policy with a low ceiling, and restated ones get prior spend during the run.
 	limited, restated []uint32
@@ -73,10 +73,10 @@ func (run *run) enrollPatients(ctx context.Context) error {
 	}
 	smallUnits := policies["small"].CapacityUnits
 	for _, group := range []struct {
-		list         *[]uint32
-		policy       string
-		count        int
-		maxRoomUnits uint64
+		list              *[]uint32
+		policy            string
+		count             int
+		maxRemainingUnits uint64
 	}{
 		{&population.hot, "large", hotPatientCount / 2, 0},
 		{&population.cohort, "large", cohortPatientCount / 2, 0},
@@ -91,7 +91,7 @@ func (run *run) enrollPatients(ctx context.Context) error {
 		{&population.bulk, "large", bulkPatientCount / 2, 0},
 		{&population.bulk, "small", bulkPatientCount / 2, smallUnits / 8},
 	} {
-		patients, err := run.enrollGroup(ctx, random, policies[group.policy], group.count, group.maxRoomUnits)
+		patients, err := run.enrollGroup(ctx, random, policies[group.policy], group.count, group.maxRemainingUnits)
 		if err != nil {
 			return err
 		}
@@ -116,19 +116,19 @@ func drawToken(random *rand.Rand) (token client.Token) {
 	return token
 }
 
-// enrollGroup gives each patient a prior spend that leaves up to maxRoomUnits, or none if that is 0.
+// enrollGroup gives each patient a prior spend that leaves up to maxRemainingUnits, or none if that is 0.
 func (run *run) enrollGroup(
 	ctx context.Context,
 	random *rand.Rand,
 	policy *pomonav1.Policy,
 	count int,
-	maxRoomUnits uint64,
+	maxRemainingUnits uint64,
 ) ([]uint32, error) {
 	enrollment := client.Enrollment{Policy: policy.Name, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
 	for position := range count {
 		enrollment.Tokens[position] = drawToken(random)
-		if maxRoomUnits > 0 {
-			enrollment.PriorSpendUnits[position] = policy.CapacityUnits - random.Uint64N(maxRoomUnits)
+		if maxRemainingUnits > 0 {
+			enrollment.PriorSpendUnits[position] = policy.CapacityUnits - random.Uint64N(maxRemainingUnits)
 		}
 	}
 	var patients []uint32

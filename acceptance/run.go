@@ -256,7 +256,7 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	if err := run.cluster.saveMetrics(ctx); err != nil {
 		run.reportIncident("%v", err)
 	}
-	awaitStage(ctx, run.admissions)
+	waitForStage(ctx, run.admissions)
 	stopServers(syscall.SIGKILL, run.cluster.servers[roleAggregator]...)
 	run.record.AggregatorCrash = run.getTime()
 	log.Print("killed every aggregator after an admission, and stopped the load")

@@ -122,7 +122,7 @@ func (injector *injector) injectShardOutage(ctx context.Context) error {
 
 func (injector *injector) injectAtAdmission(ctx context.Context) error {
 	defer injector.sleepDuringFault(ctx)
-	awaitStage(ctx, injector.run.admissions)
+	waitForStage(ctx, injector.run.admissions)
 	return injector.injectRandomFaults(injector.cluster.servers[roleAggregator], 1+injector.random.IntN(aggregatorCount), processActions)
 }
 
@@ -132,7 +132,7 @@ func (injector *injector) injectAtCommit(ctx context.Context) error {
 	defer injector.sleepDuringFault(ctx)
 	aggregators := injector.cluster.servers[roleAggregator]
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline) && ctx.Err() == nil; {
-		request := &pomonav1.GetStudyRequest{Study: awaitStage(ctx, injector.run.uploads)}
+		request := &pomonav1.GetStudyRequest{Study: waitForStage(ctx, injector.run.uploads)}
 		for range 50 {
 			if response, err := injector.run.operator.GetStudy(ctx, request); err != nil || !response.Study.ReleasePending {
 				continue
@@ -155,7 +155,7 @@ func (injector *injector) injectAtCommit(ctx context.Context) error {
 func (injector *injector) injectHospitalFaults(ctx context.Context) error {
 	defer injector.sleepDuringFault(ctx)
 	trustees, index := injector.cluster.servers[roleTrustee], injector.random.IntN(trusteeCount)
-	awaitStage(ctx, injector.run.admissions)
+	waitForStage(ctx, injector.run.admissions)
 	sleepFor(ctx, drawDuration(injector.random, 0, 300*time.Millisecond))
 	return errors.Join(
 		injector.injectRandomFaults(injector.cluster.servers[roleRelay], relayCount, processActions),
@@ -166,7 +166,7 @@ func (injector *injector) injectHospitalFaults(ctx context.Context) error {
 
 func (injector *injector) injectIntoEveryRole(ctx context.Context) error {
 	defer injector.sleepDuringFault(ctx)
-	awaitStage(ctx, injector.run.uploads)
+	waitForStage(ctx, injector.run.uploads)
 	err := injector.injectRandomFaults(injector.activeNodes, 1, slices.Concat(processActions, diskActions))
 	for _, role := range []string{roleRelay, roleTrustee, roleAggregator, roleAgent} {
 		candidates := injector.cluster.servers[role]
@@ -177,7 +177,7 @@ func (injector *injector) injectIntoEveryRole(ctx context.Context) error {
 
 // killAllServers also takes a minority's disks.
 func (injector *injector) killAllServers(ctx context.Context) error {
-	awaitStage(ctx, injector.run.uploads)
+	waitForStage(ctx, injector.run.uploads)
 	sleepFor(ctx, drawDuration(injector.random, 0, 30*time.Millisecond))
 	stopServers(syscall.SIGKILL, injector.cluster.listServers()...)
 	return injector.injectRandomFaults(injector.activeNodes, injector.getMinority(), diskActions)

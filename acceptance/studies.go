@@ -276,8 +276,8 @@ func notifyStage(stage chan<- string, study string) {
 	}
 }
 
-// awaitStage returns the study of the next client to reach stage, or "" after 10 s.
-func awaitStage(ctx context.Context, stage <-chan string) string {
+// waitForStage returns the study of the next client to reach stage, or "" after 10 s.
+func waitForStage(ctx context.Context, stage <-chan string) string {
 	select {
 	case study := <-stage:
 		return study

@@ -127,7 +127,7 @@ func (cluster testCluster) submitStudy(
 	return approval
 }
 
-func (cluster testCluster) awaitModel(t *testing.T, study string, version uint64) *client.Model {
+func (cluster testCluster) waitForModel(t *testing.T, study string, version uint64) *client.Model {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		model, err := cluster.operator.FetchModel(t.Context(), study, version)
@@ -313,7 +313,7 @@ func (cluster testCluster) testStages(t *testing.T) {
 	}
 	testutil.RequireNoError(t, group.Wait())
 
-	cluster.awaitModel(t, approval.Study, 1)
+	cluster.waitForModel(t, approval.Study, 1)
 	released, err := cluster.operator.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: approval.Study, MetadataOnly: true})
 	testutil.RequireNoError(t, err)
 	sum := make([]uint32, parameterCount+1)
@@ -363,7 +363,7 @@ func (cluster testCluster) testSecretSample(t *testing.T) {
 	approval := cluster.submitStudy(t, "sampled", 1, 0.5, 4*time.Second)
 	runStudy(t, participants, approval, addUnitGradients)
 	// Sampling and noise have a standard deviation of 0.031 together.
-	if weight := cluster.awaitModel(t, approval.Study, 1).GetWeights()[0]; math.Abs(float64(weight)+0.5) > 0.25 {
+	if weight := cluster.waitForModel(t, approval.Study, 1).GetWeights()[0]; math.Abs(float64(weight)+0.5) > 0.25 {
 		t.Errorf("weight is %v, expected about -0.5", weight)
 	}
 	for position, token := range participants[0].tokens[:20] {
@@ -402,7 +402,7 @@ func (cluster testCluster) testAggregatorFaults(t *testing.T) {
 		return addUnitGradients(ctx, model, update)
 	})
 	// The noise of three rounds has a standard deviation of 0.017.
-	if weight := cluster.awaitModel(t, approval.Study, 3).GetWeights()[0]; math.Abs(float64(weight)+3) > 0.15 {
+	if weight := cluster.waitForModel(t, approval.Study, 3).GetWeights()[0]; math.Abs(float64(weight)+3) > 0.15 {
 		t.Errorf("weight is %v, expected about -3", weight)
 	}
 	attempts, err := cluster.operator.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: approval.Study})

@@ -122,7 +122,7 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 	resume := &pomonav1.SetStudyStateRequest{Study: name, State: pomonav1.StudyState_STUDY_STATE_RUNNING}
 	testutil.Must(study.researcher.SetStudyState(t.Context(), resume))
 	running.Wait()
-	if weight := cluster.awaitModel(t, name, 3).GetWeights()[0]; math.Abs(float64(weight)+2) > 0.2 {
+	if weight := cluster.waitForModel(t, name, 3).GetWeights()[0]; math.Abs(float64(weight)+2) > 0.2 {
 		t.Errorf("weight is %v, expected about -2 after two applied rounds", weight)
 	}
 }

@@ -40,7 +40,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"expect-exit": expectExitCode, "expand": expandFiles, "write-tokens": writeTokens, "write-weights": writeWeights,
-			"train": trainStudy, "await-stdout": awaitStdout, "write-oversized": writeOversizedFile, "kill-cluster": killCluster,
+			"train": trainStudy, "wait-for-stdout": waitForStdout, "write-oversized": writeOversizedFile, "kill-cluster": killCluster,
 		},
 	})
 }

@@ -103,9 +103,9 @@ func issueClientConfig(script *testscript.TestScript, hospital string) client.Co
 	return config
 }
 
-// awaitStdout implements "await-stdout PATTERN COMMAND [ARGUMENT...]", which repeats the command until
+// waitForStdout implements "wait-for-stdout PATTERN COMMAND [ARGUMENT...]", which repeats the command until
 // its output matches.
-func awaitStdout(script *testscript.TestScript, _ bool, arguments []string) {
+func waitForStdout(script *testscript.TestScript, _ bool, arguments []string) {
 	pattern := regexp.MustCompile(arguments[0])
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		script.Check(script.Exec(arguments[1], arguments[2:]...))

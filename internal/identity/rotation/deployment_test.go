@@ -84,7 +84,7 @@ func (consortium *consortium) startAgent(hospital string) {
 		agent.Close()
 	})
 	running.Go(func() {
-		// A revoked agent may end with an error. awaitRound checks the others.
+		// A revoked agent may end with an error. waitForRound checks the others.
 		_ = agent.Run(
 			t.Context(),
 			consortium.approval,
@@ -96,9 +96,9 @@ func (consortium *consortium) startAgent(hospital string) {
 	})
 }
 
-// awaitRound waits for a round that opens after the call and has exactly these hospitals' agents.
+// waitForRound waits for a round that opens after the call and has exactly these hospitals' agents.
 // It returns the trustees that signed it.
-func (consortium *consortium) awaitRound(hospitals ...string) (signers []string) {
+func (consortium *consortium) waitForRound(hospitals ...string) (signers []string) {
 	t := consortium.t
 	t.Helper()
 	startTime := time.Now()
@@ -124,8 +124,8 @@ func (consortium *consortium) awaitRound(hospitals ...string) (signers []string)
 	return signers
 }
 
-// awaitManifest waits until the processes of the operator and of hospitals have saved a manifest.
-func (consortium *consortium) awaitManifest(sequence uint64, hospitals ...string) {
+// waitForManifest waits until the processes of the operator and of hospitals have saved a manifest.
+func (consortium *consortium) waitForManifest(sequence uint64, hospitals ...string) {
 	paths := []string{machineDirectory + "manifest.json", "operator/cluster/manifest.json"}
 	for _, hospital := range hospitals {
 		paths = append(paths, hospital+"/manifest.json", hospital+"/agent/agent-manifest.json")
@@ -139,8 +139,8 @@ func (consortium *consortium) awaitManifest(sequence uint64, hospitals ...string
 	}
 }
 
-// awaitServedCertificate waits until a server presents the certificate that is now in its file.
-func (consortium *consortium) awaitServedCertificate(configPath string) {
+// waitForServedCertificate waits until a server presents the certificate that is now in its file.
+func (consortium *consortium) waitForServedCertificate(configPath string) {
 	server, caller := testutil.Must(
 		config.Load(consortium.getPath(configPath)),
 	), testutil.Must(
@@ -186,7 +186,7 @@ func TestDeploymentPage(t *testing.T) {
 	for _, hospital := range []string{"east", "north", "south", "west"} {
 		consortium.startAgent(hospital)
 	}
-	consortium.awaitRound("east", "north", "south", "west")
+	consortium.waitForRound("east", "north", "south", "west")
 	consortium.runScript(
 		"pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json",
 	)
@@ -194,15 +194,15 @@ func TestDeploymentPage(t *testing.T) {
 	consortium.runSection("Add a hospital")
 	consortium.startAgent("lake")
 	everyHospital := []string{"east", "lake", "north", "south", "west"}
-	consortium.awaitManifest(2, everyHospital...)
-	consortium.awaitRound(everyHospital...)
+	consortium.waitForManifest(2, everyHospital...)
+	consortium.waitForRound(everyHospital...)
 
 	consortium.runSection("Replace a trustee")
-	consortium.awaitManifest(3, "east", "lake", "north", "south")
-	consortium.awaitRound(everyHospital...)
+	consortium.waitForManifest(3, "east", "lake", "north", "south")
+	consortium.waitForRound(everyHospital...)
 	// Without one of the trustees that stayed, a quorum needs the new one.
 	consortium.runScript(`east_trustee=$(jobs -p | sed -n 7p); kill -STOP $east_trustee`)
-	if signers := consortium.awaitRound(everyHospital...); !slices.Contains(signers, "lake-1") || slices.Contains(signers, "west-1") {
+	if signers := consortium.waitForRound(everyHospital...); !slices.Contains(signers, "lake-1") || slices.Contains(signers, "west-1") {
 		t.Errorf("the round's signers are %v, expected lake-1 and not west-1", signers)
 	}
 	consortium.runScript(`kill -CONT $east_trustee`)
@@ -215,19 +215,19 @@ func TestDeploymentPage(t *testing.T) {
 		}
 	}
 	for _, name := range []string{machineDirectory + "ledger-1", machineDirectory + "ledger-3", machineDirectory + "aggregator-0", "south/trustee", "lake/trustee"} {
-		consortium.awaitServedCertificate(name + ".toml")
+		consortium.waitForServedCertificate(name + ".toml")
 	}
-	consortium.awaitRound(everyHospital...)
+	consortium.waitForRound(everyHospital...)
 
 	consortium.runSection("Revoke a key or a principal")
-	consortium.awaitManifest(4, "north", "south", "lake")
-	consortium.awaitRound("lake", "north", "south", "west")
+	consortium.waitForManifest(4, "north", "south", "lake")
+	consortium.waitForRound("lake", "north", "south", "west")
 	testutil.WaitUntil(t, "the trustee of east has manifest 4", func() bool {
 		return testutil.Must(config.ReadManifest(consortium.getPath("east/manifest.json"))).Sequence == 4
 	})
 
 	consortium.runSection("Remove a hospital")
-	consortium.awaitRound("lake", "north", "south")
+	consortium.waitForRound("lake", "north", "south")
 	if len(consortium.sections) > 0 {
 		t.Errorf("the sections %.40q did not run", consortium.sections)
 	}
@@ -239,6 +239,6 @@ func TestDeploymentPage(t *testing.T) {
 	consortium.runScript(
 		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key",
 	)
-	consortium.awaitManifest(5)
+	consortium.waitForManifest(5)
 	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
 }

@@ -134,13 +134,13 @@ func TestClientPrefersEachGroupsLeader(t *testing.T) {
 func TestClientRetriesAFailedNodeWhileAnotherIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		electionEndTime := time.Now().Add(leaseCall.silenceTimeout)
-		awaitElection := func(ctx context.Context) error {
+		waitForElection := func(ctx context.Context) error {
 			if time.Now().Before(electionEndTime) {
 				return failWith(apierror.Unavailable)(ctx)
 			}
 			return nil
 		}
-		nodes := &fakeNodes{behaviors: map[string]behavior{"a": awaitElection, "b": awaitElection, "c": staySilent}}
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": waitForElection, "b": waitForElection, "c": staySilent}}
 		nodes.checkRenewal(t, nodes.newClient(), 0, "abca", leaseCall.silenceTimeout)
 	})
 }

@@ -115,7 +115,7 @@ func (transport *vectorTransport) sendRequest(request *http.Request, mayProbe bo
 		// This fails only on a closed connection, and so does the read.
 		_ = conn.SetReadDeadline(time.Now().Add(earlyResponseTimeout))
 	}
-	response, err := exchange.awaitResponse()
+	response, err := exchange.waitForResponse()
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), exchange.releaseConn(false), writeErr, err)
 	}
@@ -244,8 +244,8 @@ type vectorExchange struct {
 	err error
 }
 
-// awaitResponse returns the final response, once the request has been written.
-func (exchange *vectorExchange) awaitResponse() (*http.Response, error) {
+// waitForResponse returns the final response, once the request has been written.
+func (exchange *vectorExchange) waitForResponse() (*http.Response, error) {
 	watchdog := &exchange.watchdog
 	watchdog.setPhase(phaseAwaitingHeader)
 	var result responseResult

@@ -49,7 +49,7 @@ func (demo *demo) watchRounds(ctx context.Context, study string) error {
 
 	var spentUnits uint64
 	for round := uint64(1); round <= uint64(demo.RoundCount); round++ {
-		outcome, err := demo.awaitRelease(ctx, study, round)
+		outcome, err := demo.waitForRelease(ctx, study, round)
 		if err != nil {
 			return err
 		}
@@ -97,8 +97,8 @@ func (demo *demo) watchRounds(ctx context.Context, study string) error {
 	return nil
 }
 
-// awaitRelease returns the attempt that released a round's model.
-func (demo *demo) awaitRelease(ctx context.Context, study string, round uint64) (*pomonav1.Outcome, error) {
+// waitForRelease returns the attempt that released a round's model.
+func (demo *demo) waitForRelease(ctx context.Context, study string, round uint64) (*pomonav1.Outcome, error) {
 	for attempt := uint32(1); attempt <= maxAttemptCount; attempt++ {
 		var outcome *pomonav1.Outcome
 		err := pollUntil(ctx, demo.UploadTimeout+maxAttemptOverhead, func(ctx context.Context) (bool, error) {

@@ -46,7 +46,7 @@ func (account *Account) startTask(task func(context.Context) error) <-chan error
 	return result
 }
 
-func awaitTask(ctx context.Context, result <-chan error) error {
+func waitForTask(ctx context.Context, result <-chan error) error {
 	select {
 	case err := <-result:
 		return err
@@ -62,13 +62,13 @@ func (account *Account) queryLedger(ctx context.Context, selected selection, upl
 		result := account.startTask(func(ctx context.Context) error { return account.settleFromLedger(ctx, uploads) })
 		if len(selected.blocked) > 0 {
 			// The wait is deferred so that both tasks run at once. After a failure the uploads stay pending.
-			defer func() { _ = awaitTask(ctx, result) }()
+			defer func() { _ = waitForTask(ctx, result) }()
 		}
 	}
 	if len(selected.unknown) == 0 {
 		return nil
 	}
-	err := awaitTask(ctx, account.startTask(func(ctx context.Context) error {
+	err := waitForTask(ctx, account.startTask(func(ctx context.Context) error {
 		return account.registerPatients(ctx, patient.NewSet(selected.unknown...))
 	}))
 	if apierror.GetReason(err) == apierror.UnknownPatient {

@@ -258,13 +258,13 @@ func TestHospitalSharesLookupsAndKeys(t *testing.T) {
 func TestRetryDownloadsOnlyAChangedModel(t *testing.T) {
 	fixture := newFixture(t, 1)
 	agent := fixture.newAgent("first")
-	first, err := fixture.awaitAttempt(agent)
+	first, err := fixture.waitForAttempt(agent)
 	mustSucceed(t, err)
 	fetchAnnounced := func(round uint64, attemptNumber uint32, version *pomonav1.ModelVersion) error {
 		message := proto.CloneOf(fixture.announcement)
 		message.Attempt.Round, message.Attempt.Attempt, message.Model = round, attemptNumber, version
 		mustSucceed(t, first.feed.addAnnouncement(message, first.announcement.holder, nil))
-		attempt, err := fixture.awaitAttempt(agent)
+		attempt, err := fixture.waitForAttempt(agent)
 		mustSucceed(t, err)
 		_, err = attempt.FetchModel(t.Context())
 		return err
@@ -281,7 +281,7 @@ func TestRetryDownloadsOnlyAChangedModel(t *testing.T) {
 func TestPendingJoinEndsWhenLeaseMoves(t *testing.T) {
 	fixture := newFixture(t, 1)
 	fixture.blockJoin = true
-	attempt, err := fixture.awaitAttempt(fixture.newAgent("a"))
+	attempt, err := fixture.waitForAttempt(fixture.newAgent("a"))
 	mustSucceed(t, err)
 	fixture.setRecord(pomonav1.StudyState_STUDY_STATE_RUNNING, "")
 	fixture.isLeaseLost.Store(true)

@@ -81,7 +81,7 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 		latest := study.feed.getLatest()
 		isJoinable := latest != previous && time.Now().Before(latest.joinDeadline) && latest.holder.tenure.Err() == nil
 		if !isJoinable {
-			if err := study.feed.awaitChange(ctx, latest); err != nil {
+			if err := study.feed.waitForChange(ctx, latest); err != nil {
 				return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
 			}
 		} else if study.returned.CompareAndSwap(previous, latest) {

@@ -118,7 +118,7 @@ func (feed *feed) addPendingCalls(delta int) {
 	} else if feed.stopWatch == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		timer := time.AfterFunc(leaseWatchDelay, func() {
-			for feed.awaitChange(ctx, feed.getLatest()) == nil {
+			for feed.waitForChange(ctx, feed.getLatest()) == nil {
 			}
 		})
 		feed.stopWatch = func() {
@@ -128,9 +128,9 @@ func (feed *feed) addPendingCalls(delta int) {
 	}
 }
 
-// awaitChange blocks until the latest announcement is no longer known, or one long poll has ended.
+// waitForChange blocks until the latest announcement is no longer known, or one long poll has ended.
 // Meanwhile it follows the lease from one aggregator to the next.
-func (feed *feed) awaitChange(ctx context.Context, known *announcement) error {
+func (feed *feed) waitForChange(ctx context.Context, known *announcement) error {
 	_, err := feed.polls.JoinCall(ctx, func(ctx context.Context) (struct{}, error) {
 		policy := transport.RetryPolicy{
 			InitialDelay:   50 * time.Millisecond,

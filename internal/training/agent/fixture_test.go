@@ -180,7 +180,7 @@ func (fixture *fixture) newAgent(name string) *Agent {
 	return agent
 }
 
-func (fixture *fixture) awaitAttempt(agent *Agent) (*Attempt, error) {
+func (fixture *fixture) waitForAttempt(agent *Agent) (*Attempt, error) {
 	study, err := agent.OpenStudy(fixture.t.Context(), testStudyName, fixture.spec.Hash)
 	if err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func (fixture *fixture) awaitAttempt(agent *Agent) (*Attempt, error) {
 
 // joinAttempt takes agent through every stage before training.
 func (fixture *fixture) joinAttempt(agent *Agent, patients ...patient.Index) (*Update, error) {
-	attempt, err := fixture.awaitAttempt(agent)
+	attempt, err := fixture.waitForAttempt(agent)
 	if err != nil {
 		return nil, err
 	}

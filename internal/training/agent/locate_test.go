@@ -18,9 +18,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
-// awaitUnservedStudies waits in studyCount studies whose lease holder is address, and returns the number of
+// waitForUnservedStudies waits in studyCount studies whose lease holder is address, and returns the number of
 // locateInterval periods that this has taken.
-func (fixture *fixture) awaitUnservedStudies(agent *Agent, studyCount int, address string) (intervalCount int) {
+func (fixture *fixture) waitForUnservedStudies(agent *Agent, studyCount int, address string) (intervalCount int) {
 	t, studies := fixture.t, make([]*Study, studyCount)
 	for index := range studies {
 		message := proto.CloneOf(fixture.spec.StudySpec)
@@ -53,7 +53,7 @@ func (fixture *fixture) awaitUnservedStudies(agent *Agent, studyCount int, addre
 func TestLookupRateIsIndependentOfStudyCount(t *testing.T) {
 	t.Parallel()
 	fixture := newFixture(t, 1)
-	maxCount := fixture.awaitUnservedStudies(fixture.newAgent("agent"), 50, "")
+	maxCount := fixture.waitForUnservedStudies(fixture.newAgent("agent"), 50, "")
 	if count := int(fixture.lookupCount.Load()); count > maxCount {
 		t.Errorf("lookupCount is %d, expected at most %d", count, maxCount)
 	}
@@ -72,7 +72,7 @@ func TestOneStudyPollsAnUnreachableAggregator(t *testing.T) {
 	fixture, refusing := newFixture(t, 1), &refusingTransport{}
 	agent := fixture.newAgent("agent")
 	agent.site.watch.Transport = refusing
-	intervalCount := fixture.awaitUnservedStudies(agent, studyCount, fixture.address)
+	intervalCount := fixture.waitForUnservedStudies(agent, studyCount, fixture.address)
 	pollCount := int(refusing.requestCount.Load())
 	t.Logf("pollCount is %d and lookupCount %d", pollCount, fixture.lookupCount.Load())
 	// The margin of 2 polls for each study allows for trials that a busy machine delays.

@@ -33,7 +33,7 @@ func TestPrefetchedModelIsUsedOnlyWithTheAnnouncedHash(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fixture := newFixture(t, 1)
 			agent := fixture.newAgent("first")
-			first := testutil.Must(fixture.awaitAttempt(agent))
+			first := testutil.Must(fixture.waitForAttempt(agent))
 			testutil.Must(first.FetchModel(t.Context()))
 
 			released := fixture.publishVersion(1)
@@ -46,7 +46,7 @@ func TestPrefetchedModelIsUsedOnlyWithTheAnnouncedHash(t *testing.T) {
 			message := proto.CloneOf(fixture.announcement)
 			message.Attempt.Round, message.Model = 2, fixture.publishVersion(testCase.announcedWeight)
 			mustSucceed(t, first.feed.addAnnouncement(message, first.announcement.holder, nil))
-			fetched := testutil.Must(testutil.Must(fixture.awaitAttempt(agent)).FetchModel(t.Context()))
+			fetched := testutil.Must(testutil.Must(fixture.waitForAttempt(agent)).FetchModel(t.Context()))
 			weight, downloadCount := fetched.GetWeights()[0], fixture.downloadCount.Load()
 			if weight != testCase.announcedWeight || downloadCount != testCase.expectedDownloadCount {
 				t.Errorf("first weight is %v after %d downloads, expected %v after %d",
@@ -63,7 +63,7 @@ func TestAnnouncedModelFileIsUsedOnlyIfItsHashMatches(t *testing.T) {
 		file := append([]byte{}, fixture.weights...)
 		file[len(file)-1] ^= byte(expectedDownloadCount)
 		fixture.announcement.ModelFile = file
-		attempt, err := fixture.awaitAttempt(fixture.newAgent("agent"))
+		attempt, err := fixture.waitForAttempt(fixture.newAgent("agent"))
 		mustSucceed(t, err)
 		fetched, err := attempt.FetchModel(t.Context())
 		mustSucceed(t, err)

@@ -10,7 +10,7 @@ import (
 // The mock aggregator keeps the neighbor in the roster, as an operator that ignores a revocation would.
 func TestAgentStopsMaskingWithARevokedNeighbor(t *testing.T) {
 	fixture := newFixture(t, 1)
-	attempt, err := fixture.awaitAttempt(fixture.newAgent("agent"))
+	attempt, err := fixture.waitForAttempt(fixture.newAgent("agent"))
 	mustSucceed(t, err)
 	_, err = attempt.Join(t.Context(), nil)
 	mustSucceed(t, err)

@@ -48,7 +48,7 @@ func TestEvaluationRoundRefusesGradients(t *testing.T) {
 	for _, samplingRate := range []float64{1, 0.5} {
 		fixture, trainer := newFixture(t, samplingRate), newConstantTrainer(makeGradient(1), nil)
 		fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.Evaluation = &pomonav1.EvaluationSpec{Interval: 1} })
-		attempt := testutil.Must(fixture.awaitAttempt(fixture.newAgent("a")))
+		attempt := testutil.Must(fixture.waitForAttempt(fixture.newAgent("a")))
 		expectError(t, attempt.ContributeUpdate(t.Context(), nil, trainer), "ContributeEvaluation")
 		expectError(t, fixture.runWithoutJoin(trainer, RunOptions{}), "requires client.WithEvaluator")
 
@@ -76,14 +76,14 @@ func TestTrainingRoundRefusesEvaluation(t *testing.T) {
 }
 
 func TestRunRefusesTrainerBeforeJoining(t *testing.T) {
-	awaitDeadline := func(ctx context.Context, _ *model.Model, _ *Update) error { <-ctx.Done(); return nil }
+	waitForDeadline := func(ctx context.Context, _ *model.Model, _ *Update) error { <-ctx.Done(); return nil }
 	for _, testCase := range []struct {
 		name               string
 		trainer, rehearsal Trainer
 		expectedText       string
 	}{
-		{"late without patients", awaitDeadline, nil, "longer upload_timeout"},
-		{"late", nil, awaitDeadline, "with 3 patients took more than 1.3s"},
+		{"late without patients", waitForDeadline, nil, "longer upload_timeout"},
+		{"late", nil, waitForDeadline, "with 3 patients took more than 1.3s"},
 		{"error", nil, newConstantTrainer(nil, errors.New("failed")), "added 0 finite gradients, expected 3"},
 		{"wrong length", nil, newConstantTrainer([]float32{1}, nil), "added 0 finite gradients"},
 		{"not finite", nil, newConstantTrainer(makeGradient(float32(math.NaN())), nil), "added 0 finite gradients"},

@@ -128,14 +128,14 @@ func (receipt *Receipt) GetSumID() uint64 { return receipt.sumID }
 func (receipt *Receipt) AwaitConfirmation(ctx context.Context) error {
 	attempt := receipt.attempt
 	shared, _ := attempt.announcement.sums.LoadOrStore(receipt.sumID, &flight.Flight[[]uint32]{IsCached: true})
-	acceptedIndexes, err := shared.(*flight.Flight[[]uint32]).JoinCall(ctx, receipt.awaitSum)
+	acceptedIndexes, err := shared.(*flight.Flight[[]uint32]).JoinCall(ctx, receipt.waitForSum)
 	if err == nil {
 		err = checkAccepted(acceptedIndexes, receipt.clientIndex)
 	}
 	return attempt.wrapError("confirm the upload", err)
 }
 
-func (receipt *Receipt) awaitSum(ctx context.Context) (acceptedIndexes []uint32, err error) {
+func (receipt *Receipt) waitForSum(ctx context.Context) (acceptedIndexes []uint32, err error) {
 	attempt := receipt.attempt
 	err = attempt.runDuringTenure(ctx, func(ctx context.Context) error {
 		return attempt.relay.sendCall(ctx, func(ctx context.Context) error {

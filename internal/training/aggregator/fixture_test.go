@@ -317,8 +317,8 @@ func sumPlaintexts(survivors []*participation) []uint32 {
 	return sum
 }
 
-// awaitAttempt follows the lease until an attempt later than after is announced.
-func (study *testStudy) awaitAttempt(after *pomonav1.AttemptID) (announced announcedAttempt) {
+// waitForAttempt follows the lease until an attempt later than after is announced.
+func (study *testStudy) waitForAttempt(after *pomonav1.AttemptID) (announced announcedAttempt) {
 	study.t.Helper()
 	pollUntil(study.t, func(ctx context.Context) error {
 		record, err := study.cluster.admin.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: study.spec.GetName()})
@@ -368,7 +368,7 @@ func (study *testStudy) uploadVectors(participations []*participation) {
 // runAttempt takes every client through the next attempt, as far as its upload.
 func (study *testStudy) runAttempt(after *pomonav1.AttemptID) (announcedAttempt, []*participation) {
 	study.t.Helper()
-	announced := study.awaitAttempt(after)
+	announced := study.waitForAttempt(after)
 	participations := study.joinClients(announced, study.clients)
 	study.uploadVectors(participations)
 	return announced, participations

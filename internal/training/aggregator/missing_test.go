@@ -34,7 +34,7 @@ func TestFailedAttemptNamesMissingHospitalsOnlyToTheOperator(t *testing.T) {
 		{5, 2, reasonTooManyDropouts, "hospitals that did not upload (2): hospital-2, hospital-3"},
 		{1, 0, reasonRosterRefused, "hospitals missing since the last roster (3): hospital-1, hospital-2, hospital-3"},
 	} {
-		announced = study.awaitAttempt(announced.GetAttempt())
+		announced = study.waitForAttempt(announced.GetAttempt())
 		joined, joinErr := study.tryJoins(announced, study.clients[:testCase.joinCount])
 		study.uploadVectors(joined[:testCase.uploadCount])
 		outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)

@@ -161,13 +161,13 @@ func TestOverloadedStudySkipsASlotAndResumes(t *testing.T) {
 		if attemptCount == 20 {
 			t.Fatalf("no slot is skipped after %d attempts without uploads", attemptCount)
 		}
-		announced = study.awaitAttempt(announced.GetAttempt())
+		announced = study.waitForAttempt(announced.GetAttempt())
 		// A busy machine can miss these short deadlines, which only takes another attempt.
 		_, _ = study.tryJoins(announced, study.clients)
 	}
 	var joined []*participation
 	pollUntil(t, func(context.Context) (err error) {
-		announced = study.awaitAttempt(announced.GetAttempt())
+		announced = study.waitForAttempt(announced.GetAttempt())
 		joined, err = study.tryJoins(announced, study.clients)
 		for index := 0; err == nil && index < len(joined); index++ {
 			_, err = joined[index].sendUpload()

@@ -63,7 +63,7 @@ func testDropouts(t *testing.T, cluster *testCluster) {
 	study.clients[0].patients = append(study.clients[0].patients, study.enrollPatient(study.clients[0], "exhausted", exhaustedUnits))
 
 	// The last client drops out before joining.
-	announced := study.awaitAttempt(nil)
+	announced := study.waitForAttempt(nil)
 	joined := study.joinClients(announced, study.clients[:10])
 	survivors, aborting, stalling, late := joined[:7], joined[7], joined[8], joined[9]
 	var admitted []patient.Index
@@ -108,7 +108,7 @@ func testDropouts(t *testing.T, cluster *testCluster) {
 
 func testReplays(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "replays", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 })
-	first := study.awaitAttempt(nil)
+	first := study.waitForAttempt(nil)
 	firstJoins := study.joinClients(first, study.clients)
 	replayed := firstJoins[0]
 	repeated := requireValue(replayed.sendJoin(replayed.request))(t)
@@ -129,7 +129,7 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	study.uploadVectors(firstJoins[1:])
 	costUnits := study.waitForRelease(firstJoins)
 
-	second := study.awaitAttempt(first.GetAttempt())
+	second := study.waitForAttempt(first.GetAttempt())
 	summary := &pomonav1.CommitSummary{
 		Round: 1, Attempt: 1, CostUnits: []uint64{costUnits}, SurvivorMask: []byte{0b111},
 	}
@@ -155,7 +155,7 @@ func testReplays(t *testing.T, cluster *testCluster) {
 
 func testInvalidJoins(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "invalid-joins", threeHospitals, smallParameterCount, nil)
-	announced := study.awaitAttempt(nil)
+	announced := study.waitForAttempt(nil)
 	client, other := study.clients[0], study.clients[1]
 	valid := client.newParticipation(announced)
 	setKey := func(signed identity.SignedClientKey) func(*pomonav1.JoinRequest) {
@@ -213,7 +213,7 @@ func testInvalidJoins(t *testing.T, cluster *testCluster) {
 
 func testInvalidUploads(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "invalid-uploads", threeHospitals, smallParameterCount, nil)
-	joined := study.joinClients(study.awaitAttempt(nil), study.clients)
+	joined := study.joinClients(study.waitForAttempt(nil), study.clients)
 	sender, other := joined[0], joined[1]
 	for _, length := range []int{0, len(sender.masked) - 1, len(sender.masked) + 1, 4 * largeParameterCount} {
 		_, err := sender.sendAlteredUpload(sender.header, make([]uint32, length), nil)
@@ -253,7 +253,7 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 	}
 	checkJoinsRefused := func(study *testStudy, expectedReason string) {
 		t.Helper()
-		announced := study.awaitAttempt(nil)
+		announced := study.waitForAttempt(nil)
 		_, err := study.tryJoins(announced, study.clients)
 		checkError(t, err, apierror.Stale, expectedReason)
 		checkAborted(study, announced, expectedReason)
@@ -284,7 +284,7 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "too-few-survivors", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.JoinTimeout, spec.UploadTimeout = durationpb.New(3*time.Second), durationpb.New(4*time.Second)
 	})
-	announced := study.awaitAttempt(nil)
+	announced := study.waitForAttempt(nil)
 	study.uploadVectors(study.joinClients(announced, study.clients)[:2])
 	checkAborted(study, announced, reasonTooManyDropouts)
 }
@@ -298,7 +298,7 @@ func testIdleStudy(t *testing.T, cluster *testCluster) {
 		t.Errorf("attempts are %v, expected none to open while no client waits", attempts)
 	}
 
-	announced = study.awaitAttempt(announced.GetAttempt())
+	announced = study.waitForAttempt(announced.GetAttempt())
 	requireValue(
 		cluster.admin.SetStudyState(
 			t.Context(),
@@ -337,7 +337,7 @@ func testWrongMask(t *testing.T, cluster *testCluster) {
 		smallParameterCount,
 		func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 },
 	)
-	announced := study.awaitAttempt(nil)
+	announced := study.waitForAttempt(nil)
 	joined := study.joinClients(announced, study.clients)
 	joined[0].masked[len(joined[0].masked)-1]++
 	study.uploadVectors(joined)
@@ -355,13 +355,13 @@ func testBadShares(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "bad-shares", []int{0, 1, 2, 3}, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.RoundCount, spec.JoinTimeout = 2, durationpb.New(3*time.Second)
 	})
-	first := study.awaitAttempt(nil)
+	first := study.waitForAttempt(nil)
 	joined := study.joinClients(first, study.clients)
 	clear(joined[3].header.Contributors[0].SealedShares)
 	study.uploadVectors(joined)
 	study.waitForOutcome(first.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
 
-	retry := study.awaitAttempt(first.GetAttempt())
+	retry := study.waitForAttempt(first.GetAttempt())
 	_, err := study.tryJoins(retry, study.clients[3:])
 	checkError(t, err, apierror.Stale, "excluded")
 	survivors := study.joinClients(retry, study.clients[:3])

@@ -25,9 +25,9 @@ func TestRoundThatExceedsMemoryIsShedUnannouncedAndRunsNext(t *testing.T) {
 	second := cluster.createStudy(t, "second", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.JoinTimeout = durationpb.New(4 * time.Second)
 	})
-	joined := first.joinClients(first.awaitAttempt(nil), first.clients)
+	joined := first.joinClients(first.waitForAttempt(nil), first.clients)
 	announcements := make(chan announcedAttempt, 1)
-	go func() { announcements <- second.awaitAttempt(nil) }()
+	go func() { announcements <- second.waitForAttempt(nil) }()
 	shedID := &pomonav1.AttemptID{Study: "second", Round: 1, Attempt: 1}
 	outcome := second.waitForOutcome(shedID, pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
 	const expectedReason = "the aggregator is overloaded and shed the round; the bottleneck is memory"
@@ -73,7 +73,7 @@ func TestOverloadedTrusteesShedTheRoundBeforeTraining(t *testing.T) {
 		}
 	})
 	study := cluster.createStudy(t, "shed", threeHospitals, smallParameterCount, nil)
-	announced := study.awaitAttempt(nil)
+	announced := study.waitForAttempt(nil)
 	const expectedReason = "a trustee is overloaded and shed the round; the bottleneck is cpu"
 	_, err := study.tryJoins(announced, study.clients)
 	checkError(t, err, apierror.Stale, expectedReason)

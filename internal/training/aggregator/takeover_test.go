@@ -91,7 +91,7 @@ func TestTakeoverBeforeAndAfterCommit(t *testing.T) {
 	periodicCostUnits := periodic.waitForRelease(periodicSurvivors)
 	before.waitForOutcome(interrupted.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED)
 	before.waitForSpend("shared", 0)
-	retry := before.awaitAttempt(interrupted.GetAttempt())
+	retry := before.waitForAttempt(interrupted.GetAttempt())
 	if id := retry.GetAttempt(); id.GetRound() != 1 || id.GetAttempt() != 2 || retry.address == interrupted.address {
 		t.Errorf("retry is %v at %s, expected attempt 2 of round 1 at the second aggregator", id, retry.address)
 	}
@@ -136,7 +136,7 @@ func TestShutdownFinishesAttemptAndEndsLease(t *testing.T) {
 		}
 		return err
 	}
-	joined := active.joinClients(active.awaitAttempt(nil), active.clients)
+	joined := active.joinClients(active.waitForAttempt(nil), active.clients)
 
 	go stopAggregator()
 	pollUntil(t, func(ctx context.Context) error { return checkUnassigned(ctx, "idle") })

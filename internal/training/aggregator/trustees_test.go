@@ -111,7 +111,7 @@ func TestTrusteesGetKeysBeforeTheUploads(t *testing.T) {
 	trustees[2].fault.Store(int32(faultAddKeysRefused))
 	trustees[3].fault.Store(int32(faultPrepareUnavailable))
 	study := cluster.createStudy(t, "keys", threeHospitals, smallParameterCount, nil)
-	joined := study.joinClients(study.awaitAttempt(nil), study.clients)
+	joined := study.joinClients(study.waitForAttempt(nil), study.clients)
 	pollUntil(t, func(context.Context) error {
 		if count := int(trustees[0].addedKeyCount.Load() + trustees[1].addedKeyCount.Load()); count != 2*len(joined) {
 			return fmt.Errorf("trustees 0 and 1 got %d keys in AddClientKeys, expected %d", count, 2*len(joined))

@@ -123,7 +123,7 @@ func (cluster *testCluster) testModelIsPrefetched(t *testing.T) {
 	for models := 0; models < modelsBefore+2; _, models = cluster.countVectors(t) {
 		mustSucceed(t, transport.Sleep(study.ctx, 10*time.Millisecond))
 	}
-	study.runClients(study.clients, (*testClient).awaitAttempt)
+	study.runClients(study.clients, (*testClient).waitForAttempt)
 	study.runClients(study.clients, (*testClient).sealUpdate)
 	study.checkRoutes(false)
 	if _, models := cluster.countVectors(t); models != modelsBefore+2 {
@@ -213,7 +213,7 @@ func (cluster *testCluster) testFailure(t *testing.T, failRelay func(*testing.T,
 		}
 	}
 	reachPoint("before the announcement")
-	study.runClients(study.clients, (*testClient).awaitAttempt)
+	study.runClients(study.clients, (*testClient).waitForAttempt)
 	reachPoint("before joining")
 	// The sleeps only make it likely that the calls are waiting in the relay.
 	waitForJoins := study.startClients(study.clients[:relayedCount], (*testClient).sealUpdate)
@@ -235,7 +235,7 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 	study := cluster.createStudy(t, 2*testTimeout, cluster.Relays[0])
 	study.runClients(study.clients, (*testClient).sealUpdate)
 	id, relayURL := study.clients[0].attempt.GetID(), transport.FormatURL(cluster.Relays[0].Address)
-	awaitAttempt := func(principal, aggregatorAddress string) error {
+	waitForAttempt := func(principal, aggregatorAddress string) error {
 		service := pomonav1connect.NewAggregatorServiceClient(cluster.newHTTPClient(t, principal, identity.RoleRelay), relayURL)
 		_, err := service.AwaitAttempt(study.ctx, &pomonav1.AwaitAttemptRequest{Study: study.name, AggregatorAddress: aggregatorAddress})
 		return err
@@ -268,8 +268,8 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 		return &pomonav1.Contributor{ClientIndex: study.clients[position].clientIndex}
 	}
 	for expectedText, err := range map[string]error{
-		"expected a principal of hospital-0":             awaitAttempt("client/hospital-1/client-3", cluster.Aggregators[0].Address),
-		"but the lease holder":                           awaitAttempt("client/hospital-0/client-0", cluster.Trustees[0].Address),
+		"expected a principal of hospital-0":             waitForAttempt("client/hospital-1/client-3", cluster.Aggregators[0].Address),
+		"but the lease holder":                           waitForAttempt("client/hospital-0/client-0", cluster.Trustees[0].Address),
 		"has not joined":                                 sendToRelay("client/hospital-0/other", nameClient(0)),
 		"not the roster index of client/hospital-0":      sendToRelay("client/hospital-0/client-0", nameClient(1)),
 		"contributors has 2 elements":                    sendToRelay("client/hospital-0/client-0", nameClient(0), nameClient(1)),
@@ -287,7 +287,7 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 
 func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 	study := cluster.createStudy(t, 2*testTimeout)
-	study.runClients(study.clients[:1], (*testClient).awaitAttempt)
+	study.runClients(study.clients[:1], (*testClient).waitForAttempt)
 	newJoin := func(clientName, keyOwner string) *pomonav1.RelayedJoin {
 		credential := identitytest.IssueIdentity(t, cluster.Deployment, keyOwner).GetCredential()
 		signed := credential.SignClientKey(identity.GetEpoch(time.Now()), identity.GenerateExchangeKey().GetPublicKey())

@@ -256,7 +256,7 @@ func (study *testStudy) runClients(clients []*testClient, step func(*testClient,
 	study.startClients(clients, step)()
 }
 
-func (client *testClient) awaitAttempt(ctx context.Context) (err error) {
+func (client *testClient) waitForAttempt(ctx context.Context) (err error) {
 	client.attempt, err = client.handle.AwaitAttempt(ctx)
 	return err
 }
@@ -264,7 +264,7 @@ func (client *testClient) awaitAttempt(ctx context.Context) (err error) {
 // sealUpdate takes the client through every stage before the upload that it has not yet passed.
 func (client *testClient) sealUpdate(ctx context.Context) error {
 	if client.attempt == nil {
-		if err := client.awaitAttempt(ctx); err != nil {
+		if err := client.waitForAttempt(ctx); err != nil {
 			return err
 		}
 	}

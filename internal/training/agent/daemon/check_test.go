@@ -18,8 +18,8 @@ func TestCheckSetup(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t)
 	agent := cluster.agents[0]
-	// awaitFindings matches the findings that are not ok. It polls, because the ledger caches its readiness.
-	awaitFindings := func(expectedPattern string) {
+	// waitForFindings matches the findings that are not ok. It polls, because the ledger caches its readiness.
+	waitForFindings := func(expectedPattern string) {
 		t.Helper()
 		testutil.WaitUntil(t, "the findings match "+expectedPattern, func() bool {
 			var lines []string
@@ -31,27 +31,27 @@ func TestCheckSetup(t *testing.T) {
 			return regexp.MustCompile("^" + expectedPattern + "$").MatchString(strings.Join(lines, "\n"))
 		})
 	}
-	awaitFindings("warning approvals: .*")
+	waitForFindings("warning approvals: .*")
 
 	hash := cluster.createStudy(t, &pomonav1.StudySpec{Name: "first", RoundCount: 5}, time.Second, testTimeout)
-	awaitFindings("")
+	waitForFindings("")
 	testutil.Must(agent.approvals.ApproveStudy("first", hash, 1))
 	testutil.RequireNoError(t, agent.approvals.UseRound("first", hash, 2))
-	awaitFindings("failed study first: 1 of 1 approved rounds used.*")
+	waitForFindings("failed study first: 1 of 1 approved rounds used.*")
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "second", RoundCount: 5}, time.Second, testTimeout)
-	awaitFindings("warning study first: 1 of 1 approved rounds used.*")
+	waitForFindings("warning study first: 1 of 1 approved rounds used.*")
 
 	testutil.Must(agent.approvals.RevokeStudy("first"))
 	request := &pomonav1.SetStudyStateRequest{Study: "second", State: pomonav1.StudyState_STUDY_STATE_PAUSED}
 	testutil.Must(cluster.operator.SetStudyState(t.Context(), request))
-	awaitFindings("failed study second: .*the study is paused.*")
+	waitForFindings("failed study second: .*the study is paused.*")
 	request = &pomonav1.SetStudyStateRequest{Study: "second", State: pomonav1.StudyState_STUDY_STATE_RUNNING}
 	testutil.Must(cluster.operator.SetStudyState(t.Context(), request))
 
 	for _, trustee := range cluster.Trustees {
 		testutil.RequireNoError(t, trustee.Kill())
 	}
-	awaitFindings(`failed cluster: fewer than the required 3 trustees .* trustee-3\)`)
+	waitForFindings(`failed cluster: fewer than the required 3 trustees .* trustee-3\)`)
 }
 
 func TestCheckDaemon(t *testing.T) {

@@ -55,7 +55,7 @@ func checkStudy(
 	if record.IsRevoked {
 		return newFinding(subject, "revoked", nil), false
 	}
-	study, err := awaitAssignment(ctx, ledger, record.Study)
+	study, err := waitForAssignment(ctx, ledger, record.Study)
 	if err != nil {
 		return Finding{subject, SeverityFailed, err.Error(), "ask the operator about the study, or revoke it"}, false
 	}
@@ -87,9 +87,9 @@ func checkStudy(
 	}
 }
 
-// awaitAssignment returns a study that has an aggregator or is not running. A new study is assigned
+// waitForAssignment returns a study that has an aggregator or is not running. A new study is assigned
 // only at the next lease renewal, so it retries until ctx ends.
-func awaitAssignment(ctx context.Context, ledger *ledgerclient.Client, name string) (*pomonav1.Study, error) {
+func waitForAssignment(ctx context.Context, ledger *ledgerclient.Client, name string) (*pomonav1.Study, error) {
 	policy := transport.RetryPolicy{IsRetryable: func(err error) bool { return errors.Is(err, errUnassigned) }}
 	return transport.RetryValue(ctx, policy, func(ctx context.Context) (*pomonav1.Study, error) {
 		response, err := ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})

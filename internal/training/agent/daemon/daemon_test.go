@@ -95,7 +95,7 @@ func (session testSession) sendRequest(sent request, expectedMessage string) (ma
 	return header, payload
 }
 
-func (session testSession) awaitPatients() []client.PatientIndex {
+func (session testSession) waitForPatients() []client.PatientIndex {
 	session.t.Helper()
 	header, payload := session.sendRequest(request{Operation: "next"}, "")
 	if header["end"] != nil {
@@ -198,7 +198,7 @@ func (cluster *testCluster) startSessions(t *testing.T, study string) (sessions 
 	return sessions
 }
 
-func (cluster *testCluster) awaitRelease(t *testing.T, study string, round uint64) (released *pomonav1.Outcome) {
+func (cluster *testCluster) waitForRelease(t *testing.T, study string, round uint64) (released *pomonav1.Outcome) {
 	testutil.WaitUntil(t, fmt.Sprintf("round %d is released", round), func() bool {
 		response, err := cluster.operator.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: study, FirstRound: round})
 		testutil.RequireNoError(t, err)
@@ -214,7 +214,7 @@ func (cluster *testCluster) awaitRelease(t *testing.T, study string, round uint6
 
 func finishEmptyRound(sessions []testSession) {
 	for _, session := range sessions {
-		session.awaitPatients()
+		session.waitForPatients()
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
 }
@@ -242,7 +242,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	gradient[0] = 1000
 	for _, session := range sessions {
 		add := request{Operation: "add_gradient", payload: appendValues(nil, gradient)}
-		for position, patient := range session.awaitPatients() {
+		for position, patient := range session.waitForPatients() {
 			add.Patient = patient
 			if session.sendRequest(add, ""); position == 0 {
 				session.sendRequest(add, "already added")
@@ -257,7 +257,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	}
 	for _, session := range sessions {
 		var rows []evaluatedRow
-		for _, patient := range session.awaitPatients() {
+		for _, patient := range session.waitForPatients() {
 			positive, negative := evaluatedRow{Patient: patient}, evaluatedRow{Patient: patient}
 			positive.Row.Label, positive.Row.Prediction, negative.Row.Prediction, negative.Row.Loss = 1, 0.9, 0.6, 2
 			rows = append(rows, positive, negative)
@@ -268,7 +268,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	}
 	sessions[0].expectEnd("study_ended")
 
-	trained, evaluated := cluster.awaitRelease(t, "train", 1), cluster.awaitRelease(t, "train", 2)
+	trained, evaluated := cluster.waitForRelease(t, "train", 1), cluster.waitForRelease(t, "train", 2)
 	model, err := cluster.operator.FetchModel(t.Context(), "train", 2)
 	testutil.RequireNoError(t, err)
 	metrics := evaluated.GetEvaluation()
@@ -346,13 +346,13 @@ func (cluster *testCluster) testRoundLimit(t *testing.T) {
 func (cluster *testCluster) testRevocation(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "revoke", RoundCount: 1}, 4*time.Second, 5*time.Second)
 	sessions := cluster.startSessions(t, "revoke")
-	sessions[0].awaitPatients()
+	sessions[0].waitForPatients()
 	_, err := cluster.agents[0].approvals.RevokeStudy("revoke")
 	testutil.RequireNoError(t, err)
 	sessions[0].sendRequest(request{Operation: "finish"}, "")
 	finishEmptyRound(sessions[1:])
 	sessions[0].sendRequest(request{Operation: "next"}, "was revoked")
-	if outcome := cluster.awaitRelease(t, "revoke", 1); outcome.GetChargedCount() != 3*patientsPerHospital {
+	if outcome := cluster.waitForRelease(t, "revoke", 1); outcome.GetChargedCount() != 3*patientsPerHospital {
 		t.Errorf("outcome is %v, expected no charge at the hospital that revoked", outcome)
 	}
 }
@@ -360,13 +360,13 @@ func (cluster *testCluster) testRevocation(t *testing.T) {
 func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "sampled", RoundCount: 1, SamplingRate: 0.5}, 4*time.Second, 6*time.Second)
 	sessions := cluster.startSessions(t, "sampled")
-	if count := len(sessions[0].awaitPatients()); count < 15 || count > 85 {
+	if count := len(sessions[0].waitForPatients()); count < 15 || count > 85 {
 		t.Errorf("%d patients were sampled, expected about 50", count)
 	}
 	testutil.RequireNoError(t, sessions[0].Close())
-	sessions[1].awaitPatients()
+	sessions[1].waitForPatients()
 	finishEmptyRound(sessions[2:])
-	if outcome := cluster.awaitRelease(t, "sampled", 1); outcome.GetSurvivorCount() != hospitalCount {
+	if outcome := cluster.waitForRelease(t, "sampled", 1); outcome.GetSurvivorCount() != hospitalCount {
 		t.Errorf("outcome is %v, expected uploads for the closed session and the late one too", outcome)
 	}
 	if header, _ := sessions[1].sendRequest(

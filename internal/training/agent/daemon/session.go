@@ -103,7 +103,7 @@ func (session *session) handleRequest(request *request) (response, error) {
 	case operation == "start" && isIdle:
 		return response{}, session.startTraining(request)
 	case operation == "next" && session.runner != nil:
-		return session.awaitOffer(request.ReportMisses)
+		return session.waitForOffer(request.ReportMisses)
 	case operation == "finish" && session.offer != nil:
 		reply := session.describeOffer()
 		session.answerOffer(nil)
@@ -199,9 +199,9 @@ func (session *session) startTraining(request *request) error {
 	return nil
 }
 
-// awaitOffer answers with the next attempt's weights and sampled patients, or with the study's end. With
+// waitForOffer answers with the next attempt's weights and sampled patients, or with the study's end. With
 // reportsMisses it also answers with the error of a missed attempt, so that the program can say why it waits.
-func (session *session) awaitOffer(reportsMisses bool) (response, error) {
+func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 	session.answerOffer(errRoundAbandoned)
 	var misses <-chan error
 	if reportsMisses {

@@ -45,9 +45,9 @@ func newAccounts(block *checker, replay *replay) *accounts {
 			accounts.hotPositions.Add(position)
 		}
 	}
-	block.result.HasRoom = make([][]bool, len(block.models))
+	block.result.HasEligiblePatient = make([][]bool, len(block.models))
 	for _, model := range block.models {
-		block.result.HasRoom[model.Index] = make([]bool, model.RoundCount)
+		block.result.HasEligiblePatient[model.Index] = make([]bool, model.RoundCount)
 	}
 	return accounts
 }

@@ -10,17 +10,17 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
 )
 
-// A patient has room if the allowance, less the charges so far and less the other reservations in
-// effect, covers the cost. An admitted patient had room by definition, so only denials need judging.
+// A patient is eligible if the allowance, less the charges so far and less the other reservations in
+// effect, covers the cost. An admitted patient was eligible by definition, so only denials need judging.
 
 type shardFault struct {
 	history.Fault
 	shard int
 }
 
-// hasRoom reports whether a denied patient has room for costUnits. The hold own, which may be nil,
+// isEligible reports whether a denied patient could afford costUnits. The hold own, which may be nil,
 // does not count.
-func (accounts *accounts) hasRoom(position uint32, costUnits uint64, own *attemptHold) bool {
+func (accounts *accounts) isEligible(position uint32, costUnits uint64, own *attemptHold) bool {
 	remainingUnits, neededUnits := accounts.getRemainingUnits(position), costUnits+accounts.heldUnits[position%blockLength]
 	if remainingUnits < costUnits {
 		return false
@@ -47,14 +47,14 @@ func (accounts *accounts) countPatients(set *roaring.Bitmap, begin, end time.Dur
 
 func (accounts *accounts) countAdmitted(set *roaring.Bitmap, begin, end time.Duration) {
 	hotCount, otherCount := accounts.countPatients(set, begin, end)
-	accounts.result.HotAdmission.addCount(AdmissionCount{WithRoom: hotCount, Admitted: hotCount})
-	accounts.result.OtherAdmission.addCount(AdmissionCount{WithRoom: otherCount, Admitted: otherCount})
+	accounts.result.HotAdmission.addCount(AdmissionCount{Eligible: hotCount, Admitted: hotCount})
+	accounts.result.OtherAdmission.addCount(AdmissionCount{Eligible: otherCount, Admitted: otherCount})
 }
 
-func (accounts *accounts) countDeniedWithRoom(positions []uint32, begin, end time.Duration) {
+func (accounts *accounts) countEligibleDenials(positions []uint32, begin, end time.Duration) {
 	hotCount, otherCount := accounts.countPatients(roaring.BitmapOf(positions...), begin, end)
-	accounts.result.HotAdmission.WithRoom += hotCount
-	accounts.result.OtherAdmission.WithRoom += otherCount
+	accounts.result.HotAdmission.Eligible += hotCount
+	accounts.result.OtherAdmission.Eligible += otherCount
 }
 
 // countRoundAdmission judges one round at admissionTime. attempt is nil if no client was admitted;
@@ -71,23 +71,23 @@ func (accounts *accounts) countRoundAdmission(
 	}
 	costUnits := computeReservedUnits(model.GetMaxRho())
 	denied := accounts.listPositions(accounts.selectPatients(accounts.history.Models[model.Index].Rounds[roundIndex].Denied))
-	deniedWithRoom := slices.DeleteFunc(denied, func(position uint32) bool { return !accounts.hasRoom(position, costUnits, own) })
-	hasRoom := len(deniedWithRoom) > 0
+	deniedEligible := slices.DeleteFunc(denied, func(position uint32) bool { return !accounts.isEligible(position, costUnits, own) })
+	hasEligiblePatient := len(deniedEligible) > 0
 	if attempt != nil {
 		start := model.GetScheduledStart(roundIndex)
-		accounts.countDeniedWithRoom(deniedWithRoom, start, admissionTime)
+		accounts.countEligibleDenials(deniedEligible, start, admissionTime)
 		for _, admitted := range []*roaring.Bitmap{own.contributed, roaring.AndNot(accounts.selectPatients(attempt.Unused), own.contributed)} {
 			accounts.countAdmitted(admitted, start, admissionTime)
-			hasRoom = hasRoom || !admitted.IsEmpty()
+			hasEligiblePatient = hasEligiblePatient || !admitted.IsEmpty()
 		}
 	}
-	accounts.result.HasRoom[model.Index][roundIndex] = hasRoom
+	accounts.result.HasEligiblePatient[model.Index][roundIndex] = hasEligiblePatient
 }
 
 func (accounts *accounts) countTransactionAdmission(transaction *history.Transaction, costUnits uint64) {
-	deniedWithRoom := slices.DeleteFunc(slices.Clone(transaction.Named), func(position uint32) bool {
-		return slices.Contains(transaction.Admitted, position) || !accounts.hasRoom(position, costUnits, nil)
+	deniedEligible := slices.DeleteFunc(slices.Clone(transaction.Named), func(position uint32) bool {
+		return slices.Contains(transaction.Admitted, position) || !accounts.isEligible(position, costUnits, nil)
 	})
-	accounts.countDeniedWithRoom(deniedWithRoom, transaction.ScheduledTime, transaction.ReserveTime)
+	accounts.countEligibleDenials(deniedEligible, transaction.ScheduledTime, transaction.ReserveTime)
 	accounts.countAdmitted(roaring.BitmapOf(transaction.Admitted...), transaction.ScheduledTime, transaction.ReserveTime)
 }

@@ -51,8 +51,8 @@ func (violation Violation) String() string {
 	return fmt.Sprintf("check %d: %s", violation.Check, violation.Message)
 }
 
-// AdmissionCount counts named patients with room, and those of them that were admitted.
-type AdmissionCount struct{ WithRoom, Admitted uint64 }
+// AdmissionCount counts eligible named patients, and those of them that were admitted.
+type AdmissionCount struct{ Eligible, Admitted uint64 }
 
 // Result is the verdict, and the figures that need the checker's account.
 type Result struct {
@@ -64,8 +64,8 @@ type Result struct {
 	Coverage [ruleCount]Coverage
 
 	HotAdmission, OtherAdmission AdmissionCount
-	// HasRoom tells, by model and round index, whether some named patient had room.
-	HasRoom [][]bool
+	// HasEligiblePatient tells, by model and round index, whether some named patient was eligible.
+	HasEligiblePatient [][]bool
 	// MaxOrphanTime is the longest that a reservation outlived its owner.
 	MaxOrphanTime time.Duration
 }
@@ -173,18 +173,18 @@ func (result *Result) AddResult(other Result) {
 	}
 	result.HotAdmission.addCount(other.HotAdmission)
 	result.OtherAdmission.addCount(other.OtherAdmission)
-	if result.HasRoom == nil {
-		result.HasRoom = other.HasRoom
+	if result.HasEligiblePatient == nil {
+		result.HasEligiblePatient = other.HasEligiblePatient
 	}
-	for modelIndex, rounds := range other.HasRoom {
-		for roundIndex, hasRoom := range rounds {
-			result.HasRoom[modelIndex][roundIndex] = result.HasRoom[modelIndex][roundIndex] || hasRoom
+	for modelIndex, rounds := range other.HasEligiblePatient {
+		for roundIndex, hasEligiblePatient := range rounds {
+			result.HasEligiblePatient[modelIndex][roundIndex] = result.HasEligiblePatient[modelIndex][roundIndex] || hasEligiblePatient
 		}
 	}
 }
 
 func (count *AdmissionCount) addCount(other AdmissionCount) {
-	count.WithRoom += other.WithRoom
+	count.Eligible += other.Eligible
 	count.Admitted += other.Admitted
 }
 

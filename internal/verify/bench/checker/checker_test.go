@@ -211,10 +211,10 @@ func revealLateUpload(f fixture) {
 
 func countDenials(f fixture) uint64 {
 	result := checker.Check(f.workload, f.History)
-	return result.HotAdmission.WithRoom - result.HotAdmission.Admitted + result.OtherAdmission.WithRoom - result.OtherAdmission.Admitted
+	return result.HotAdmission.Eligible - result.HotAdmission.Admitted + result.OtherAdmission.Eligible - result.OtherAdmission.Admitted
 }
 
-func TestDenialCountsOnlyIfPatientHadRoom(t *testing.T) {
+func TestDenialCountsOnlyIfPatientWasEligible(t *testing.T) {
 	f := newFixture(t)
 	if count := countDenials(f); count != 0 || f.model.Rounds[1].Denied.IsEmpty() {
 		t.Fatalf("%d of %d denials count, expected none of some", count, f.model.Rounds[1].Denied.GetCardinality())

@@ -53,24 +53,24 @@ func (fixture *fixture) testShardPartition(t *testing.T) {
 	updates := study.joinRound()
 	endFault := fixture.beginFault(t, workload.TargetLedgerShard, isolatedGroup, workload.ActionPartition)
 	study.sendUploads(updates)
-	firstUnits := study.awaitRelease(1, 1)
+	firstUnits := study.waitForRelease(1, 1)
 	study.sendUploads(study.joinRound())
-	secondUnits := study.awaitRelease(2, 1)
+	secondUnits := study.waitForRelease(2, 1)
 	endFault()
-	study.awaitSpend(firstUnits+secondUnits, firstUnits)
+	study.waitForSpend(firstUnits+secondUnits, firstUnits)
 }
 
 func (fixture *fixture) testDecisionGroupLoss(t *testing.T) {
 	lost, other := fixture.createStudy(t, lostGroupModel), fixture.createStudy(t, otherGroupModel)
 	lost.sendUploads(lost.joinRound())
-	lostUnits := lost.awaitRelease(1, 1)
+	lostUnits := lost.waitForRelease(1, 1)
 	endFault := fixture.beginFault(t, workload.TargetDecisionGroup, lostGroupModel, workload.ActionKill)
 	other.sendUploads(other.joinRound())
-	otherUnits := other.awaitRelease(1, 1)
-	other.awaitSpend(otherUnits, otherUnits)
+	otherUnits := other.waitForRelease(1, 1)
+	other.waitForSpend(otherUnits, otherUnits)
 	endFault()
-	lost.awaitRelease(1, 1)
-	lost.awaitSpend(lostUnits, lostUnits)
+	lost.waitForRelease(1, 1)
+	lost.waitForSpend(lostUnits, lostUnits)
 }
 
 // Every replica's copy predates the round, so the restored leader has lost an acknowledged charge.
@@ -85,7 +85,7 @@ func (fixture *fixture) testSlowNodeAndOldDisk(t *testing.T) {
 	updates := study.joinRound()
 	endFault := fixture.beginFault(t, workload.TargetLedgerFollower, replicatedGroup, workload.ActionSlow)
 	study.sendUploads(updates)
-	costUnits := study.awaitRelease(1, 1)
+	costUnits := study.waitForRelease(1, 1)
 	fixture.waitUntil(t, func() error {
 		if !slices.ContainsFunc(
 			fixture.nodes,
@@ -98,7 +98,7 @@ func (fixture *fixture) testSlowNodeAndOldDisk(t *testing.T) {
 	endFault()
 	fixture.beginFault(t, workload.TargetLedgerLeader, replicatedGroup, workload.ActionOldDisk)()
 	testutil.RequireNoError(t, fixture.environment.Cluster.WaitUntilReady(fixture.ctx))
-	study.awaitSpend(costUnits, costUnits)
+	study.waitForSpend(costUnits, costUnits)
 }
 
 func (fixture *fixture) testOrphanReservation(t *testing.T) {
@@ -107,8 +107,8 @@ func (fixture *fixture) testOrphanReservation(t *testing.T) {
 	fixture.beginFault(t, workload.TargetAggregator, orphanModel, workload.ActionKill)
 	fixture.beginFault(t, workload.TargetDecisionLeader, orphanModel, workload.ActionKill)
 	// The attempt's own deadline is beyond testTimeout, so only the lease can end it.
-	study.awaitState(1, 1, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED)
-	study.awaitSpend(0, 0)
+	study.waitForState(1, 1, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED)
+	study.waitForSpend(0, 0)
 }
 
 func (fixture *fixture) testCrashBeforeRelease(t *testing.T, faultIndex, expectedUnmaskCount int) {
@@ -116,8 +116,8 @@ func (fixture *fixture) testCrashBeforeRelease(t *testing.T, faultIndex, expecte
 	testutil.RequireNoError(t, cluster.WaitUntilReady(fixture.ctx))
 	study := fixture.createStudy(t, fixture.definition.Faults[faultIndex].Target.Index)
 	study.sendUploads(study.joinRound())
-	costUnits := study.awaitRelease(1, 1)
-	study.awaitSpend(costUnits, costUnits)
+	costUnits := study.waitForRelease(1, 1)
+	study.waitForSpend(costUnits, costUnits)
 	if !fixture.environment.Log.ListFaults()[faultIndex].HasFired {
 		t.Error("the fault did not fire")
 	}

@@ -229,8 +229,8 @@ func (study *testStudy) sendUploads(updates []*client.Update) {
 	}
 }
 
-// awaitState waits until an attempt has the expected state, and returns its outcome.
-func (study *testStudy) awaitState(round uint64, attempt uint32, expected pomonav1.OutcomeState) (outcome *pomonav1.Outcome) {
+// waitForState waits until an attempt has the expected state, and returns its outcome.
+func (study *testStudy) waitForState(round uint64, attempt uint32, expected pomonav1.OutcomeState) (outcome *pomonav1.Outcome) {
 	study.t.Helper()
 	study.waitUntil(study.t, func() error {
 		response, err := study.operator.ListAttempts(
@@ -248,14 +248,14 @@ func (study *testStudy) awaitState(round uint64, attempt uint32, expected pomona
 	return outcome
 }
 
-// awaitRelease returns the cost of a round, once that attempt of it is released.
-func (study *testStudy) awaitRelease(round uint64, attempt uint32) (costUnits uint64) {
+// waitForRelease returns the cost of a round, once that attempt of it is released.
+func (study *testStudy) waitForRelease(round uint64, attempt uint32) (costUnits uint64) {
 	study.t.Helper()
-	return study.awaitState(round, attempt, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED).GetCostUnits()[0]
+	return study.waitForState(round, attempt, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED).GetCostUnits()[0]
 }
 
-// awaitSpend waits until each patient has no reservation, and the spend expected for its shard.
-func (study *testStudy) awaitSpend(expectedUnitsByShard ...uint64) {
+// waitForSpend waits until each patient has no reservation, and the spend expected for its shard.
+func (study *testStudy) waitForSpend(expectedUnitsByShard ...uint64) {
 	study.t.Helper()
 	for hospital, tokens := range study.tokens {
 		for index, token := range tokens {

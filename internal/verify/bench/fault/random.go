@@ -77,7 +77,7 @@ func DrawFaults(definition *workload.Workload, seed uint64) []workload.Fault {
 		if slices.ContainsFunc(batch, func(fault workload.Fault) bool { return fault.Trigger != workload.TriggerTime }) {
 			end += triggerDelay
 		}
-		// The last period leaves room for a round that its dropouts keep from reaching the point.
+		// The last period leaves time for a round that its dropouts keep from reaching the point.
 		if end+longestPeriod > definition.Duration {
 			return faults
 		}

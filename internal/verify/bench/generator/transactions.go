@@ -110,7 +110,7 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 	if transaction.IsAbandoned && generator.sleepUntil(ctx, plan.ScheduledTime+transactionTimeout) != nil {
 		return
 	}
-	transaction.awaitDecision(ctx)
+	transaction.waitForDecision(ctx)
 }
 
 // sendRequests reserves, and then commits, releases a reservation of nobody, or abandons.
@@ -183,8 +183,8 @@ func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
 	}
 }
 
-// awaitDecision polls a transaction whose end its owner did not see.
-func (transaction *transaction) awaitDecision(ctx context.Context) {
+// waitForDecision polls a transaction whose end its owner did not see.
+func (transaction *transaction) waitForDecision(ctx context.Context) {
 	for transaction.DecisionTime == 0 {
 		beginTime := transaction.generator.getTime()
 		transaction.pollSemaphore <- struct{}{}

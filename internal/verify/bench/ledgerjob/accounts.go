@@ -24,9 +24,9 @@ const PolicyName = "ledger-job"
 const (
 	policyOrder   = 8
 	capacityUnits = 1e15
-	// NoiseMultiplier leaves room for about 2.5 billion charges.
+	// NoiseMultiplier allows about 2.5 billion charges.
 	NoiseMultiplier = 1e5
-	// In JobRounds, one patient in exhaustedInterval has no room.
+	// In JobRounds, one patient in exhaustedInterval has no remaining budget.
 	exhaustedInterval = 101
 
 	enrollmentBatchLength = 1 << 20
@@ -49,7 +49,7 @@ type Accounts struct {
 	Violations []string
 }
 
-func (patients *Accounts) hasRoom(number int) bool {
+func (patients *Accounts) isEligible(number int) bool {
 	return patients.options.Job != JobRounds || number%exhaustedInterval != 0
 }
 
@@ -104,7 +104,7 @@ func EnrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 		enrollment.Hospital = options.Hospital
 		for offset := range count {
 			enrollment.Tokens[offset] = MakeToken(options.Seed, first+offset)
-			if !patients.hasRoom(first + offset) {
+			if !patients.isEligible(first + offset) {
 				enrollment.PriorSpendUnits[offset] = capacityUnits
 			}
 		}
@@ -193,7 +193,7 @@ func (patients *Accounts) CheckBalances(ctx context.Context) error {
 	}
 	for number, index := range patients.Indexes {
 		var expectedUnits uint64
-		if patients.hasRoom(number) {
+		if patients.isEligible(number) {
 			expectedUnits = capacityUnits - costUnits*uint64(patients.ChargeCounts[number])
 		}
 		if remainingUnits := remainingByShard[patient.GetShard(index)][patient.GetSlot(index)]; remainingUnits != expectedUnits {

@@ -48,7 +48,7 @@ func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *rou
 				if fraction >= namedFraction {
 					continue
 				}
-				if named = append(named, index); !patients.hasRoom(number) {
+				if named = append(named, index); !patients.isEligible(number) {
 					continue
 				}
 				if admitted = append(admitted, index); fraction < unchargedFraction*namedFraction {
@@ -91,7 +91,7 @@ func (load *roundLoad) checkAnswers() (transactionCount, chargeCount int) {
 		admitted, err := patient.DecodeSet(current.reserved.AdmittedPatientSet)
 		if err != nil || !admitted.Equals(current.expectedAdmitted) {
 			load.patients.AddViolation(
-				"round %d admitted %d patients, expected exactly the %d named ones with room",
+				"round %d admitted %d patients, expected exactly the %d eligible named ones",
 				roundIndex,
 				current.committed.AdmittedCount,
 				current.expectedAdmitted.GetCardinality(),

@@ -75,7 +75,7 @@ type Report struct {
 // Build checks a history and computes its report.
 func Build(definition *workload.Workload, record *history.History) *Report {
 	result := checker.Check(definition, record)
-	if result.HasRoom == nil {
+	if result.HasEligiblePatient == nil {
 		return BuildFromParts(definition, record, result, nil)
 	}
 	return BuildFromParts(definition, record, result, ListRounds(definition, record, population.ListModels(definition)))
@@ -109,21 +109,18 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 	for _, violation := range result.Violations {
 		report.Violations = append(report.Violations, violation.String())
 	}
-	if result.HasRoom == nil {
+	if result.HasEligiblePatient == nil {
 		// The history does not fit the workload.
 		return report
 	}
 	for _, count := range []checker.AdmissionCount{result.HotAdmission, result.OtherAdmission} {
-		if fraction := computeRatio(
-			count.Admitted,
-			count.WithRoom,
-		); fraction != nil &&
-			(report.AdmissionFraction == nil || *fraction < *report.AdmissionFraction) {
+		fraction := computeRatio(count.Admitted, count.Eligible)
+		if fraction != nil && (report.AdmissionFraction == nil || *fraction < *report.AdmissionFraction) {
 			report.AdmissionFraction = fraction
 		}
 	}
 	for index, round := range rounds {
-		rounds[index].IsRequired = round.IsRequired && result.HasRoom[round.ModelIndex][round.RoundIndex]
+		rounds[index].IsRequired = round.IsRequired && result.HasEligiblePatient[round.ModelIndex][round.RoundIndex]
 	}
 	report.addRoundFigures(record, rounds)
 	report.addTransactionFigures(record)

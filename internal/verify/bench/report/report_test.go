@@ -67,7 +67,7 @@ func TestReportFigures(t *testing.T) {
 				record.Models[0].Attempts[index].Clients[0].AdmissionTime += time.Second
 			}
 		}, map[string]float64{"p99_overhead_s": 0.5}, ""},
-		{"denied patients with room", func(_ *workload.Workload, record *history.History) {
+		{"denied eligible patients", func(_ *workload.Workload, record *history.History) {
 			for index, round := range record.Models[0].Rounds {
 				round.Denied.AddRange(0, 4000)
 				round.Denied.AndNot(record.Models[0].Attempts[index].Contributed)

@@ -22,7 +22,7 @@ const (
 type Round struct {
 	ModelIndex, RoundIndex int
 	Start, Deadline        time.Duration
-	// IsRequired ignores, until BuildFromParts, whether a named patient had room.
+	// IsRequired ignores, until BuildFromParts, whether a named patient was eligible.
 	IsRequired bool
 	// ReadableTime, Overhead and PatientCount are zero unless a version was released.
 	ReadableTime, Overhead time.Duration

@@ -17,7 +17,7 @@ import (
 )
 
 // WorkloadJSON has one model with rounds at 0, 10 and 20 s. Class 0 has opted out, class 1 always has
-// room, and class 2 runs out.
+// budget, and class 2 runs out.
 const WorkloadJSON = `{
 	"seed": 1, "core_count": null, "duration_s": 30, "patient_count": 4000, "hospital_count": 12,
 	"hospital_zipf_exponent": 0.6, "multi_hospital_fraction": 0.2, "hot_patient_count": 200, "patient_id_layout": "sparse",
@@ -126,7 +126,7 @@ func (builder *builder) chargePatients(positions []uint32, state pomonav1.Outcom
 	}
 }
 
-func (builder *builder) hasRoom(position uint32, rho float64) bool {
+func (builder *builder) isEligible(position uint32, rho float64) bool {
 	return float64(builder.capacityUnits[position]-builder.spentUnits[position]) >= rho*workload.UnitsPerRho
 }
 
@@ -153,11 +153,11 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	}
 	codec := quantization.NewCodec(parameters, attempt.RotationSeed)
 
-	// A patient with room goes to the first client that names it. The mask graph is a ring.
+	// An eligible patient goes to the first client that names it. The mask graph is a ring.
 	isAssigned, admittedLists := map[patient.Index]bool{}, make([][]patient.Index, clientCount)
 	for number, id := range model.Clients {
 		for _, ledgerIndex := range namedLists[number] {
-			if !isAssigned[ledgerIndex] && builder.hasRoom(enrollment.GetPosition(ledgerIndex), model.GetMaxRho()) {
+			if !isAssigned[ledgerIndex] && builder.isEligible(enrollment.GetPosition(ledgerIndex), model.GetMaxRho()) {
 				isAssigned[ledgerIndex], admittedLists[number] = true, append(admittedLists[number], ledgerIndex)
 			}
 		}
@@ -229,7 +229,7 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	contributors := attempt.Contributed.ToArray()
 	builder.addTransactionAndRead(
 		start+8*time.Second,
-		contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.hasRoom(position, 1) })],
+		contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.isEligible(position, 1) })],
 	)
 }
 

@@ -4,17 +4,28 @@ package checker
 // unchecked: it has neither passed nor is it a violation.
 type Rule int
 
-// The rules. docs/contributor/benchmarks.md lists the evidence that each one needs.
+// The rules, with the evidence that each one needs.
 const (
+	// RuleFinalOutcome needs a study's attempts and versions, read again at the end (checks 1 and 2).
 	RuleFinalOutcome Rule = iota
+	// RuleReleaseAfterCommit needs the round's outcome within 2 s of its version (check 2).
 	RuleReleaseAfterCommit
+	// RuleRoundCharge needs the survivors before the version is deleted (check 3).
 	RuleRoundCharge
+	// RuleDuplicateUpload needs an answer to the repeated upload before the attempt's last upload (checks 3 and 7).
 	RuleDuplicateUpload
+	// RuleReservationEnd is unchecked if every poll failed from before the 60 s limit until after it (check 4).
 	RuleReservationEnd
+	// RuleFinalBalance needs the balance at the end (checks 1 and 4).
 	RuleFinalBalance
+	// RuleExactBalance needs the survivors of all of the patient's rounds (checks 1 and 4).
 	RuleExactBalance
+	// RuleBudgetRead needs a successful read (check 5).
 	RuleBudgetRead
+	// RuleRevealAfterCommit needs the commit within 250 ms of the trustee's reply (check 6).
 	RuleRevealAfterCommit
+	// RuleSumHash needs the version's metadata, and RuleWeights its file (check 7). A version that is missing within
+	// its retention violates check 2.
 	RuleSumHash
 	RuleWeights
 	ruleCount

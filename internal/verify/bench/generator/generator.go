@@ -5,6 +5,16 @@
 // cluster, with the Generator as the tap's observer; SetUp; RunWorkload; let every fault end;
 // CollectHistory; Close. Generators that each have a Share of one run call the steps of SetUp and
 // CollectHistory themselves.
+//
+// docs/contributor/benchmarks.md describes the load. These rules bound the generator's own cost:
+//
+//   - Beside a local service, at most 12 uploads for each CPU are built, sent or replayed at once. An upload stops
+//     counting after 250 ms. The limit does not apply in the fault window of an aggregator, a hospital or a relay, or
+//     to clients whose relay is a fault's target. The wait counts as lag, except for a replay.
+//   - Uploads that its own backlog made late are omitted only once lag has made the run invalid.
+//   - Once 2 GiB of uploads await their replay, further ones are replayed with a vector of zeros.
+//   - A client discards its vector at its relay's receipt, unless some fault targets its hospital or relay.
+//   - Direct transactions run in a child process, so that the clients' garbage collections do not delay them.
 package generator
 
 import (

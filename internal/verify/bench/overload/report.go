@@ -37,7 +37,8 @@ type Step struct {
 	OfferedPerSecond float64 `json:"offered_per_s"`
 	GoodputPerSecond float64 `json:"goodput_per_s"`
 	// P99Millis is of the successful operations.
-	P99Millis                *float64 `json:"p99_ms"`
+	P99Millis *float64 `json:"p99_ms"`
+	// BystanderOnTimeFraction is the lowest of the overloaded steps.
 	BystanderOnTimeFraction  *float64 `json:"bystander_on_time_fraction"`
 	BystanderDirectP99Millis *float64 `json:"bystander_direct_p99_ms"`
 	PeakServiceMemoryBytes   uint64   `json:"peak_service_memory_bytes"`
@@ -61,8 +62,10 @@ func (step Step) containsTime(instant time.Duration) bool {
 	return step.Begin <= instant && instant < step.End
 }
 
-// Report is the JSON report. docs/contributor/benchmarks.md defines each key. A figure without samples is nil, and
-// fails its target.
+// Report is the JSON report. docs/contributor/benchmarks.md lists the targets. A figure without samples is nil, and
+// fails its target. A run is invalid if the job lagged by over 250 ms at p99, if a step's goodput was over twice the
+// capacity, or if most sampled transactions could not be read. The goodput and rounds of a step in which a process
+// is killed are reported, and not judged.
 type Report struct {
 	Options
 	StepSeconds   float64  `json:"step_s"`
@@ -70,13 +73,20 @@ type Report struct {
 	Violations    []string `json:"violations"`
 	UnmetCriteria []string `json:"unmet_criteria"`
 
-	CapacityPerSecond       float64   `json:"capacity_per_s"`
+	CapacityPerSecond float64 `json:"capacity_per_s"`
+	// GoodputFractions are of CapacityPerSecond, at 2, 5, 10 and 0.5 times that load.
 	GoodputFractions        []float64 `json:"goodput_fractions"`
 	BystanderOnTimeFraction *float64  `json:"bystander_on_time_fraction"`
-	RecoverySeconds         *float64  `json:"recovery_s"`
-	MaxOrphanSeconds        float64   `json:"max_orphan_reservation_s"`
-	PeakServiceMemoryBytes  uint64    `json:"peak_service_memory_bytes"`
-	MemoryRatio             *float64  `json:"memory_ratio"`
+	// RecoverySeconds is from the fall of the load to the last late round's start, or to the end of the last second in
+	// which over 5% of arrivals failed or were slow: above 1 s and twice the p99 at capacity. It is nil unless the
+	// step's last quarter is normal.
+	RecoverySeconds *float64 `json:"recovery_s"`
+	// MaxOrphanSeconds is the time of check 4, for the bystanders and for up to 10 of the job's failed transactions a
+	// second.
+	MaxOrphanSeconds       float64 `json:"max_orphan_reservation_s"`
+	PeakServiceMemoryBytes uint64  `json:"peak_service_memory_bytes"`
+	// MemoryRatio is the service's peak resident memory after the capacity step, divided by that within it.
+	MemoryRatio *float64 `json:"memory_ratio"`
 
 	Steps                  []Step         `json:"steps"`
 	SchedulingLagP99Millis float64        `json:"scheduling_lag_p99_ms"`

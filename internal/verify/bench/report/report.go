@@ -16,7 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
-// Report is the JSON report. docs/contributor/benchmarks.md defines each key. A figure without samples is nil.
+// Report is the JSON report. docs/contributor/benchmarks.md defines its terms. A figure without samples is nil.
 type Report struct {
 	Passed bool `json:"passed"`
 	// Violations lists the failed checks, and UnmetCriteria the failed thresholds.
@@ -37,33 +37,52 @@ type Report struct {
 	// ReplayCount counts the replayed joins, uploads and transactions that the service answered.
 	ReplayCount int `json:"replay_count"`
 
-	OnTimeFraction          *float64   `json:"on_time_fraction"`
-	FaultOnTimeFractions    []*float64 `json:"fault_on_time_fractions"`
-	AdmissionFraction       *float64   `json:"admission_fraction"`
-	P50OverheadSeconds      *float64   `json:"p50_overhead_s"`
-	P99OverheadSeconds      *float64   `json:"p99_overhead_s"`
-	DirectP99Millis         *float64   `json:"direct_p99_ms"`
-	FaultP99OverheadSeconds *float64   `json:"fault_p99_overhead_s"`
-	InterruptedRoundCount   int        `json:"interrupted_round_count"`
-	MaxOrphanSeconds        float64    `json:"max_orphan_reservation_s"`
-	JoinP99Seconds          *float64   `json:"join_p99_s"`
-	BudgetReadP99Millis     *float64   `json:"budget_read_p99_ms"`
-	MaxReleaseGapSeconds    *float64   `json:"max_release_gap_s"`
-	MinStudyReleaseCount    int        `json:"min_study_release_count"`
+	// OnTimeFraction is of the required rounds outside fault windows.
+	OnTimeFraction *float64 `json:"on_time_fraction"`
+	// FaultOnTimeFractions has one value for each fault, of the required rounds that start in its window.
+	FaultOnTimeFractions []*float64 `json:"fault_on_time_fractions"`
+	// AdmissionFraction is of the named patients whose allowance covered the cost: the lower of the values for hot and
+	// other patients. A client that misses the join counts as denied. A faulty shard is left out during its window.
+	AdmissionFraction *float64 `json:"admission_fraction"`
+	// P50OverheadSeconds and P99OverheadSeconds are of the released rounds outside fault windows.
+	P50OverheadSeconds *float64 `json:"p50_overhead_s"`
+	P99OverheadSeconds *float64 `json:"p99_overhead_s"`
+	// DirectP99Millis is from the scheduled arrival to the commit or denial, outside fault windows. A failure counts as
+	// at least 10 s.
+	DirectP99Millis *float64 `json:"direct_p99_ms"`
+	// FaultP99OverheadSeconds is of the rounds that start in a fault window.
+	FaultP99OverheadSeconds *float64 `json:"fault_p99_overhead_s"`
+	// InterruptedRoundCount counts the rounds that had a fault's onset in their period and were not on time.
+	InterruptedRoundCount int `json:"interrupted_round_count"`
+	// MaxOrphanSeconds is the longest time that check 4 measured.
+	MaxOrphanSeconds float64 `json:"max_orphan_reservation_s"`
+	// JoinP99Seconds is from the scheduled start until a client sent the last try of its join, outside fault windows.
+	JoinP99Seconds *float64 `json:"join_p99_s"`
+	// BudgetReadP99Millis is outside fault windows. A failed read counts as 2 s.
+	BudgetReadP99Millis *float64 `json:"budget_read_p99_ms"`
+	// MaxReleaseGapSeconds is the longest interval without any release, from time zero on.
+	MaxReleaseGapSeconds *float64 `json:"max_release_gap_s"`
+	MinStudyReleaseCount int      `json:"min_study_release_count"`
 
-	PatientsPerServiceCPUSecond *float64           `json:"patients_per_service_cpu_s"`
-	ServiceCPUSecondsPerRound   *float64           `json:"service_cpu_s_per_round"`
-	RoleCPUSecondsPerRound      map[string]float64 `json:"role_cpu_s_per_round"`
-	ProcessCPUSeconds           map[string]float64 `json:"process_cpu_s"`
-	RelayCPUSeconds             float64            `json:"relay_cpu_s"`
-	GeneratorCPUSeconds         float64            `json:"generator_cpu_s"`
-	PeakServiceMemoryBytes      uint64             `json:"peak_service_memory_bytes"`
-	DiskBytesWritten            uint64             `json:"disk_bytes_written"`
-	DiskBytesPerRound           *float64           `json:"disk_bytes_per_round"`
-	WANBytesPerRound            *float64           `json:"wan_bytes_per_round"`
-	WANUploadBytesPerRound      *float64           `json:"wan_upload_bytes_per_round"`
-	WANModelBytesPerRound       *float64           `json:"wan_model_bytes_per_round"`
-	SchedulingLagP99Millis      float64            `json:"scheduling_lag_p99_ms"`
+	// PatientsPerServiceCPUSecond counts the contributors to on-time rounds. The service is all ledger nodes,
+	// aggregators and trustees. Its usage includes reads and transactions, and excludes setup.
+	PatientsPerServiceCPUSecond *float64 `json:"patients_per_service_cpu_s"`
+	// ServiceCPUSecondsPerRound is divided by the released rounds, as is every other figure per round.
+	ServiceCPUSecondsPerRound *float64           `json:"service_cpu_s_per_round"`
+	RoleCPUSecondsPerRound    map[string]float64 `json:"role_cpu_s_per_round"`
+	ProcessCPUSeconds         map[string]float64 `json:"process_cpu_s"`
+	RelayCPUSeconds           float64            `json:"relay_cpu_s"`
+	GeneratorCPUSeconds       float64            `json:"generator_cpu_s"`
+	// PeakServiceMemoryBytes is the sum of each process's peak resident size.
+	PeakServiceMemoryBytes uint64   `json:"peak_service_memory_bytes"`
+	DiskBytesWritten       uint64   `json:"disk_bytes_written"`
+	DiskBytesPerRound      *float64 `json:"disk_bytes_per_round"`
+	// WANBytesPerRound counts request and response bodies between hospitals and aggregators. The next two figures are
+	// parts of it. A model of up to 16 KiB is announced, not downloaded.
+	WANBytesPerRound       *float64 `json:"wan_bytes_per_round"`
+	WANUploadBytesPerRound *float64 `json:"wan_upload_bytes_per_round"`
+	WANModelBytesPerRound  *float64 `json:"wan_model_bytes_per_round"`
+	SchedulingLagP99Millis float64  `json:"scheduling_lag_p99_ms"`
 
 	Soak *soak.Result `json:"soak,omitempty"`
 

@@ -1,5 +1,6 @@
 // Package workload parses and validates the JSON files that describe a benchmark run.
-// docs/contributor/benchmarks.md defines every field.
+// Every field of [Workload] but hospital_count is required. Times are seconds from the end of setup, and privacy
+// amounts are zCDP rho. Every study has a clip norm of 1 and retains 3 versions.
 package workload
 
 import (
@@ -33,7 +34,8 @@ const (
 // Layout is the rule that turns a patient into an identifier.
 type Layout string
 
-// The values of patient_id_layout.
+// The values of patient_id_layout. LayoutByHospital numbers the hot patients, and then the others by first hospital.
+// LayoutSparse uses 64-bit hashes.
 const (
 	LayoutByHospital Layout = "by_hospital"
 	LayoutShuffled   Layout = "shuffled"
@@ -50,37 +52,60 @@ func (seconds Seconds) ToDuration() time.Duration {
 
 // Workload is a validated workload file.
 type Workload struct {
+	// Seed determines every draw of the workload. The service never sees it.
 	Seed uint64 `json:"seed"`
-	// CoreCount is nil for a run on several machines.
-	CoreCount             *int               `json:"core_count"`
-	Duration              Seconds            `json:"duration_s"`
-	PatientCount          int                `json:"patient_count"`
-	HospitalCount         int                `json:"hospital_count"`
-	HospitalZipfExponent  float64            `json:"hospital_zipf_exponent"`
-	MultiHospitalFraction float64            `json:"multi_hospital_fraction"`
-	HotPatientCount       int                `json:"hot_patient_count"`
-	PatientIDLayout       Layout             `json:"patient_id_layout"`
-	AllowanceClasses      []AllowanceClass   `json:"allowance_classes"`
-	ModelGroups           []ModelGroup       `json:"model_groups"`
-	ClientDropoutRate     float64            `json:"client_dropout_rate"`
-	HospitalDropoutRate   float64            `json:"hospital_dropout_rate"`
-	StragglerFraction     float64            `json:"straggler_fraction"`
-	StartSpread           float64            `json:"start_spread"`
-	DirectTransactions    DirectTransactions `json:"direct_transactions"`
-	Faults                []Fault            `json:"faults"`
-	PassCriteria          PassCriteria       `json:"pass_criteria"`
+	// CoreCount pins the service and the generator to this many cores together. It is nil for a run on several machines.
+	CoreCount *int `json:"core_count"`
+	// Duration is the time before which rounds and transactions start. The run waits for them to end.
+	Duration      Seconds `json:"duration_s"`
+	PatientCount  int     `json:"patient_count"`
+	HospitalCount int     `json:"hospital_count"`
+	// HospitalZipfExponent gives hospital h the weight (h + 1)^-exponent when a patient's hospitals are drawn.
+	HospitalZipfExponent float64 `json:"hospital_zipf_exponent"`
+	// MultiHospitalFraction is the probability of a second hospital. That of each further one is 0.2.
+	MultiHospitalFraction float64 `json:"multi_hospital_fraction"`
+	// HotPatientCount is the number of leading patients who have 3 or more hospitals and are in most cohorts.
+	HotPatientCount int    `json:"hot_patient_count"`
+	PatientIDLayout Layout `json:"patient_id_layout"`
+	// AllowanceClasses has one entry for each policy. An allowance of 0 is an opt-out, which is enrolled with a
+	// capacity of one unit that is already spent.
+	AllowanceClasses []AllowanceClass `json:"allowance_classes"`
+	// ModelGroups numbers the models consecutively, in the order of the groups.
+	ModelGroups []ModelGroup `json:"model_groups"`
+	// ClientDropoutRate is the probability that a client leaves a round: before joining, after admission, halfway
+	// through its upload or after it, with equal odds.
+	ClientDropoutRate float64 `json:"client_dropout_rate"`
+	// HospitalDropoutRate is the same for all clients of a hospital at once.
+	HospitalDropoutRate float64 `json:"hospital_dropout_rate"`
+	// StragglerFraction is the probability that training takes 0.3 to 1.2 periods instead of 0.02 to 0.2. A late upload
+	// is still sent.
+	StragglerFraction float64 `json:"straggler_fraction"`
+	// StartSpread is the number of periods within which each model's first round starts, at a uniform time.
+	StartSpread float64 `json:"start_spread"`
+	// DirectTransactions are Poisson arrivals, each on 1 to MaxPatientCount hot patients, drawn with weight 1 / (index
+	// + 1). An abandoned one is left to its 30 s timeout.
+	DirectTransactions DirectTransactions `json:"direct_transactions"`
+	Faults             []Fault            `json:"faults"`
+	PassCriteria       PassCriteria       `json:"pass_criteria"`
 }
 
 // ModelGroup is a number of models with the same settings.
 type ModelGroup struct {
-	ModelCount      int     `json:"model_count"`
-	CohortSize      int     `json:"cohort_size"`
-	CohortChurn     float64 `json:"cohort_churn"`
+	ModelCount int `json:"model_count"`
+	// CohortSize counts patients of the model's hospitals. 80% of the hot patients, but at most half of the cohort, are
+	// fixed members. The rest are a window on the model's own cyclic permutation of the other patients.
+	CohortSize int `json:"cohort_size"`
+	// CohortChurn is the fraction of that window that each round replaces.
+	CohortChurn float64 `json:"cohort_churn"`
+	// ClientCount places one client at each of that many random hospitals, and any further clients by hospital weight.
+	// A hospital's patients are split among its clients.
 	ClientCount     int     `json:"client_count"`
 	ParameterCount  int     `json:"parameter_count"`
 	Period          Seconds `json:"period_s"`
 	NoiseMultiplier float64 `json:"noise_multiplier"`
-	SamplingRate    float64 `json:"sampling_rate"`
+	// SamplingRate is the probability that a member is named in a round. This sample is public and saves no budget: the
+	// study's secret rate is 1.
+	SamplingRate float64 `json:"sampling_rate"`
 }
 
 // GetPeriodFraction returns fraction times the period.

@@ -110,6 +110,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 - [Simulating the ledger](ledger-simulation.md)
 - [An independent check of the promises](independent-check.md)
+- [Failures known from similar systems](known-failures.md)
 - [Injecting faults from outside](fault-injection.md)
 - [What the benchmark records, and how it stays small](benchmark-history.md)
 - [Missing evidence in the benchmark](benchmark-evidence.md)

@@ -31,6 +31,16 @@ consequences were not obvious at first:
 - **Grants must follow demand.** An expired grant costs a command on every shard, and a gap that the access log's listing scans. A
   node asks for about two seconds' worth, and for none below two transactions a second.
 
+## Cases
+
+| Case | What happens |
+| --- | --- |
+| A patient is denied, or a shard is late | The node retracts the presumption with an Admit before it answers: three commits |
+| The node has no grant, because it coordinates under two transactions a second for the group; or a shard is down | Four commits |
+| A commit, retry or `GetTransaction` reaches another node before the confirmation | That node asks the shards, which repeat their first answers. It may leave none out, so the call is `UNAVAILABLE` while one is down. |
+| The Open is lost | The grant expires after 10 s, and the group aborts its unused numbers on every shard |
+| A retry reserves under a second number | The group aborts that number. A shard keeps one hold for each key, so a retry never competes with its first try. |
+
 ## Measurements
 
 `pomona-bench ledger --job hot-keys --duration 6s`, three replicas, on 32 cores that other work held at a load average of 80 to 240.

@@ -151,6 +151,9 @@ func (run *run) startAgents(ctx, loadCtx context.Context, workers *sync.WaitGrou
 func (trainer *trainingClient) joinAttempts(ctx context.Context, approval client.Approval) {
 	random := trainer.run.newRandom(trainer.name[len(trainer.name)-8:] + approval.Study)
 	study, err := trainer.agent.OpenStudy(ctx, approval)
+	if err == nil {
+		err = study.SetTrainingTime(time.Millisecond)
+	}
 	for err == nil {
 		var attempt *client.Attempt
 		if attempt, err = study.AwaitAttempt(ctx); err == nil {

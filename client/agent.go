@@ -14,6 +14,10 @@ var ErrStudyEnded = agent.ErrStudyEnded
 // ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline. Nobody was charged.
 var ErrTrainerTooSlow = agent.ErrTrainerTooSlow
 
+// ErrRehearsalRequired means that an unchecked trainer or evaluator could have its patients charged for no result.
+// Nobody was charged.
+var ErrRehearsalRequired = agent.ErrRehearsalRequired
+
 // Agent is one training client. It is safe for concurrent use, and can take part in any number of
 // studies at once. Run at most one Agent for each client certificate.
 type Agent struct{ agent *agent.Agent }
@@ -54,14 +58,9 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 // study's sampling rate is below 1 it uploads noise instead, because a dropout could reveal who was
 // sampled. Calls of trainer never overlap.
 //
-// So that a late trainer spends no allowance, such a study begins with [Study.RehearseTraining]. Without
-// [WithRehearsal] that times one call of trainer with no patients, as round 0. In its first attempt Run then
-// times up to three more such calls on random groups of the admitted patients, and discards their gradients.
-// If all are too slow, it drops out and returns [ErrTrainerTooSlow].
-//
-// Without WithRehearsal, Run also drops out of each attempt in which trainer fails, or adds no finite gradient,
-// for most patients. With a sampling rate below 1 it decides from those groups, and in later attempts from up to
-// three calls of round 0 with at most four patients each.
+// So that a late trainer spends no allowance, such a study requires [WithRehearsal], and an evaluator requires
+// [WithEvaluationRehearsal], unless the shortest training window leaves a second for each patient of the largest
+// likely sample. Otherwise Run returns [ErrRehearsalRequired] before it joins. No check reads a patient's records.
 //
 // Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last
 // round evaluates: it then returns nil after the training rounds.
@@ -103,19 +102,24 @@ func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
 	return study.study.GetTrainingWindow()
 }
 
-// SetTrainingTime declares how long the trainer needs, by a measurement that uses no patient's records
-// and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves that long. With a sampling
+// SetTrainingTime declares how long the trainer and the evaluator each need, by a measurement that uses no
+// patient's records and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves that long. With a sampling
 // rate below 1, so does the Join of each later attempt that leaves less, and nobody is charged.
 func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 	return study.study.SetTrainingTime(trainingTime)
 }
 
-// RehearseTraining calls rehearsal, which must do the trainer's work on synthetic records, and passes
-// its duration to SetTrainingTime. The model has synthetic weights, and the update is of round 0, with
+// RehearseTraining calls rehearsal, which must do the trainer's work on synthetic records, and makes its
+// duration the training time of training rounds. The model has synthetic weights, and the update is of round 0, with
 // the largest likely sample of patientCount patients. Their indexes count from 0, and identify nobody.
 // It fails unless rehearsal adds a finite gradient for each of them in time.
 func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
 	return study.study.RehearseTraining(ctx, patientCount, rehearsal.adaptToAgent)
+}
+
+// RehearseEvaluation is RehearseTraining for the evaluator and evaluation rounds.
+func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, rehearsal Trainer) error {
+	return study.study.RehearseEvaluation(ctx, patientCount, rehearsal.adaptToAgent)
 }
 
 // Connect creates the agent's daily key and opens its connections to the study's relay or aggregator,
@@ -161,6 +165,8 @@ func (attempt *Attempt) FetchModel(ctx context.Context) (*Model, error) {
 
 // Join names the patients of whom this client has records, and blocks until joining has closed and
 // their allowance is reserved. patients may be empty or in any order; ascending order saves a sort.
+// Where [Agent.Run] requires a rehearsal, Join fails with [ErrRehearsalRequired] unless the Study had a
+// training time for this kind of round when it returned the attempt.
 func (attempt *Attempt) Join(ctx context.Context, patients []PatientIndex) (*Update, error) {
 	update, err := attempt.attempt.Join(ctx, patients)
 	if err != nil {

@@ -157,12 +157,12 @@ func addUnitGradients(_ context.Context, model *client.Model, update *client.Upd
 	return nil
 }
 
-func runStudy(t *testing.T, participants []participant, approval client.Approval, trainer client.Trainer) {
+func runStudy(t *testing.T, participants []participant, approval client.Approval, trainer client.Trainer, options ...client.RunOption) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, participant := range participants {
-		group.Go(func() error { return participant.agent.Run(ctx, approval, participant.patients, trainer) })
+		group.Go(func() error { return participant.agent.Run(ctx, approval, participant.patients, trainer, options...) })
 	}
 	testutil.RequireNoError(t, group.Wait())
 }
@@ -361,7 +361,7 @@ func sealFirstAttempt(ctx context.Context, participant participant, approval cli
 func (cluster testCluster) testSecretSample(t *testing.T) {
 	participants := cluster.addParticipants(t, nil)
 	approval := cluster.submitStudy(t, "sampled", 1, 0.5, 4*time.Second)
-	runStudy(t, participants, approval, addUnitGradients)
+	runStudy(t, participants, approval, addUnitGradients, client.WithRehearsal(addUnitGradients))
 	// Sampling and noise have a standard deviation of 0.031 together.
 	if weight := cluster.waitForModel(t, approval.Study, 1).GetWeights()[0]; math.Abs(float64(weight)+0.5) > 0.25 {
 		t.Errorf("weight is %v, expected about -0.5", weight)

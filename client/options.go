@@ -18,6 +18,11 @@ func WithRehearsal(rehearsal Trainer) RunOption {
 	return RunOption{func(options *agent.RunOptions) { options.Rehearsal = rehearsal.adaptToAgent }}
 }
 
+// WithEvaluationRehearsal makes Run call [Study.RehearseEvaluation] before it joins, and return its error.
+func WithEvaluationRehearsal(rehearsal Trainer) RunOption {
+	return RunOption{func(options *agent.RunOptions) { options.EvaluationRehearsal = rehearsal.adaptToAgent }}
+}
+
 func collectRunOptions(options []RunOption) (collected agent.RunOptions) {
 	for _, option := range options {
 		option.apply(&collected)

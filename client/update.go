@@ -36,6 +36,9 @@ func (update *Update) AddGradient(patient PatientIndex, gradient []float32) erro
 // results. Each call has an equal share of the training window. A patient whose call fails, panics, is
 // late or returns the wrong length is left out, and counted in the log. So no patient's records can make
 // the trainer fail or miss its deadline. A late call is abandoned, and should return when its ctx ends.
+//
+// A computeGradient that always fails would go unnoticed. So at a sampling rate of 1, AddGradients fails with
+// [ErrRehearsalRequired] unless a rehearsal has passed or [Study.SetTrainingTime] was called.
 func (update *Update) AddGradients(
 	ctx context.Context, computeGradient func(ctx context.Context, patient PatientIndex) ([]float32, error),
 ) error {

@@ -257,7 +257,7 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 		agent := testutil.Must(client.NewAgent(agentConfig))
 		running.Go(func() {
 			defer agent.Close()
-			if err := agent.Run(t.Context(), approval, patients, trainModel); t.Context().Err() == nil {
+			if err := agent.Run(t.Context(), approval, patients, trainModel, client.WithRehearsal(trainModel)); t.Context().Err() == nil {
 				t.Errorf("the agent of %s returned %v, expected it to run until the test ends", hospital, err)
 			}
 		})

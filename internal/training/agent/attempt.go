@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -32,8 +33,8 @@ type Study struct {
 	feed  *feed
 	// returned is the announcement that AwaitAttempt returned last.
 	returned atomic.Pointer[announcement]
-	// trainingTime is the time.Duration that SetTrainingTime declared.
-	trainingTime atomic.Int64
+	// trainingTime and evaluationTime are each a time.Duration that was declared or rehearsed, or else zero.
+	trainingTime, evaluationTime atomic.Int64
 }
 
 // GetSpec returns the approved specification, which the caller must not modify.
@@ -86,7 +87,8 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 			}
 		} else if study.returned.CompareAndSwap(previous, latest) {
 			attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: latest}
-			attempt.trainingTime = time.Duration(study.trainingTime.Load())
+			attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
+			attempt.trainingTime = time.Duration(study.selectTrainingTime(attempt.isEvaluation).Load())
 			if latest.relay.isUsable() {
 				attempt.relay = latest.relay
 			}
@@ -100,6 +102,8 @@ type Attempt struct {
 	agent        *Agent
 	feed         *feed
 	announcement *announcement
+	isEvaluation bool
+	// trainingTime is the study's value for this kind of round, which may be zero.
 	trainingTime time.Duration
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
@@ -187,6 +191,11 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	patientList, err := patient.EncodeList(patients)
 	if err != nil {
 		return attempt.joinRoster(ctx, sortPatients(patients))
+	}
+	if attempt.trainingTime == 0 {
+		if err := CheckDefaultTrainingTime(attempt.feed.spec.StudySpec, len(patients)); err != nil {
+			return nil, err
+		}
 	}
 	key, err := attempt.agent.getEpochKey(attempt.announcement.GetEpoch())
 	if err != nil {

@@ -20,11 +20,7 @@ var (
 )
 
 // IsEvaluation reports whether the approved specification makes this round release metrics.
-func (attempt *Attempt) IsEvaluation() bool {
-	round := attempt.GetID().GetRound()
-	// Round 0 is a rehearsal.
-	return round > 0 && evaluation.IsEvaluationRound(attempt.feed.spec.StudySpec, round)
-}
+func (attempt *Attempt) IsEvaluation() bool { return attempt.isEvaluation }
 
 func (attempt *Attempt) checkRoundKind(isEvaluation bool) error {
 	switch {
@@ -42,7 +38,7 @@ func (attempt *Attempt) ContributeEvaluation(ctx context.Context, patients []pat
 	if err := attempt.checkRoundKind(true); err != nil {
 		return err
 	}
-	return attempt.runStages(ctx, patients, evaluator, nil)
+	return attempt.runStages(ctx, patients, evaluator)
 }
 
 // Evaluate is Train for an evaluation round.

@@ -185,6 +185,7 @@ func (fixture *fixture) waitForAttempt(agent *Agent) (*Attempt, error) {
 	if err != nil {
 		return nil, err
 	}
+	mustSucceed(fixture.t, study.SetTrainingTime(time.Nanosecond))
 	return study.AwaitAttempt(fixture.t.Context())
 }
 

@@ -27,11 +27,16 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
 	}
+	// Only a rehearsal can refuse a computeGradient that fails for everybody: the count of failures depends on records. With a
+	// secret sample it is too late to refuse, and the update of a rehearsal has no session.
+	if update.attempt.trainingTime == 0 && !update.isSampleSecret && update.session != nil {
+		return fmt.Errorf("AddGradients has the patients charged even if every call fails: %w", ErrRehearsalRequired)
+	}
 	workerCount := runtime.GOMAXPROCS(0)
 	callsPerWorker := max(1, (update.maxSampleSize+workerCount-1)/workerCount)
 	timeout := time.Duration(computeFraction * float64(time.Until(update.trainingDeadline)) / float64(callsPerWorker))
 
-	var failedCount atomic.Int64
+	var failedCount, lateCount atomic.Int64
 	var workers errgroup.Group
 	workers.SetLimit(workerCount)
 	for _, index := range update.sampled {
@@ -41,7 +46,7 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 			case ctx.Err() != nil:
 				return ctx.Err()
 			case errors.Is(err, context.DeadlineExceeded):
-				update.lateCount.Add(1)
+				lateCount.Add(1)
 			case err != nil || len(gradient) != update.attempt.feed.spec.ParameterCount:
 				failedCount.Add(1)
 			default:
@@ -51,10 +56,10 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 		})
 	}
 	err := workers.Wait()
-	if failedCount.Load()+update.lateCount.Load() > 0 {
+	if failedCount.Load()+lateCount.Load() > 0 {
 		// The errors are omitted, because they may quote records. A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn("patients were left out of the sum",
-			"failed_count", failedCount.Load(), "late_count", update.lateCount.Load(), "timeout", timeout)
+			"failed_count", failedCount.Load(), "late_count", lateCount.Load(), "timeout", timeout)
 	}
 	return err
 }

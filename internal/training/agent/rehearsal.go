@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -15,18 +16,30 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
-// With a secret sample, a client that has drawn its coins uploads whatever its trainer does, and its
-// patients are charged. This file keeps a trainer that would be late from getting that far. It decides
-// from synthetic inputs and public values, because the service sees who takes part.
+// With a secret sample, a client that has drawn its coins uploads whatever its trainer does, and its patients are charged.
+// This file keeps a trainer that would be late from getting that far. The service sees who takes part, so the decision is a
+// function of the specification, the number of named patients, and a time that the caller declares or that a rehearsal on
+// synthetic records measures. It never calls the trainer on a patient.
+
+// defaultPatientTime is what a trainer without a training time is assumed to need for each sampled patient.
+const defaultPatientTime = time.Second
 
 // ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline.
 var ErrTrainerTooSlow = errors.New("the trainer cannot meet the deadline: " +
 	"make it faster, name fewer patients, or ask for a study with a longer upload_timeout")
 
+// ErrRehearsalRequired means that an unchecked trainer or evaluator could have its patients charged for no result.
+var ErrRehearsalRequired = errors.New("a rehearsal on synthetic records is required: pass client.WithRehearsal or " +
+	"client.WithEvaluationRehearsal to Run, or call RehearseTraining, RehearseEvaluation or SetTrainingTime before AwaitAttempt")
+
 // GetTrainingWindow returns the time that a trainer has if joining lasts until join_timeout, and if it
 // closes at once.
 func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
-	spec, fraction := study.GetSpec(), 1.0
+	return computeTrainingWindow(study.GetSpec())
+}
+
+func computeTrainingWindow(spec *pomonav1.StudySpec) (shortest, longest time.Duration) {
+	fraction := 1.0
 	if spec.GetSamplingRate() < 1 {
 		fraction = trainingEndFraction
 	}
@@ -34,12 +47,41 @@ func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
 	return time.Duration(fraction * float64(uploadTimeout-joinTimeout)), time.Duration(fraction * float64(uploadTimeout))
 }
 
-// SetTrainingTime declares how long the trainer needs. It fails if no attempt leaves that long.
+// SetTrainingTime declares how long the trainer and the evaluator each need. It fails if no attempt leaves that long.
 func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
+	if trainingTime <= 0 {
+		return fmt.Errorf("trainingTime is %v, expected more than 0", trainingTime)
+	}
+	if err := study.storeTrainingTime(false, trainingTime); err != nil {
+		return err
+	}
+	return study.storeTrainingTime(true, trainingTime)
+}
+
+func (study *Study) selectTrainingTime(isEvaluation bool) *atomic.Int64 {
+	if isEvaluation {
+		return &study.evaluationTime
+	}
+	return &study.trainingTime
+}
+
+func (study *Study) storeTrainingTime(isEvaluation bool, trainingTime time.Duration) error {
 	if _, longest := study.GetTrainingWindow(); trainingTime > longest {
 		return fmt.Errorf("the training time is %v, expected at most %v: %w", trainingTime, longest, ErrTrainerTooSlow)
 	}
-	study.trainingTime.Store(int64(trainingTime))
+	study.selectTrainingTime(isEvaluation).Store(int64(trainingTime))
+	return nil
+}
+
+// CheckDefaultTrainingTime fails unless a trainer without a training time may join with patientCount patients. At a sampling
+// rate of 1 it always may, because a late trainer drops out uncharged.
+func CheckDefaultTrainingTime(spec *pomonav1.StudySpec, patientCount int) error {
+	sampleSize := computeMaxSampleSize(patientCount, spec.GetSamplingRate())
+	window, _ := computeTrainingWindow(spec)
+	if spec.GetSamplingRate() < 1 && time.Duration(sampleSize)*defaultPatientTime > window {
+		return fmt.Errorf("sampling_rate is %v, and a training window of %v leaves less than %v for each of %d patients: %w",
+			spec.GetSamplingRate(), window, defaultPatientTime, sampleSize, ErrRehearsalRequired)
+	}
 	return nil
 }
 
@@ -64,6 +106,15 @@ func computeMaxSampleSize(patientCount int, samplingRate float64) int {
 // patients, whose indexes count from 0. It fails unless rehearsal adds a finite gradient for each in
 // time, and otherwise sets the training time.
 func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
+	return study.runRehearsal(ctx, false, patientCount, rehearsal)
+}
+
+// RehearseEvaluation is RehearseTraining for evaluation rounds.
+func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, rehearsal Trainer) error {
+	return study.runRehearsal(ctx, true, patientCount, rehearsal)
+}
+
+func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patientCount int, rehearsal Trainer) error {
 	weights, err := buildSyntheticModel(study.GetSpec())
 	if err != nil {
 		return err
@@ -74,7 +125,7 @@ func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehe
 	}
 	_, window := study.GetTrainingWindow()
 	startTime := time.Now()
-	update := study.newRehearsalUpdate(patients, startTime.Add(window))
+	update := study.newRehearsalUpdate(isEvaluation, patients, startTime.Add(window))
 	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
 	defer cancel()
 	select {
@@ -89,18 +140,18 @@ func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehe
 	case err != nil:
 		return fmt.Errorf("rehearsal: %w", err)
 	case update.countFiniteGradients() < sampleSize:
-		return fmt.Errorf("the rehearsal added %d finite gradients, expected %d",
+		return fmt.Errorf("the rehearsal added %d finite results, expected %d",
 			update.countFiniteGradients(), sampleSize)
 	}
-	return study.SetTrainingTime(time.Since(startTime))
+	return study.storeTrainingTime(isEvaluation, max(time.Since(startTime), time.Nanosecond))
 }
 
 // newRehearsalUpdate returns an update of round 0. It has no session, so it cannot be sealed.
-func (study *Study) newRehearsalUpdate(patients []patient.Index, deadline time.Time) *Update {
+func (study *Study) newRehearsalUpdate(isEvaluation bool, patients []patient.Index, deadline time.Time) *Update {
 	message := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Study: study.GetSpec().GetName()}}
 	announced := &announcement{AttemptAnnouncement: message}
 	return &Update{
-		attempt:          &Attempt{agent: study.agent, feed: study.feed, announcement: announced},
+		attempt:          &Attempt{agent: study.agent, feed: study.feed, announcement: announced, isEvaluation: isEvaluation},
 		assignment:       &secagg.Assignment{},
 		admitted:         patients,
 		sampled:          patients,

@@ -24,8 +24,8 @@ type RunOptions struct {
 	// Evaluator and EvaluationPatients serve evaluation rounds.
 	Evaluator          Trainer
 	EvaluationPatients []patient.Index
-	// Rehearsal is the trainer on synthetic records.
-	Rehearsal Trainer
+	// Rehearsal and EvaluationRehearsal are the trainer and the evaluator on synthetic records.
+	Rehearsal, EvaluationRehearsal Trainer
 }
 
 // Run takes part in every attempt of a study until it ends. It returns once no call of trainer is
@@ -60,18 +60,21 @@ func (agent *Agent) Run(
 		}
 	}
 
-	var check *trainerCheck
-	if options.Rehearsal == nil {
-		check = newTrainerCheck(study, makeExclusive(trainer))
+	checkTrainer := func(isEvaluation bool, patientCount int, rehearsal Trainer) error {
+		if rehearsal == nil {
+			return CheckDefaultTrainingTime(spec, patientCount)
+		}
+		return study.runRehearsal(ctx, isEvaluation, patientCount, makeExclusive(rehearsal))
 	}
-	if options.Rehearsal != nil {
-		err = study.RehearseTraining(ctx, len(patients), makeExclusive(options.Rehearsal))
-	} else if spec.GetSamplingRate() < 1 && interval != 1 {
-		// The empty sample is the only synthetic input that every trainer has records for.
-		err = study.RehearseTraining(ctx, 0, ignoreFailure(makeExclusive(trainer)))
+	if interval != 1 {
+		if err := checkTrainer(false, len(patients), options.Rehearsal); err != nil {
+			return fmt.Errorf("check the trainer of study %q: %w", name, err)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("study %q: %w", name, err)
+	if interval != 0 && options.Evaluator != nil {
+		if err := checkTrainer(true, len(evaluationPatients), options.EvaluationRehearsal); err != nil {
+			return fmt.Errorf("check the evaluator of study %q: %w", name, err)
+		}
 	}
 	// After a failure, each connection is opened by its first request.
 	_ = study.Connect(ctx)
@@ -81,7 +84,7 @@ func (agent *Agent) Run(
 		switch {
 		case err != nil:
 		case !attempt.IsEvaluation():
-			err = attempt.runStages(ctx, patients, makeExclusive(trainer), check)
+			err = attempt.ContributeUpdate(ctx, patients, makeExclusive(trainer))
 		case options.Evaluator != nil:
 			err = attempt.ContributeEvaluation(ctx, evaluationPatients, makeExclusive(options.Evaluator))
 		default:
@@ -95,7 +98,7 @@ func (agent *Agent) Run(
 			return ctx.Err()
 		case errors.Is(err, ErrStudyEnded):
 			return nil
-		case IsPermanent(err), check != nil && check.refusal != nil:
+		case IsPermanent(err), errors.Is(err, ErrRehearsalRequired):
 			return err
 		}
 		agent.logger.Warn("missed an attempt", "error", err)
@@ -103,14 +106,6 @@ func (agent *Agent) Run(
 			// The next AwaitAttempt reports a canceled ctx.
 			_ = transport.Sleep(ctx, awaitErrorDelay)
 		}
-	}
-}
-
-// ignoreFailure keeps only the duration of trainer, which may rightly refuse an empty sample.
-func ignoreFailure(trainer Trainer) Trainer {
-	return func(ctx context.Context, model *model.Model, update *Update) error {
-		<-startCall(func() error { return trainer(ctx, model, update) })
-		return nil
 	}
 }
 
@@ -125,13 +120,10 @@ func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient
 	if err := attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	return attempt.runStages(ctx, patients, trainer, nil)
+	return attempt.runStages(ctx, patients, trainer)
 }
 
-// runStages accepts a nil check.
-func (attempt *Attempt) runStages(
-	ctx context.Context, patients []patient.Index, trainer Trainer, check *trainerCheck,
-) error {
+func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index, trainer Trainer) error {
 	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
 	var weights *model.Model
 	var update *Update
@@ -147,18 +139,12 @@ func (attempt *Attempt) runStages(
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := check.checkTrainer(ctx, weights, update); err != nil {
-		return attempt.wrapError("train", err)
-	}
 	// The download may have used up the window.
 	if err := update.checkTrainingWindow(attempt.trainingTime); err != nil {
 		return attempt.wrapError("train", err)
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
-	}
-	if err := check.checkUpdate(update); err != nil {
-		return attempt.wrapError("train", err)
 	}
 	upload, err := update.Seal(ctx, nil)
 	if err != nil {

@@ -75,23 +75,94 @@ func TestTrainingRoundRefusesEvaluation(t *testing.T) {
 	expectError(t, update.GetAttempt().ContributeEvaluation(t.Context(), nil, nil), "takes no evaluation")
 }
 
+func newUnexpectedTrainer(t *testing.T) Trainer {
+	return func(context.Context, *model.Model, *Update) error {
+		t.Error("the agent called a function that reads patients' records")
+		return nil
+	}
+}
+
+func awaitDeadline(ctx context.Context, _ *model.Model, _ *Update) error {
+	<-ctx.Done()
+	return nil
+}
+
+func addEmptyEvaluations(_ context.Context, _ *model.Model, update *Update) (err error) {
+	for _, index := range update.GetSampledPatients() {
+		err = errors.Join(err, update.AddEvaluation(index, []evaluation.Row{{}}))
+	}
+	return err
+}
+
+func TestRunRefusesEvaluatorBeforeJoining(t *testing.T) {
+	for expectedText, rehearsal := range map[string]Trainer{
+		"WithEvaluationRehearsal": nil,
+		"took more than 1.3s":     awaitDeadline,
+		"takes no gradients":      newConstantTrainer(makeGradient(1), nil),
+		"added 0 finite results":  func(context.Context, *model.Model, *Update) error { return nil },
+	} {
+		t.Run(expectedText, func(t *testing.T) {
+			t.Parallel()
+			fixture, trainer := newFixture(t, 0.5), newUnexpectedTrainer(t)
+			fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.Evaluation = &pomonav1.EvaluationSpec{Interval: 1} })
+			options := RunOptions{Evaluator: trainer, EvaluationPatients: []patient.Index{2, 4}, EvaluationRehearsal: rehearsal}
+			expectError(t, fixture.runWithoutJoin(trainer, options), expectedText)
+		})
+	}
+}
+
+func TestJoinRequiresRehearsalOfItsKindOfRound(t *testing.T) {
+	for _, isEvaluation := range []bool{false, true} {
+		for _, rehearsesEvaluation := range []bool{false, true} {
+			fixture := newFixture(t, 0.5)
+			if isEvaluation {
+				fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.Evaluation = &pomonav1.EvaluationSpec{Interval: 1} })
+			}
+			study := testutil.Must(fixture.newAgent("a").OpenStudy(t.Context(), testStudyName, fixture.spec.Hash))
+			if rehearsesEvaluation {
+				mustSucceed(t, study.RehearseEvaluation(t.Context(), 3, addEmptyEvaluations))
+			} else {
+				mustSucceed(t, study.RehearseTraining(t.Context(), 3, newConstantTrainer(makeGradient(1), nil)))
+			}
+			_, err := testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), []patient.Index{2, 4, 6})
+			if isEvaluation == rehearsesEvaluation {
+				mustSucceed(t, err)
+				continue
+			}
+			expectError(t, err, ErrRehearsalRequired.Error())
+			for range fixture.joinedKeys.Range {
+				t.Error("the agent sent a join before it refused")
+			}
+		}
+	}
+}
+
+func TestUnrehearsedAddGradientsUploadsNothing(t *testing.T) {
+	fixture, trainer := newFixture(t, 1), newConstantTrainer([]float32{1}, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := fixture.newAgent("a").Run(ctx, testStudyName, fixture.spec.Hash, []patient.Index{2, 4}, trainer, RunOptions{})
+	if !errors.Is(err, ErrRehearsalRequired) || len(fixture.uploads) > 0 {
+		t.Errorf("Run returned %v after %d uploads, expected ErrRehearsalRequired and 0", err, len(fixture.uploads))
+	}
+}
+
 func TestRunRefusesTrainerBeforeJoining(t *testing.T) {
-	waitForDeadline := func(ctx context.Context, _ *model.Model, _ *Update) error { <-ctx.Done(); return nil }
 	for _, testCase := range []struct {
-		name               string
-		trainer, rehearsal Trainer
-		expectedText       string
+		name         string
+		rehearsal    Trainer
+		expectedText string
 	}{
-		{"late without patients", waitForDeadline, nil, "longer upload_timeout"},
-		{"late", nil, waitForDeadline, "with 3 patients took more than 1.3s"},
-		{"error", nil, newConstantTrainer(nil, errors.New("failed")), "added 0 finite gradients, expected 3"},
-		{"wrong length", nil, newConstantTrainer([]float32{1}, nil), "added 0 finite gradients"},
-		{"not finite", nil, newConstantTrainer(makeGradient(float32(math.NaN())), nil), "added 0 finite gradients"},
-		{"panic", nil, func(context.Context, *model.Model, *Update) error { panic("failed") }, "panicked: failed"},
+		{"no rehearsal", nil, "less than 1s for each of 3 patients: a rehearsal"},
+		{"late", awaitDeadline, "with 3 patients took more than 1.3s"},
+		{"error", newConstantTrainer(nil, errors.New("failed")), "added 0 finite results, expected 3"},
+		{"wrong length", newConstantTrainer([]float32{1}, nil), "added 0 finite results"},
+		{"not finite", newConstantTrainer(makeGradient(float32(math.NaN())), nil), "added 0 finite results"},
+		{"panic", func(context.Context, *model.Model, *Update) error { panic("failed") }, "panicked: failed"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			err := newFixture(t, 0.5).runWithoutJoin(testCase.trainer, RunOptions{Rehearsal: testCase.rehearsal})
+			err := newFixture(t, 0.5).runWithoutJoin(newUnexpectedTrainer(t), RunOptions{Rehearsal: testCase.rehearsal})
 			expectError(t, err, testCase.expectedText)
 		})
 	}

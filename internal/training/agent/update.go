@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -48,8 +47,6 @@ type Update struct {
 	maxSampleSize int
 	// sendTime is zero unless the sample is secret.
 	trainingDeadline, sendTime time.Time
-	// lateCount is the number of patients whom AddGradients left out at their timeout.
-	lateCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	stage updateStage

@@ -160,6 +160,7 @@ class Study:
         self.result: StudyResult | None = None
         # The time that a round needs. Set it before iterating, from synthetic inputs and public values. The agent
         # refuses a value above max_training_seconds, and drops out, uncharged, of an attempt that has less time left.
+        # A sampling_rate below 1 requires it, unless min_training_seconds leaves a second for each sampled patient.
         self.training_seconds = 0.0
         self._socket_path, self._reconnect_timeout = path, timeout
         self._connection = Connection(path)
@@ -189,6 +190,11 @@ class Study:
     @property
     def sampling_rate(self) -> float:
         return self._get_setting("sampling_rate")
+
+    @property
+    def min_training_seconds(self) -> float:
+        """The time that a round allows for training if joining lasts until join_timeout."""
+        return self._get_setting("min_training_seconds")
 
     @property
     def max_training_seconds(self) -> float:

@@ -123,7 +123,10 @@ func (agent *testAgent) startSession(t *testing.T, study, expectedMessage string
 	}
 	_, patients := session.sendRequest(request{Operation: "resolve", payload: lines}, "")
 	session.sendRequest(
-		request{Operation: "start", PatientCount: patientsPerHospital, payload: append(patients, patients[:len(patients)/2]...)},
+		request{
+			Operation: "start", PatientCount: patientsPerHospital, TrainingSeconds: 0.001,
+			payload: append(patients, patients[:len(patients)/2]...),
+		},
 		expectedMessage,
 	)
 	return session
@@ -359,6 +362,9 @@ func (cluster *testCluster) testRevocation(t *testing.T) {
 
 func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "sampled", RoundCount: 1, SamplingRate: 0.5}, 4*time.Second, 6*time.Second)
+	undeclared := cluster.agents[0].connect(t)
+	undeclared.sendRequest(request{Operation: "open", ProtocolVersion: protocolVersion, Study: "sampled"}, "")
+	undeclared.sendRequest(request{Operation: "start", payload: make([]byte, 4*patientsPerHospital)}, "require training_seconds")
 	sessions := cluster.startSessions(t, "sampled")
 	if count := len(sessions[0].waitForPatients()); count < 15 || count > 85 {
 		t.Errorf("%d patients were sampled, expected about 50", count)

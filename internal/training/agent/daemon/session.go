@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
 
@@ -178,12 +179,7 @@ func (session *session) startTraining(request *request) error {
 	if request.PatientCount < 0 || request.PatientCount > len(patients) {
 		return fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
 	}
-	if request.TrainingSeconds < 0 {
-		return fmt.Errorf("training_seconds is %v, expected at least 0", request.TrainingSeconds)
-	}
-	// The bound keeps the conversion from overflowing, and exceeds every upload_timeout.
-	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
-	if err := session.study.SetTrainingTime(trainingTime); err != nil {
+	if err := session.setTrainingTime(request.TrainingSeconds, max(request.PatientCount, len(patients)-request.PatientCount)); err != nil {
 		return err
 	}
 	started := &runner{
@@ -196,6 +192,21 @@ func (session *session) startTraining(request *request) error {
 		return err
 	}
 	session.runner = started
+	return nil
+}
+
+// setTrainingTime takes 0 seconds as no declaration.
+func (session *session) setTrainingTime(seconds float64, patientCount int) error {
+	switch spec := session.study.GetSpec(); {
+	case seconds < 0:
+		return fmt.Errorf("training_seconds is %v, expected at least 0", seconds)
+	case seconds > 0:
+		// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
+		return session.study.SetTrainingTime(max(time.Duration(min(seconds, 1e9)*float64(time.Second)), time.Nanosecond))
+	case agent.CheckDefaultTrainingTime(spec, patientCount) != nil:
+		return fmt.Errorf("%d patients at sampling_rate %v require training_seconds, because a late round is charged: "+
+			"time a round on synthetic rows, and set study.training_seconds before the loop", patientCount, spec.GetSamplingRate())
+	}
 	return nil
 }
 

@@ -13,8 +13,9 @@ func TestReadingIsCorrectedForTheLogsDelay(t *testing.T) {
 		{time.Minute, time.Minute - maxDelayCorrection},
 	} {
 		proposalTime := startTime.Add(advanceInterval)
-		later := clockReading{uint64(advanceInterval.Milliseconds()), proposalTime.Add(testCase.logDelay)}
-		merged := clockReading{0, startTime}.mergeReading(later)
+		later := ClockReading{uint64(advanceInterval.Milliseconds()), proposalTime.Add(testCase.logDelay)}
+		merged := ClockReading{0, startTime}
+		merged.ObserveClock(later.nowMs, later.observedTime)
 		if loss := merged.observedTime.Sub(proposalTime); loss != testCase.expectedLoss || merged.nowMs != later.nowMs {
 			t.Errorf("logDelay %v: a new leader loses %v, expected %v", testCase.logDelay, loss, testCase.expectedLoss)
 		}

@@ -1,20 +1,29 @@
+// Package settlement does the background work of a decision group's leader: it
+// advances the group's logical clock, and delivers its decisions to the shards.
 package settlement
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 const (
+	advanceInterval = 250 * time.Millisecond
+	// observeInterval bounds the time that a change of leader adds to a deadline.
+	observeInterval = 100 * time.Millisecond
+	proposalTimeout = 5 * time.Second
 	// deliveryInterval lets decisions accumulate into one command for each shard. No caller waits for it.
 	deliveryInterval = 100 * time.Millisecond
 	// rejectionDelay follows a rejection, which no quick retry can repair.
@@ -24,16 +33,79 @@ const (
 	confirmationDelay = 250 * time.Millisecond
 )
 
-// shardDelivery is the progress of one shard's queue. At most one command is in
-// flight for each shard, and no shard waits for another.
-type shardDelivery struct {
-	// cursor is the shard's last answer, or zero.
-	cursor    atomic.Uint64
-	isRunning atomic.Bool
+// Replica is this node's replica of one decision group. All fields are required.
+type Replica struct {
+	ID     sharding.GroupID
+	Host   *replication.Host
+	Router *router.Router
+	Logger *slog.Logger
+}
+
+// Run does the leader's work whenever the replica leads, until ctx ends or the
+// replica stops.
+func (replica Replica) Run(ctx context.Context) {
+	ticker := time.NewTicker(observeInterval)
+	defer ticker.Stop()
+	var reading ClockReading
+	for ctx.Err() == nil {
+		leadership, changed, err := replica.Host.WatchLeadership(uint32(replica.ID))
+		if err != nil {
+			return
+		}
+		isRecovered := replica.readState(func(group *decision.Group) { reading.ObserveClock(group.GetNowMs(), time.Now()) })
+		if isRecovered && leadership.IsLeader {
+			replica.leadUntil(ctx, changed, reading)
+			continue
+		}
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (replica Replica) readState(read func(*decision.Group)) (isRecovered bool) {
+	return replica.Host.ReadLocal(uint32(replica.ID), func(machine statestore.StateMachine) {
+		read(versioned.Unwrap(machine).(*decision.Group))
+	}) == nil
+}
+
+func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan struct{}, reading ClockReading) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { replica.advanceClock(ctx, reading) })
+	running.Go(func() { replica.deliverDecisions(ctx) })
+	select {
+	case <-leadershipChanged:
+	case <-ctx.Done():
+	}
+	cancel()
+	running.Wait()
+}
+
+func (replica Replica) advanceClock(ctx context.Context, start ClockReading) {
+	// The first wait lets the lease renewals that were held up by the election
+	// precede the entry that accounts for it.
+	for transport.Sleep(ctx, advanceInterval) == nil {
+		// The next proposal supersedes one that fails.
+		_ = replica.proposeLocally(ctx, start.MakeAdvance(time.Now()))
+	}
+}
+
+// proposeLocally never forwards, so that only the leader's clock moves the group's.
+func (replica Replica) proposeLocally(ctx context.Context, command *statev1.DecisionCommand) error {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	encoded, err := replica.Router.PrepareProposal(ctx, replica.ID, command)
+	if err == nil {
+		_, err = replica.Host.ProposeUrgently(ctx, uint32(replica.ID), encoded)
+	}
+	return err
 }
 
 func (replica Replica) deliverDecisions(ctx context.Context) {
-	deliveries := make([]shardDelivery, replica.Router.GetLayout().ShardCount)
+	deliveries := make(Deliveries, replica.Router.GetLayout().ShardCount)
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { replica.confirmDeliveries(ctx, deliveries) })
@@ -44,12 +116,11 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		for shard, settle := range replica.collectSettlements(deliveries) {
-			delivery := &deliveries[shard]
-			delivery.isRunning.Store(true)
+		var settlements []Settlement
+		replica.readState(func(group *decision.Group) { settlements = deliveries.StartSettlements(group, replica.Router.IsDown) })
+		for _, settlement := range settlements {
 			running.Go(func() {
-				replica.deliverSettlement(ctx, shard, settle, delivery)
-				delivery.isRunning.Store(false)
+				replica.deliverSettlement(ctx, settlement)
 				select {
 				case deliveryEnded <- struct{}{}:
 				default:
@@ -65,62 +136,28 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 	}
 }
 
-// collectSettlements returns the next command of each idle, reachable shard that has one.
-func (replica Replica) collectSettlements(deliveries []shardDelivery) map[uint32]*statev1.Settle {
-	settlements := map[uint32]*statev1.Settle{}
-	replica.readState(func(group *decision.Group) {
-		for shard := range uint32(len(deliveries)) {
-			if deliveries[shard].isRunning.Load() || replica.Router.IsDown(sharding.MakeShardID(shard)) {
-				continue
-			}
-			if settle := group.GetSettlement(shard, deliveries[shard].cursor.Load()); settle != nil {
-				settlements[shard] = settle
-			}
-		}
-	})
-	return settlements
-}
-
-func (replica Replica) deliverSettlement(ctx context.Context, shard uint32, settle *statev1.Settle, delivery *shardDelivery) {
+func (replica Replica) deliverSettlement(ctx context.Context, settlement Settlement) {
+	defer settlement.EndDelivery()
 	proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	result, err := replica.Router.ProposeToShard(
-		proposalCtx,
-		shard,
-		&statev1.ShardCommand{Operation: &statev1.ShardCommand_Settle{Settle: settle}},
-	)
-	if err == nil && result.Cursor < settle.FirstPosition {
-		err = fmt.Errorf("cursor is %d, but the shard had applied %d decisions", result.Cursor, settle.FirstPosition)
+	result, err := replica.Router.ProposeToShard(proposalCtx, settlement.Shard, settlement.Command)
+	if err == nil {
+		err = settlement.RecordResult(result)
 	}
-	switch {
-	case err == nil:
-		delivery.cursor.Store(result.Cursor)
-	case !apierror.IsRetryable(err):
-		replica.Logger.Error("shard rejected a settlement, so its holds remain", "group", replica.ID, "shard", shard, "error", err)
+	if err != nil && !apierror.IsRetryable(err) {
+		replica.Logger.Error("shard rejected a settlement, so its holds remain", "group", replica.ID, "shard", settlement.Shard, "error", err)
 		_ = transport.Sleep(ctx, rejectionDelay)
 	}
 }
 
-// confirmDeliveries discards the delivered decisions of all shards with one command.
-func (replica Replica) confirmDeliveries(ctx context.Context, deliveries []shardDelivery) {
-	confirmedCursors := make([]uint64, len(deliveries))
+func (replica Replica) confirmDeliveries(ctx context.Context, deliveries Deliveries) {
 	for {
-		var advanced []*statev1.ShardCursor
-		for shard := range deliveries {
-			if cursor := deliveries[shard].cursor.Load(); cursor > confirmedCursors[shard] {
-				advanced = append(advanced, &statev1.ShardCursor{Shard: uint32(shard), Cursor: cursor})
-			}
-		}
+		command := deliveries.MakeConfirmation()
 		if transport.Sleep(ctx, confirmationDelay) != nil {
 			return
 		}
-		command := &statev1.DecisionCommand{
-			Operation: &statev1.DecisionCommand_ConfirmSettlement{ConfirmSettlement: &statev1.ConfirmSettlement{Cursors: advanced}},
-		}
-		if len(advanced) > 0 && replica.proposeLocally(ctx, command) == nil {
-			for _, confirmed := range advanced {
-				confirmedCursors[confirmed.Shard] = confirmed.Cursor
-			}
+		if command != nil && replica.proposeLocally(ctx, command) == nil {
+			deliveries.RecordConfirmation(command)
 		}
 	}
 }

@@ -63,24 +63,24 @@ func (simulation *Simulation) Query(groupID uint32, query []byte, done func(resu
 	})
 }
 
-// Leader is a node that believes it leads a group. A deposed one may too.
-type Leader struct {
+// ReplicaView is what a replica knows of itself.
+type ReplicaView struct {
+	// Core identifies the replica until it restarts.
+	Core         *replica.Replica
 	NodeID, Term uint64
+	// IsLeader can also be true for a deposed leader.
+	IsLeader bool
 	// Clock is the node's monotonic time, which drifts, stops and jumps forward.
 	Clock time.Duration
 }
 
-// ReadLeaders calls read with the local state machine of each leader that is
-// not paused, so that a workload can run a leader's background work.
-func (simulation *Simulation) ReadLeaders(groupID uint32, read func(leader Leader, machine statestore.StateMachine)) {
-	for _, running := range simulation.groups[groupID].listLeaders() {
-		if leadership := running.core.GetLeadership(); leadership.IsLeader && !running.node.isPaused() {
-			running.core.ReadMachine(func(machine statestore.StateMachine) {
-				read(
-					Leader{NodeID: running.node.id, Term: leadership.Term, Clock: running.node.clock},
-					machine.(*checkedMachine).StateMachine,
-				)
-			})
+// ReadReplicas calls read with the local state machine of each replica that has recovered and is not paused,
+// so that a workload can run a node's background work.
+func (simulation *Simulation) ReadReplicas(groupID uint32, read func(view ReplicaView, machine statestore.StateMachine)) {
+	for _, running := range simulation.groups[groupID].listReplicas() {
+		if leadership := running.core.GetLeadership(); running.hasRecovered && !running.node.isPaused() {
+			view := ReplicaView{running.core, running.node.id, leadership.Term, leadership.IsLeader, running.node.clock}
+			running.core.ReadMachine(func(machine statestore.StateMachine) { read(view, machine.(*checkedMachine).StateMachine) })
 		}
 	}
 }

@@ -59,9 +59,9 @@ func (workload *keyValueWorkload) scheduleRequest(groupID uint32, meanInterval t
 		case choice < 3:
 			run.Query(groupID, []byte(key), countSuccess(&workload.queryCounts[groupID]))
 		case choice < 4:
-			run.ReadLeaders(groupID, func(leader simulation.Leader, machine statestore.StateMachine) {
-				if machine.Query([]byte(key)) != nil {
-					run.ProposeAt(leader.NodeID, groupID, []byte(key), countSuccess(&workload.commandCounts[groupID]))
+			run.ReadReplicas(groupID, func(view simulation.ReplicaView, machine statestore.StateMachine) {
+				if view.IsLeader && machine.Query([]byte(key)) != nil {
+					run.ProposeAt(view.NodeID, groupID, []byte(key), countSuccess(&workload.commandCounts[groupID]))
 				}
 			})
 		default:
@@ -146,7 +146,7 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		rejected/admit_omits_presumed_shard rejected/commit_after_OUTCOME_STATE_OPEN
 		report/confirmed_false_attached_false report/confirmed_false_attached_true
 		report/confirmed_true_attached_false report/confirmed_true_attached_true
-		reserve/other_try_refused reserve/other_try_superseded`)
+		reserve/other_try_refused reserve/other_try_superseded version/entered`)
 }
 
 func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {

@@ -23,7 +23,7 @@ const catalogGroupID = shardCount + decisionGroupCount
 func MakeMergeConfig(seed uint64) simulation.Config {
 	config := MakeConfig(seed)
 	config.Workload = mergeWorkload{config.Workload.(*workload)}
-	config.Groups = append(config.Groups, func(store statestore.Store) (statestore.StateMachine, error) {
+	addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) {
 		return catalog.Open(store)
 	})
 	return config

@@ -126,7 +126,7 @@ func (process *process) startCall(call *router.Call, done func()) {
 		}
 		done()
 	}
-	send, groupID, timeout := process.run.Propose, call.GroupID.GetIndex(), callTimeout
+	send, groupID, timeout := process.proposeCommand, call.GroupID.GetIndex(), callTimeout
 	if call.IsQuery {
 		send = process.run.Query
 	}

@@ -49,7 +49,7 @@ func (workload *workload) runStep(step func()) {
 	}
 }
 
-// sendFunc is Simulation.Propose or Simulation.Query.
+// sendFunc is workload.proposeCommand or Simulation.Query.
 type sendFunc func(groupID uint32, request []byte, done func(result []byte, err error))
 
 // sendRequest calls done once, or never if the workload has finished. Copies of request
@@ -97,7 +97,7 @@ func decodeResult[Message any, Pointer interface {
 
 func (workload *workload) proposeToShard(shard uint32, operation proto.Message, done func(*statev1.ShardResult)) {
 	workload.sendRequest(
-		workload.run.Propose,
+		workload.proposeCommand,
 		shard,
 		statestoretest.MarshalOperation(&statev1.ShardCommand{}, operation),
 		decodeResult(done),
@@ -106,7 +106,7 @@ func (workload *workload) proposeToShard(shard uint32, operation proto.Message, 
 
 func (workload *workload) proposeDecision(group uint32, operation proto.Message, done func(*statev1.DecisionResult)) {
 	workload.sendRequest(
-		workload.run.Propose,
+		workload.proposeCommand,
 		shardCount+group,
 		statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation),
 		decodeResult(done),

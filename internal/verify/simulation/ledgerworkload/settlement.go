@@ -1,76 +1,57 @@
 package ledgerworkload
 
 import (
-	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/settlement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/simulation"
 )
 
-// leaderState is what package settlement keeps in memory during one term.
-type leaderState struct {
-	startMs    uint64
-	startClock time.Duration
-	cursors    [shardCount]uint64
-	isSettling [shardCount]bool
-}
-
-// startSettlement does the work of every node that believes it leads the group, deposed ones included.
+// startSettlement replaces the goroutines and timers of package settlement. Every replica of the group observes its
+// clock, and every one that believes it leads, deposed or not, advances the clock and delivers decisions.
 func (workload *workload) startSettlement(group uint32) {
-	statesByTerm := map[uint64]*leaderState{}
+	readings, deliveriesByTerm := map[*replica.Replica]settlement.ClockReading{}, map[uint64]settlement.Deliveries{}
 	workload.scheduleRepeatedly(250*time.Millisecond, func() bool {
-		workload.run.ReadLeaders(shardCount+group, func(leader simulation.Leader, machine statestore.StateMachine) {
-			decisions := machine.(*decision.Group)
-			state := statesByTerm[leader.Term]
-			if state == nil {
-				state = &leaderState{startMs: decisions.GetNowMs(), startClock: leader.Clock}
-				statesByTerm[leader.Term] = state
+		workload.run.ReadReplicas(shardCount+group, func(view simulation.ReplicaView, machine statestore.StateMachine) {
+			decisions := versioned.Unwrap(machine).(*decision.Group)
+			reading, currentTime := readings[view.Core], time.Unix(0, 0).Add(view.Clock)
+			reading.ObserveClock(decisions.GetNowMs(), currentTime)
+			readings[view.Core] = reading
+			if !view.IsLeader {
+				return
 			}
-			proposeLocally := func(operation proto.Message) {
-				workload.run.ProposeAt(
-					leader.NodeID,
-					shardCount+group,
-					statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation),
-					func([]byte, error) {},
-				)
-			}
-			proposeLocally(&statev1.AdvanceClock{NowMs: state.startMs + uint64((leader.Clock - state.startClock).Milliseconds())})
+			workload.run.ProposeAt(view.NodeID, shardCount+group, statestore.Marshal(reading.MakeAdvance(currentTime)), func([]byte, error) {})
 
-			confirmation := &statev1.ConfirmSettlement{}
-			for shard := range uint32(shardCount) {
-				if oldest := decisions.GetSettlement(shard, 0); oldest != nil && oldest.FirstPosition < state.cursors[shard] {
-					confirmation.Cursors = append(confirmation.Cursors, &statev1.ShardCursor{Shard: shard, Cursor: state.cursors[shard]})
-				}
-				if settle := decisions.GetSettlement(shard, state.cursors[shard]); settle != nil && !state.isSettling[shard] {
-					workload.deliverSettlement(state, shard, settle)
-				}
+			if deliveriesByTerm[view.Term] == nil {
+				deliveriesByTerm[view.Term] = make(settlement.Deliveries, shardCount)
 			}
-			if len(confirmation.Cursors) > 0 {
-				proposeLocally(confirmation)
+			deliveries := deliveriesByTerm[view.Term]
+			for _, started := range deliveries.StartSettlements(decisions, func(sharding.GroupID) bool { return false }) {
+				workload.deliverSettlement(started)
+			}
+			if command := deliveries.MakeConfirmation(); command != nil {
+				workload.run.ProposeAt(view.NodeID, shardCount+group, statestore.Marshal(command), func(_ []byte, err error) {
+					if err == nil {
+						deliveries.RecordConfirmation(command)
+					}
+				})
 			}
 		})
 		return true
 	})
 }
 
-func (workload *workload) deliverSettlement(state *leaderState, shard uint32, settle *statev1.Settle) {
-	state.isSettling[shard] = true
-	workload.proposeToShard(shard, settle, func(result *statev1.ShardResult) {
-		state.isSettling[shard] = false
-		if result == nil {
-			return
+func (workload *workload) deliverSettlement(started settlement.Settlement) {
+	workload.proposeToShard(started.Shard, started.Command, func(result *statev1.ShardResult) {
+		if result != nil {
+			workload.run.Fail(started.RecordResult(result))
 		}
-		if result.Cursor < settle.FirstPosition {
-			workload.run.Fail(
-				fmt.Errorf("shard %d has cursor %d, expected at least first_position %d", shard, result.Cursor, settle.FirstPosition),
-			)
-		}
-		state.cursors[shard] = result.Cursor
+		started.EndDelivery()
 	})
 }

@@ -4,6 +4,7 @@
 // Hospitals enroll, withdraw, read and run direct transactions (hospital.go), aggregators
 // run rounds (aggregator.go), and leaders advance clocks and deliver decisions (settlement.go).
 // Reservations, commits and budget reads run the product's coordinator.Protocol (process.go).
+// Each group starts at version 1, and enters the current one by a command (version.go).
 // All of them crash, stall and repeat requests while the faults last (request.go).
 //
 // An account follows the committed commands of every group (account.go, account_shard.go
@@ -40,16 +41,10 @@ func MakeConfig(seed uint64) simulation.Config {
 		config.FaultDuration = time.Minute
 	}
 	for shard := range uint32(shardCount) {
-		config.Groups = append(
-			config.Groups,
-			func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(shard, store) },
-		)
+		addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(shard, store) })
 	}
 	for group := range uint32(decisionGroupCount) {
-		config.Groups = append(
-			config.Groups,
-			func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(group, store) },
-		)
+		addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(group, store) })
 	}
 	return config
 }
@@ -63,6 +58,8 @@ type workload struct {
 	// processes are the coordinators, and tasks their blocked calls.
 	processes [decisionGroupCount]*process
 	tasks     map[*task]struct{}
+	// enteredVersions has the version that each group is known to have entered, or zero.
+	enteredVersions [catalogGroupID + 1]uint32
 
 	// healTime is zero until the faults stop. The arrays mark the decision groups whose
 	// transactions and rounds have succeeded since then.
@@ -86,6 +83,9 @@ func (workload *workload) Start(run *simulation.Simulation) {
 }
 
 func (workload *workload) CheckCommand(groupID uint32, command, result []byte, machine statestore.StateMachine) error {
+	if isVersionCommand(command) {
+		return nil
+	}
 	if groupID < shardCount {
 		return workload.account.checkShardCommand(groupID, command, result, machine)
 	}

@@ -71,12 +71,8 @@ func (run *run) readReleasedRound(ctx context.Context, study string, version uin
 	if err == nil && !slices.ContainsFunc(reads, func(read AttemptRead) bool {
 		return read.ID.Study == study && read.ID.Round == version && read.State == stateReleased
 	}) {
-		run.reportIncident(
-			"version %d of %s was readable, and a later ListAttempts has no released attempt for it: %+v",
-			version,
-			study,
-			reads,
-		)
+		run.reportIncident("version %d of %s was readable, and a later ListAttempts has no released attempt for it: %+v",
+			version, study, reads)
 	}
 	appendLocked(run, &run.record.AttemptReads, reads...)
 	return err

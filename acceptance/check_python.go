@@ -74,12 +74,8 @@ func checkPython(analysis *analysis, report reporter) {
 				policyID := analysis.Patients[patient].PolicyID
 				// Rounding sigma up lowers the cost by a relative 2/sigma at most.
 				if expected := computeCostUnits(
-					analysis.Policies[policyID].Order,
-					multiplier,
-					1,
-				); math.Abs(
-					float64(charged.getCost(policyID))/expected-1,
-				) > 1e-4 {
+					analysis.Policies[policyID].Order, multiplier, 1,
+				); math.Abs(float64(charged.getCost(policyID))/expected-1) > 1e-4 {
 					report("%s costs %d under policy %d, expected %.0f", charged.ID, charged.getCost(policyID), policyID, expected)
 					break
 				}
@@ -91,14 +87,8 @@ func checkPython(analysis *analysis, report reporter) {
 			expected := expectedSums[index]
 			// train_model clips to 99% of the norm.
 			if !(math.Abs(gradientSum-expected) <= 8*deviation+expected/100) {
-				report(
-					"%s applied the gradient sum %.1f to weight %d, expected %.0f ± %.1f",
-					charged.ID,
-					gradientSum,
-					index,
-					expected,
-					deviation,
-				)
+				report("%s applied the gradient sum %.1f to weight %d, expected %.0f ± %.1f",
+					charged.ID, gradientSum, index, expected, deviation)
 				break
 			}
 			if expected == 0 {
@@ -132,12 +122,8 @@ func checkApprovals(analysis *analysis, report reporter) {
 					slices.ContainsFunc(analysis.ModelReads, func(read ModelRead) bool {
 						return read.Study == pythonStudy && read.Version == charged.ID.Round && read.End < revocation.End
 					}) {
-					report(
-						"%s has the update of %s, whose approval was revoked during %+v",
-						charged.ID,
-						survivor.Client,
-						revocation.Interval,
-					)
+					report("%s has the update of %s, whose approval was revoked during %+v",
+						charged.ID, survivor.Client, revocation.Interval)
 				}
 			}
 		}

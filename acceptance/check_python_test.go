@@ -25,10 +25,8 @@ func addPythonStudy(record *Record) {
 			version.Weights[index] += float32(2 * math.Sqrt(3) * random.NormFloat64())
 		}
 		for index := range 3 {
-			record.PythonAttempts = append(
-				record.PythonAttempts,
-				&PythonAttempt{newInterval(startSecond), formatDaemonClient(index), hashWords(weights), index, []uint32{uint32(index)}},
-			)
+			record.PythonAttempts = append(record.PythonAttempts,
+				&PythonAttempt{newInterval(startSecond), formatDaemonClient(index), hashWords(weights), index, []uint32{uint32(index)}})
 			version.Survivors = append(version.Survivors, formatDaemonClient(index))
 			version.Weights[index]--
 			final := &record.FinalBudgets[index]
@@ -37,19 +35,12 @@ func addPythonStudy(record *Record) {
 		}
 		weights = version.Weights
 		record.Versions = append(record.Versions, version)
-		record.ModelReads = append(
-			record.ModelReads,
-			ModelRead{newInterval(startSecond + 4), "ledger-1", pythonStudy, number, true, hashWords(weights)},
-		)
-		record.FinalAttempts = append(
-			record.FinalAttempts,
-			AttemptRead{newInterval(200), Outcome{stateReleased, []uint64{pythonRoundUnits}, 3}, id},
-		)
-		record.AuditLogs[0] = append(
-			record.AuditLogs[0],
-			AuditEntry{Subject: id.String(), State: stateCommitted},
-			AuditEntry{Subject: id.String(), State: stateReleased},
-		)
+		record.ModelReads = append(record.ModelReads,
+			ModelRead{newInterval(startSecond + 4), "ledger-1", pythonStudy, number, true, hashWords(weights)})
+		record.FinalAttempts = append(record.FinalAttempts,
+			AttemptRead{newInterval(200), Outcome{stateReleased, []uint64{pythonRoundUnits}, 3}, id})
+		record.AuditLogs[0] = append(record.AuditLogs[0], AuditEntry{Subject: id.String(), State: stateCommitted},
+			AuditEntry{Subject: id.String(), State: stateReleased})
 	}
 	linkAuditEntries(record)
 }

@@ -42,13 +42,8 @@ func checkCosts(analysis *analysis, report reporter) {
 	}
 	for _, charged := range analysis.listTracedRounds() {
 		for _, survivor := range charged.survivors {
-			checkCost(
-				charged.ID,
-				charged.Outcome,
-				survivor.Admitted,
-				charged.computeEffectiveMultiplier(),
-				analysis.Studies[charged.ID.Study].SamplingRate,
-			)
+			checkCost(charged.ID, charged.Outcome, survivor.Admitted, charged.computeEffectiveMultiplier(),
+				analysis.Studies[charged.ID.Study].SamplingRate)
 		}
 	}
 }
@@ -164,14 +159,8 @@ func checkSums(analysis *analysis, report reporter) {
 				expected = sampledCount
 			}
 			if !(math.Abs(gradientSum-float64(expected)) <= 8*deviation) {
-				report(
-					"%s applied the gradient sum %.1f to weight %d, expected %d ± %.1f",
-					charged.ID,
-					gradientSum,
-					index,
-					expected,
-					deviation,
-				)
+				report("%s applied the gradient sum %.1f to weight %d, expected %d ± %.1f",
+					charged.ID, gradientSum, index, expected, deviation)
 				break
 			}
 		}

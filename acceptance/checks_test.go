@@ -62,9 +62,7 @@ func addRound(record *Record, random *rand.Rand, number uint64) {
 			ID:           id,
 			Client:       fmt.Sprintf("hospital-%d/client", patient),
 			SlotUnixNano: int64(number),
-			Join: newInterval(
-				startSecond,
-			),
+			Join:         newInterval(startSecond),
 			Send:         newInterval(startSecond + 2),
 			Accepted:     true,
 			Admitted:     []uint32{patient},
@@ -85,16 +83,11 @@ func addRound(record *Record, random *rand.Rand, number uint64) {
 	}
 	version.SumSHA256 = hashWords(sum)
 	record.Versions = append(record.Versions, version)
-	record.ModelReads = append(
-		record.ModelReads,
-		ModelRead{newInterval(startSecond + 4), "ledger-1", "study", number, true, hashWords(version.Weights)},
-	)
+	record.ModelReads = append(record.ModelReads,
+		ModelRead{newInterval(startSecond + 4), "ledger-1", "study", number, true, hashWords(version.Weights)})
 	record.FinalAttempts = append(record.FinalAttempts, AttemptRead{newInterval(200), Outcome{stateReleased, []uint64{roundUnits}, 3}, id})
-	record.AuditLogs[0] = append(
-		record.AuditLogs[0],
-		AuditEntry{Subject: id.String(), State: stateCommitted},
-		AuditEntry{Subject: id.String(), State: stateReleased},
-	)
+	record.AuditLogs[0] = append(record.AuditLogs[0], AuditEntry{Subject: id.String(), State: stateCommitted},
+		AuditEntry{Subject: id.String(), State: stateReleased})
 }
 
 // newValidRecord has a withdrawal at second 1, a transaction at 2, rounds at 10 and 20, and an
@@ -139,12 +132,7 @@ func newValidRecord() *Record {
 		AggregatorCrash: 100 * time.Second,
 		HoldsEnded:      105 * time.Second,
 		FinalBudgets: []BudgetRead{
-			newBudgetRead(
-				200,
-				0,
-				2,
-				transactionUnits,
-			),
+			newBudgetRead(200, 0, 2, transactionUnits),
 			newBudgetRead(200, 1, 2, 0),
 			newBudgetRead(200, 2, 2, 0),
 			newBudgetRead(200, withdrawnPatient, 0, 0),

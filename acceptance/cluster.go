@@ -189,9 +189,7 @@ func (cluster *cluster) addServer(ctx context.Context, role string, index int) e
 	}
 	cluster.servers[role] = append(cluster.servers[role], added)
 	if err := os.WriteFile(
-		path,
-		fmt.Appendf(nil, "proxy = %q\nmetrics_address = %q\n%s", proxyURL, added.metricsAddress, content),
-		0o600,
+		path, fmt.Appendf(nil, "proxy = %q\nmetrics_address = %q\n%s", proxyURL, added.metricsAddress, content), 0o600,
 	); err != nil {
 		return err
 	}

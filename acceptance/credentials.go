@@ -40,16 +40,9 @@ func (cluster *cluster) issueCertificate(role, hospital, name string) error {
 	}
 	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, authority.Leaf, publicKey, authority.PrivateKey)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(privateKey)
-	return errors.Join(
-		certificateErr,
-		keyErr,
-		os.WriteFile(
-			cluster.getPath("keys", name+".crt"),
-			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
-			0o600,
-		),
-		os.WriteFile(cluster.getPath("keys", name+".key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
-	)
+	return errors.Join(certificateErr, keyErr, os.WriteFile(cluster.getPath("keys", name+".crt"),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o600),
+		os.WriteFile(cluster.getPath("keys", name+".key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600))
 }
 
 // connectToNodes returns a generated client of each ledger node, with the certificate keys/NAME.crt.

@@ -28,12 +28,8 @@ type options struct {
 func main() {
 	var options options
 	flag.StringVar(&options.binary, "binary", "bin/pomona", "path of the pomona binary")
-	flag.StringVar(
-		&options.python,
-		"python",
-		"",
-		"Python interpreter that can import pomona.torch; without one, the Python clients are skipped",
-	)
+	flag.StringVar(&options.python, "python", "",
+		"Python interpreter that can import pomona.torch; without one, the Python clients are skipped")
 	flag.DurationVar(&options.duration, "duration", 3*time.Minute, "how long to inject faults")
 	flag.Uint64Var(&options.seed, "seed", 0, "seed of the faults and the load; 0 draws one")
 	flag.IntVar(&options.replicaCount, "replicas", 3, "replicas of each group: 3 or 5")

@@ -33,11 +33,8 @@ func findPython(ctx context.Context, interpreter string) error {
 		return errors.New("-python is empty")
 	}
 	if err := exec.CommandContext(ctx, interpreter, "-c", "import pomona.torch").Run(); err != nil {
-		return fmt.Errorf(
-			"-python %s cannot import pomona.torch (%w); 'make python-environment' installs its dependencies",
-			interpreter,
-			err,
-		)
+		return fmt.Errorf("-python %s cannot import pomona.torch (%w); 'make python-environment' installs its dependencies",
+			interpreter, err)
 	}
 	return nil
 }
@@ -59,16 +56,8 @@ func (run *run) listPythonPatients(index int) []uint32 {
 
 func (run *run) approvePythonStudy(ctx context.Context, daemon *server) error {
 	hash := run.approvals[pythonStudy].SpecHash
-	return run.cluster.runCommand(
-		ctx,
-		"agent",
-		"approve",
-		pythonStudy,
-		"--hash",
-		hex.EncodeToString(hash[:]),
-		"--config",
-		run.cluster.getPath(daemon.name+".toml"),
-	)
+	return run.cluster.runCommand(ctx, "agent", "approve", pythonStudy, "--hash", hex.EncodeToString(hash[:]),
+		"--config", run.cluster.getPath(daemon.name+".toml"))
 }
 
 // startPythonClients starts one program for each daemon. Together they use each interface of the package.
@@ -100,8 +89,7 @@ func (run *run) startPythonClients(ctx context.Context) error {
 			},
 		}
 		if err := errors.Join(
-			os.WriteFile(cluster.getPath(name+".tokens"), []byte(tokens.String()), 0o600),
-			run.approvePythonStudy(ctx, daemon),
+			os.WriteFile(cluster.getPath(name+".tokens"), []byte(tokens.String()), 0o600), run.approvePythonStudy(ctx, daemon),
 		); err != nil {
 			return err
 		}
@@ -159,15 +147,8 @@ func (run *run) stopPythonClients(ctx context.Context) error {
 }
 
 func (cluster *cluster) readUsedRoundCount(ctx context.Context, index int) (int, error) {
-	output, err := exec.CommandContext(
-		ctx,
-		cluster.binary,
-		"agent",
-		"approvals",
-		"--json",
-		"--config",
-		cluster.getPath(fmt.Sprintf("agent-%d.toml", index)),
-	).Output()
+	output, err := exec.CommandContext(ctx, cluster.binary,
+		"agent", "approvals", "--json", "--config", cluster.getPath(fmt.Sprintf("agent-%d.toml", index))).Output()
 	var result struct {
 		Approvals []struct {
 			UsedRoundCount int `json:"used_round_count"`
@@ -194,8 +175,7 @@ func (injector *injector) waitForPythonClients(ctx context.Context) error {
 		for index := range run.cluster.servers[roleAgent] {
 			name := formatDaemonClient(index)
 			if !slices.ContainsFunc(
-				run.record.Versions[firstIndex:],
-				func(version Version) bool { return slices.Contains(version.Survivors, name) },
+				run.record.Versions[firstIndex:], func(version Version) bool { return slices.Contains(version.Survivors, name) },
 			) {
 				return fmt.Errorf("%s is a survivor of no new version", name)
 			}
@@ -231,12 +211,7 @@ func (injector *injector) revokeApproval(ctx context.Context) error {
 	index := injector.random.IntN(len(daemons))
 	sleepFor(ctx, drawDuration(injector.random, 0, 400*time.Millisecond))
 	if err := run.cluster.runCommand(
-		ctx,
-		"agent",
-		"revoke",
-		pythonStudy,
-		"--config",
-		run.cluster.getPath(daemons[index].name+".toml"),
+		ctx, "agent", "revoke", pythonStudy, "--config", run.cluster.getPath(daemons[index].name+".toml"),
 	); err != nil {
 		return err
 	}

@@ -45,11 +45,8 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 			if kind == 0 {
 				response, err := node.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, Limit: 1})
 				if !run.recordError(err) {
-					appendLocked(
-						run,
-						&run.record.AuditHeads,
-						AuditHead{group, response.Head.RecordCount, hex.EncodeToString(response.Head.LastSha256)},
-					)
+					appendLocked(run, &run.record.AuditHeads,
+						AuditHead{group, response.Head.RecordCount, hex.EncodeToString(response.Head.LastSha256)})
 				}
 			} else if kind < 4 {
 				_, err := run.readModel(ctx, node, nodeName, &pomonav1.GetModelRequest{Study: study})
@@ -65,10 +62,7 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 }
 
 func (run *run) readBudget(
-	ctx context.Context,
-	ledger pomonav1connect.LedgerServiceClient,
-	node string,
-	patient uint32,
+	ctx context.Context, ledger pomonav1connect.LedgerServiceClient, node string, patient uint32,
 ) (BudgetRead, error) {
 	token, start := run.population.tokens[patient], run.getTime()
 	response, err := ledger.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:], IncludeStatement: node != batchedSource})
@@ -93,10 +87,7 @@ func (run *run) readBudget(
 }
 
 func (run *run) readModel(
-	ctx context.Context,
-	ledger pomonav1connect.LedgerServiceClient,
-	source string,
-	request *pomonav1.GetModelRequest,
+	ctx context.Context, ledger pomonav1connect.LedgerServiceClient, source string, request *pomonav1.GetModelRequest,
 ) (Version, error) {
 	start := run.getTime()
 	response, err := ledger.GetModel(ctx, request)
@@ -122,11 +113,8 @@ func (run *run) recordModel(
 		return Version{}, err
 	}
 	weightHash := hashWords(model.GetWeights())
-	appendLocked(
-		run,
-		&run.record.ModelReads,
-		ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, weightHash},
-	)
+	appendLocked(run, &run.record.ModelReads,
+		ModelRead{interval, source, request.Study, response.Model.Version, request.Version == nil, weightHash})
 	run.mutex.Lock()
 	run.weightHashes[hex.EncodeToString(response.Model.Sha256)] = weightHash
 	run.mutex.Unlock()
@@ -144,12 +132,8 @@ func (run *run) getNextVersion(study string) uint64 {
 func (run *run) readNewVersions(ctx context.Context, study string) error {
 	for {
 		number := run.getNextVersion(study)
-		version, err := run.readModel(
-			ctx,
-			run.operator,
-			"operator",
-			&pomonav1.GetModelRequest{Study: study, Version: &number, IncludeSurvivors: true},
-		)
+		version, err := run.readModel(ctx, run.operator,
+			"operator", &pomonav1.GetModelRequest{Study: study, Version: &number, IncludeSurvivors: true})
 		if err != nil {
 			return err
 		}
@@ -172,10 +156,8 @@ func (run *run) listAttempts(ctx context.Context, study string, firstRound uint6
 			return nil, err
 		}
 		for _, outcome := range response.Attempts {
-			reads = append(
-				reads,
-				AttemptRead{Interval{start, run.getTime()}, convertOutcome(outcome), convertAttemptID(outcome.GetAttempt())},
-			)
+			reads = append(reads,
+				AttemptRead{Interval{start, run.getTime()}, convertOutcome(outcome), convertAttemptID(outcome.GetAttempt())})
 		}
 		if len(response.Attempts) < int(request.Limit) {
 			return reads, nil
@@ -271,16 +253,8 @@ func (run *run) verifyReceipt(ctx context.Context, study string) error {
 		if err := cluster.runCommand(ctx, "model", "download", study, "--version", fmt.Sprint(version), "--output", path); err != nil {
 			return err
 		}
-		err := cluster.runCommand(
-			ctx,
-			"audit",
-			"verify-receipt",
-			receiptPath,
-			"--model",
-			path,
-			"--manifest",
-			cluster.getPath("manifest.json"),
-		)
+		err := cluster.runCommand(ctx, "audit", "verify-receipt", receiptPath, "--model", path,
+			"--manifest", cluster.getPath("manifest.json"))
 		if version == latest && err != nil {
 			return err
 		} else if version != latest && err == nil && study != noisyStudy { // whose versions are the same file
@@ -311,10 +285,8 @@ func (run *run) readAuditLogs(ctx context.Context) error {
 	for group := range uint32(decisionGroupCount) {
 		var entries []AuditEntry
 		for {
-			response, err := run.operator.ListAuditRecords(
-				ctx,
-				&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: uint64(len(entries))},
-			)
+			response, err := run.operator.ListAuditRecords(ctx,
+				&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: uint64(len(entries))})
 			if err != nil {
 				return err
 			}

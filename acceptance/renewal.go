@@ -25,10 +25,8 @@ const shortCertificateLifetime = 12 * time.Second
 // the expiry. No process restarts after the renewal.
 func (injector *injector) renewCertificates(ctx context.Context) error {
 	cluster := injector.cluster
-	targets := slices.DeleteFunc(
-		cluster.listServers(),
-		func(target *server) bool { return target.process == nil || target.role == rolePython },
-	)
+	targets := slices.DeleteFunc(cluster.listServers(),
+		func(target *server) bool { return target.process == nil || target.role == rolePython })
 	stopServers(syscall.SIGKILL, targets...)
 	expiry, pathsByAuthority := time.Now().Add(shortCertificateLifetime).Truncate(time.Second), map[string][]string{}
 	for _, target := range targets {
@@ -76,11 +74,8 @@ func (cluster *cluster) shortenCertificate(name string, expiry time.Time) (strin
 	if err != nil {
 		return "", err
 	}
-	return authorityName, os.WriteFile(
-		cluster.getPath("keys", name+".crt"),
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}),
-		0o600,
-	)
+	return authorityName, os.WriteFile(cluster.getPath("keys", name+".crt"),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600)
 }
 
 // getCertificateExpiry returns the Unix time at which the certificate in use expires: from a new

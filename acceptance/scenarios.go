@@ -223,11 +223,8 @@ func (injector *injector) drainNode(ctx context.Context) error {
 	if len(injector.activeNodes) <= max(injector.cluster.replicaCount, initialNodeCount-1) {
 		return injector.addNode(ctx)
 	}
-	return injector.changeNodes(
-		ctx,
-		"drain",
-		strconv.FormatUint(injector.moveNode(&injector.activeNodes, &injector.drainedNodes).nodeID, 10),
-	)
+	return injector.changeNodes(ctx,
+		"drain", strconv.FormatUint(injector.moveNode(&injector.activeNodes, &injector.drainedNodes).nodeID, 10))
 }
 
 // replaceNode replaces a node that is running or lost for good.

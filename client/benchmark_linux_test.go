@@ -44,10 +44,8 @@ func BenchmarkClientRound(b *testing.B) {
 	topology := localcluster.Topology{HospitalCount: *benchmarkHospitalCount, RelaysPerHospital: *benchmarkRelayCount}
 	cluster := testCluster{Cluster: clustertest.Start(b, localcluster.Options{Topology: topology})}
 	cluster.operator = cluster.openLedger(b, "admin")
-	_, err := cluster.operator.CreatePolicy(
-		b.Context(),
-		&pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
-	)
+	_, err := cluster.operator.CreatePolicy(b.Context(),
+		&pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	testutil.RequireNoError(b, err)
 	cohorts := cluster.enrollCohorts(b)
 	for _, scope := range []string{"hospital", "client"} {
@@ -104,10 +102,8 @@ func (cluster testCluster) enrollCohorts(b *testing.B) [][]client.PatientIndex {
 	cohorts := make([][]client.PatientIndex, *benchmarkClientCount)
 	for first := range min(*benchmarkHospitalCount, len(cohorts)) {
 		hospital, clientCount := getClientHospital(first), (len(cohorts)-first-1) / *benchmarkHospitalCount + 1
-		result, err := cluster.operator.EnrollTokens(
-			b.Context(),
-			client.Enrollment{Hospital: hospital, Policy: policyName, Tokens: makeTokens(hospital, clientCount*patientsPerClient)},
-		)
+		result, err := cluster.operator.EnrollTokens(b.Context(),
+			client.Enrollment{Hospital: hospital, Policy: policyName, Tokens: makeTokens(hospital, clientCount*patientsPerClient)})
 		testutil.RequireNoError(b, err)
 		slices.Sort(result.Patients)
 		for position, patient := range result.Patients {
@@ -122,11 +118,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 	model, err := client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{*benchmarkParameterCount}}})
 	testutil.RequireNoError(b, err)
 	approval, err := cluster.operator.SubmitStudy(b.Context(), &pomonav1.StudySpec{
-		Name: fmt.Sprintf(
-			"%s-%d",
-			scope,
-			time.Now().UnixMilli(),
-		),
+		Name:              fmt.Sprintf("%s-%d", scope, time.Now().UnixMilli()),
 		RoundCount:        1000,
 		ClipNorm:          1,
 		NoiseMultiplier:   400,
@@ -134,11 +126,9 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 		MaxAllowanceShare: 1,
 		MaxCohortSize:     3_000_000,
 		ClientCount:       uint32(*benchmarkClientCount),
-		JoinTimeout: durationpb.New(
-			time.Minute,
-		),
-		UploadTimeout: durationpb.New(2 * time.Minute),
-		Optimizer:     &pomonav1.OptimizerSpec{LearningRate: 1},
+		JoinTimeout:       durationpb.New(time.Minute),
+		UploadTimeout:     durationpb.New(2 * time.Minute),
+		Optimizer:         &pomonav1.OptimizerSpec{LearningRate: 1},
 	}, model, client.AllowNoisyRounds())
 	testutil.RequireNoError(b, err)
 
@@ -150,8 +140,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 			testutil.RequireNoError(b, err)
 		}
 		issued, err := cluster.Deployment.IssueIdentity(
-			identity.Principal{Role: identity.RoleClient, Hospital: getClientHospital(number), Name: fmt.Sprint("agent-", number)},
-		)
+			identity.Principal{Role: identity.RoleClient, Hospital: getClientHospital(number), Name: fmt.Sprint("agent-", number)})
 		testutil.RequireNoError(b, err)
 		agent, err := client.NewAgent(client.Config{
 			Deployment:      deployment,

@@ -44,21 +44,13 @@ func newFleetCommand() *cobra.Command {
 	flags.IntVar(&options.HospitalGroupCount, "hospital-groups", 1, "split each model's hospitals over `N` generators")
 	flags.StringSliceVar(&options.MonitorAddresses, "monitors", nil, "the `HOST:PORT` list of the monitors on the service's machines")
 	flags.DurationVar(&options.StartDelay, "start-delay", 0, "allow `DURATION` more for creating the studies and connecting the clients")
-	flags.StringVar(
-		&options.faultsPath,
-		"faults",
-		"",
-		"replace the workload's faults, which the caller injects, with the JSON rows in `FILE`",
-	)
+	flags.StringVar(&options.faultsPath, "faults", "",
+		"replace the workload's faults, which the caller injects, with the JSON rows in `FILE`")
 	flags.Float64Var(&options.durationSeconds, "duration", 0, "use `SECONDS` instead of the workload's duration_s")
 	flags.BoolVar(&options.hasRelays, "relays", false, "run a relay for each of a generator's hospitals")
 	flags.StringVar(&options.binaryPath, "pomona", "", "the relays' pomona executable's `PATH` (default: beside this one)")
-	flags.StringVar(
-		&options.RelayDirectory,
-		"dir",
-		"",
-		"keep the relays' logs in `DIRECTORY` (default: a temporary one, whose logs are kept on failure)",
-	)
+	flags.StringVar(&options.RelayDirectory, "dir", "",
+		"keep the relays' logs in `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
 	flags.StringVar(&options.reportPath, "report", "", "at the coordinator, write the JSON report to `FILE`")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "write this member's CPU profile to `FILE`")
 	flags.Uint32Var(&options.heapMebibytes, "heap-mib", 0, "commit a heap of `N` MiB before setup, up to a quarter of the memory")

@@ -62,21 +62,12 @@ func newLedgerCommand() *cobra.Command {
 	flags.IntVar(&options.job.ClientCount, "clients", 2, "hot-keys: spread the callers over `N` clients")
 	flags.DurationVar(&options.job.Duration, "duration", 10*time.Second, "hot-keys: start transactions for this `DURATION`")
 	flags.StringVar(&options.configPath, "config", "", "drive the existing cluster of the operator's configuration `FILE`")
-	flags.TimeVar(
-		&options.startTime,
-		"start-time",
-		time.Time{},
-		[]string{time.RFC3339},
-		"with --config, begin the timed part at this RFC 3339 `TIME`",
-	)
+	flags.TimeVar(&options.startTime, "start-time", time.Time{}, []string{time.RFC3339},
+		"with --config, begin the timed part at this RFC 3339 `TIME`")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "write the generator's CPU profile to `FILE`")
 	flags.StringVar(&options.cluster.BinaryPath, "pomona", "", "the pomona executable's `PATH` (default: beside this one)")
-	flags.StringVar(
-		&options.cluster.Directory,
-		"dir",
-		"",
-		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)",
-	)
+	flags.StringVar(&options.cluster.Directory, "dir", "",
+		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
 	flags.IntVar(&options.cluster.Topology.LedgerNodeCount, "ledger-nodes", 3, "`N` ledger nodes")
 	flags.IntVar(&options.cluster.Topology.ShardCount, "shards", 4, "`N` budget shards")
 	flags.IntVar(&options.cluster.Topology.DecisionGroupCount, "decision-groups", 2, "`N` decision groups")

@@ -24,12 +24,8 @@ func (overrides *workloadOverrides) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Uint64Var(&overrides.seed, "seed", 0, "use `N` instead of the workload's seed")
 	flags.Float64Var(&overrides.durationSeconds, "duration", 0, "use `SECONDS` instead of the workload's duration_s")
-	flags.BoolVar(
-		&overrides.hasRandomFaults,
-		"random-faults",
-		false,
-		"replace the workload's faults with random ones, and print them with their seed",
-	)
+	flags.BoolVar(&overrides.hasRandomFaults, "random-faults", false,
+		"replace the workload's faults with random ones, and print them with their seed")
 	flags.Uint64Var(&overrides.faultSeed, "fault-seed", 0, "repeat the --random-faults of seed `N`")
 }
 
@@ -58,11 +54,8 @@ func (overrides *workloadOverrides) applyTo(command *cobra.Command, definition *
 		overrides.faultSeed = rand.Uint64N(math.MaxUint32)
 	}
 	if validated.Faults = fault.DrawFaults(validated, overrides.faultSeed); len(validated.Faults) == 0 {
-		return nil, fmt.Errorf(
-			"duration_s is %v, in which fault seed %d fits no fault; raise --duration",
-			validated.Duration,
-			overrides.faultSeed,
-		)
+		return nil, fmt.Errorf("duration_s is %v, in which fault seed %d fits no fault; raise --duration",
+			validated.Duration, overrides.faultSeed)
 	}
 	command.PrintErrf("%d random faults; repeat them with --fault-seed %d\n", len(validated.Faults), overrides.faultSeed)
 	for index, drawn := range validated.Faults {

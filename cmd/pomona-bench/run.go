@@ -44,20 +44,12 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.historyPath, "history", "", "save the history to `FILE`, for the check command")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "write the generator's CPU profile to `FILE`")
 	flags.StringVar(&options.BinaryPath, "pomona", "", "the pomona executable's `PATH` (default: beside this one)")
-	flags.StringVar(
-		&options.Directory,
-		"dir",
-		"",
-		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)",
-	)
+	flags.StringVar(&options.Directory, "dir", "",
+		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
 	flags.IntVar(&options.firstCore, "first-core", 0, "skip `N` cores, so that several runs can share a machine")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores instead of the workload's core_count")
-	flags.IntVar(
-		&options.Topology.LedgerNodeCount,
-		"ledger-nodes",
-		0,
-		"`N` ledger nodes (default 3, or 7 if a fault targets a whole group)",
-	)
+	flags.IntVar(&options.Topology.LedgerNodeCount, "ledger-nodes", 0,
+		"`N` ledger nodes (default 3, or 7 if a fault targets a whole group)")
 	flags.IntVar(&options.Topology.ShardCount, "shards", 4, "`N` budget shards")
 	flags.IntVar(&options.Topology.DecisionGroupCount, "decision-groups", 2, "`N` decision groups")
 	flags.IntVar(&options.Topology.ReplicaCount, "replicas", 3, "`N` replicas in each group")
@@ -65,12 +57,8 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.Topology.TrusteeCount, "trustees", 4, "`N` trustees")
 	flags.BoolVar(&options.hasRelays, "relays", false, "put a relay in each hospital")
 	flags.IntVar(&options.Topology.ProcessesPerTrustee, "trustee-processes", 1, "`N` processes for each trustee")
-	flags.IntVar(
-		&options.Topology.StandbyNodeCount,
-		"add-ledger-nodes",
-		0,
-		"add `N` ledger nodes at a fifth of the duration, and require the rebalancing to finish",
-	)
+	flags.IntVar(&options.Topology.StandbyNodeCount, "add-ledger-nodes", 0,
+		"add `N` ledger nodes at a fifth of the duration, and require the rebalancing to finish")
 	flags.BoolVar(&options.HasRollingRestart, "rolling-restart", false, "restart every process in turn, from a fifth of the duration on")
 	flags.StringVar(&options.Upgrade.OldBinaryPath, "upgrade-from", "", "start with the earlier release at `PATH`")
 	flags.StringSliceVar(&options.Upgrade.Steps, "upgrade-steps", nil,
@@ -130,10 +118,8 @@ func (options *runFlags) runWorkload(command *cobra.Command, workloadPath string
 		return err
 	}
 	options.Logger.Info("checking the history")
-	return errors.Join(
-		saveHistory(options.historyPath, options.Workload, record),
-		reportHistory(command, options.reportPath, options.Workload, record),
-	)
+	return errors.Join(saveHistory(options.historyPath, options.Workload, record),
+		reportHistory(command, options.reportPath, options.Workload, record))
 }
 
 // estimateHeapBytes returns roughly twice the generator's live heap, which is mostly patient lists
@@ -144,16 +130,13 @@ func estimateHeapBytes(definition *workload.Workload) uint64 {
 	byteCount := min(uint64(runtime.GOMAXPROCS(0))*bytesPerCPU, maxBaseBytes) + uint64(definition.PatientCount)*bytesPerPatient
 	// Half of the uploads, each with its plaintext, can wait for about 6 s until a lease moves.
 	const stalledBytesPerParameter, stallSeconds = 4, 6
-	canStall := slices.ContainsFunc(
-		definition.Faults,
-		func(row workload.Fault) bool { return row.Target.Kind == workload.TargetAggregator },
-	)
+	canStall := slices.ContainsFunc(definition.Faults,
+		func(row workload.Fault) bool { return row.Target.Kind == workload.TargetAggregator })
 	for _, model := range definition.ListModels() {
 		byteCount += uint64(model.CohortSize)*bytesPerCohortMember + uint64(model.ClientCount)*bytesPerClient
 		if canStall {
-			byteCount += uint64(
-				float64(model.ClientCount*model.ParameterCount*stalledBytesPerParameter) * min(1, stallSeconds/float64(model.Period)),
-			)
+			byteCount += uint64(float64(model.ClientCount*model.ParameterCount*stalledBytesPerParameter) * min(1,
+				stallSeconds/float64(model.Period)))
 		}
 	}
 	return byteCount

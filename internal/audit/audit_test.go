@@ -82,8 +82,7 @@ func (ledger *fakeLedger) commitRound(round uint64) *pomonav1.Outcome {
 }
 
 func (ledger *fakeLedger) ListAuditRecords(
-	_ context.Context,
-	request *pomonav1.ListAuditRecordsRequest,
+	_ context.Context, request *pomonav1.ListAuditRecordsRequest,
 ) (*pomonav1.ListAuditRecordsResponse, error) {
 	head := &pomonav1.AuditHead{DecisionGroup: request.DecisionGroup, DecisionGroupCount: uint32(len(ledger.outcomesByGroup))}
 	response := &pomonav1.ListAuditRecordsResponse{Head: head}
@@ -95,21 +94,16 @@ func (ledger *fakeLedger) ListAuditRecords(
 		hash := sha256.Sum256(record)
 		head.RecordCount, head.LastSha256 = head.RecordCount+1, hash[:]
 	}
-	head.Attestation = audit.Attest(
-		head,
-		identitytest.IssueIdentity(ledger.t, ledger.Deployment, ledger.signer).GetCredential(),
-		time.Now(),
-	)
+	head.Attestation = audit.Attest(head, identitytest.IssueIdentity(ledger.t, ledger.Deployment, ledger.signer).GetCredential(),
+		time.Now())
 	return response, nil
 }
 
 // exportLines returns, for a new fakeLedger, a head and four records, and then a head and three records.
 func exportLines(t testing.TB, ledger audit.Ledger) []string {
 	var exported strings.Builder
-	testutil.RequireNoError(
-		t,
-		audit.FetchLog(context.Background(), ledger, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(&exported, line) }),
-	)
+	testutil.RequireNoError(t,
+		audit.FetchLog(context.Background(), ledger, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(&exported, line) }))
 	return slices.Collect(strings.Lines(exported.String()))
 }
 
@@ -212,11 +206,8 @@ func TestEarlierCopyExposesRewriteAndRollback(t *testing.T) {
 func (ledger *fakeLedger) encodeReceipt(outcome *pomonav1.Outcome) []byte {
 	receipt, err := audit.BuildReceipt(0, statestore.Marshal(&pomonav1.AuditRecord{Position: 1, Outcome: outcome}), []byte("study"))
 	testutil.RequireNoError(ledger.t, err)
-	receipt.Attestation = audit.Attest(
-		receipt,
-		identitytest.IssueIdentity(ledger.t, ledger.Deployment, ledger.signer).GetCredential(),
-		time.Now(),
-	)
+	receipt.Attestation = audit.Attest(receipt, identitytest.IssueIdentity(ledger.t, ledger.Deployment, ledger.signer).GetCredential(),
+		time.Now())
 	var encoded bytes.Buffer
 	testutil.RequireNoError(ledger.t, audit.WriteJSONLine(&encoded, receipt))
 	return encoded.Bytes()
@@ -250,10 +241,7 @@ func FuzzVerify(f *testing.F) {
 		if _, summary, err := ledger.verifyLines([]string{edit(exported)}); err == nil && summary != expected {
 			t.Errorf("an edited log verifies as %+v, expected %+v", summary, expected)
 		}
-		if verified, err := audit.VerifyReceipt(
-			[]byte(edit(receipt)),
-			ledger.Deployment.GetManifest(),
-		); err == nil &&
+		if verified, err := audit.VerifyReceipt([]byte(edit(receipt)), ledger.Deployment.GetManifest()); err == nil &&
 			string(verified.ModelSha256) != "model" {
 			t.Errorf("an edited receipt verifies as %v", verified)
 		}

@@ -46,11 +46,7 @@ func VerifyReceipt(encoded []byte, manifest *identity.Manifest) (*pomonav1.Recei
 	}
 	// A receipt does not date its round, which precedes the attestation.
 	if err := verifyCertificate(
-		receipt.Attempt,
-		receipt.Certificate,
-		manifest,
-		time.Time{},
-		time.UnixMilli(receipt.Attestation.GetTimeUnixMs()),
+		receipt.Attempt, receipt.Certificate, manifest, time.Time{}, time.UnixMilli(receipt.Attestation.GetTimeUnixMs()),
 	); err != nil {
 		return nil, err
 	}

@@ -72,11 +72,8 @@ func (verifier *Verifier) VerifyLine(line *pomonav1.AuditLine) error {
 	hash := sha256.Sum256(statestore.Marshal(record))
 	switch {
 	case record.Position != verifier.position:
-		return fmt.Errorf(
-			"a record is missing, repeated or out of order: found position %d, expected %d",
-			record.Position,
-			verifier.position,
-		)
+		return fmt.Errorf("a record is missing, repeated or out of order: found position %d, expected %d",
+			record.Position, verifier.position)
 	case record.Position >= head.RecordCount:
 		return fmt.Errorf("record %d was added: the signed head has record_count %d", record.Position, head.RecordCount)
 	case !bytes.Equal(hash[:], line.Sha256):
@@ -101,11 +98,8 @@ func (verifier *Verifier) startGroup(head *pomonav1.AuditHead) error {
 		return fmt.Errorf("head of decision group %d: %w", head.DecisionGroup, err)
 	}
 	if int(head.DecisionGroup) != len(verifier.heads) {
-		return fmt.Errorf(
-			"a decision group is missing, repeated or out of order: found %d, expected %d",
-			head.DecisionGroup,
-			len(verifier.heads),
-		)
+		return fmt.Errorf("a decision group is missing, repeated or out of order: found %d, expected %d",
+			head.DecisionGroup, len(verifier.heads))
 	}
 	verifier.heads = append(verifier.heads, head)
 	verifier.position, verifier.previousSHA256 = head.RestrictedCount, head.LastRestrictedSha256
@@ -119,12 +113,8 @@ func (verifier *Verifier) endGroup() error {
 	}
 	head := verifier.heads[len(verifier.heads)-1]
 	if verifier.position != head.RecordCount {
-		return fmt.Errorf(
-			"records of decision group %d are missing: found %d, and the signed head has %d",
-			head.DecisionGroup,
-			verifier.position,
-			head.RecordCount,
-		)
+		return fmt.Errorf("records of decision group %d are missing: found %d, and the signed head has %d",
+			head.DecisionGroup, verifier.position, head.RecordCount)
 	}
 	if !bytes.Equal(verifier.previousSHA256, head.LastSha256) {
 		return fmt.Errorf("records of decision group %d were changed: the chain does not end at the signed head", head.DecisionGroup)
@@ -159,13 +149,8 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 		}
 		latestRound := latest.GetAttempt().GetRound()
 		if !followsRestricted && (attempt.Round != latestRound+1 || isReleasePending) {
-			return fmt.Errorf(
-				"round %d of study %q is charged after round %d in state %v",
-				attempt.Round,
-				attempt.Study,
-				latestRound,
-				latest.GetState(),
-			)
+			return fmt.Errorf("round %d of study %q is charged after round %d in state %v",
+				attempt.Round, attempt.Study, latestRound, latest.GetState())
 		}
 		if err := verifier.verifyRoundCertificate(outcome); err != nil {
 			return err
@@ -177,12 +162,8 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 				return err
 			}
 		} else if !isReleasePending || !proto.Equal(selectCharge(latest), selectCharge(outcome)) {
-			return fmt.Errorf(
-				"round %d of study %q ends in state %v without a matching charge before it",
-				attempt.GetRound(),
-				attempt.GetStudy(),
-				state,
-			)
+			return fmt.Errorf("round %d of study %q ends in state %v without a matching charge before it",
+				attempt.GetRound(), attempt.GetStudy(), state)
 		}
 		if state == pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED {
 			verifier.summary.ReleasedModelCount++
@@ -213,10 +194,7 @@ const maxAttemptDuration = 24 * time.Hour
 
 // verifyCertificate requires a quorum of a committee that may have been in force from start to end.
 func verifyCertificate(
-	attempt *pomonav1.AttemptID,
-	certificate *pomonav1.SurvivorCertificate,
-	manifest *identity.Manifest,
-	start, end time.Time,
+	attempt *pomonav1.AttemptID, certificate *pomonav1.SurvivorCertificate, manifest *identity.Manifest, start, end time.Time,
 ) error {
 	err := manifest.VerifyInPeriod(start, end, func(candidate *identity.Manifest) error {
 		committee, err := secagg.NewCommittee(candidate)

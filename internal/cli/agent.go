@@ -103,11 +103,8 @@ Repeat the command to change the limit. Rounds that the agent has already joined
 			return err
 		}
 		if spec.Hash != hash || spec.GetName() != arguments[0] {
-			return fmt.Errorf(
-				"--hash is not the hash of the ledger's study %q: compare what you reviewed with 'pomona study show %s'",
-				arguments[0],
-				arguments[0],
-			)
+			return fmt.Errorf("--hash is not the hash of the ledger's study %q: compare what you reviewed with 'pomona study show %s'",
+				arguments[0], arguments[0])
 		}
 		if !command.Flags().Changed("rounds") {
 			roundLimit = spec.GetRoundCount()
@@ -128,13 +125,8 @@ Repeat the command to change the limit. Rounds that the agent has already joined
 			Costs []policyCost `json:"costs"`
 		}{record, costs}
 		return app.printResult(result, func(writer io.Writer) {
-			fmt.Fprintf(
-				writer,
-				"Approved %s for %s, of which the agent has used %d.\n",
-				record.Study,
-				formatCount(record.RoundLimit, "round"),
-				record.UsedRoundCount,
-			)
+			fmt.Fprintf(writer, "Approved %s for %s, of which the agent has used %d.\n",
+				record.Study, formatCount(record.RoundLimit, "round"), record.UsedRoundCount)
 			printCosts(writer, costs)
 		})
 	})
@@ -184,15 +176,8 @@ func (app *application) newAgentApprovalsCommand() *cobra.Command {
 			return app.printResult(map[string]any{"approvals": records}, func(writer io.Writer) {
 				fmt.Fprintln(writer, "STUDY\tREVOKED\tROUNDS\tHASH")
 				for _, record := range records {
-					fmt.Fprintf(
-						writer,
-						"%s\t%t\t%d/%d\t%x\n",
-						record.Study,
-						record.IsRevoked,
-						record.UsedRoundCount,
-						record.RoundLimit,
-						record.Hash,
-					)
+					fmt.Fprintf(writer, "%s\t%t\t%d/%d\t%x\n",
+						record.Study, record.IsRevoked, record.UsedRoundCount, record.RoundLimit, record.Hash)
 				}
 			})
 		},

@@ -35,9 +35,7 @@ func (app *application) newAuditExportCommand() *cobra.Command {
 		RunE: app.runWithSession(func(ctx context.Context, session *session, _ []string) error {
 			writer := bufio.NewWriter(app.stdout)
 			if err := audit.FetchLog(
-				ctx,
-				session,
-				func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(writer, line) },
+				ctx, session, func(line *pomonav1.AuditLine) error { return audit.WriteJSONLine(writer, line) },
 			); err != nil {
 				return err
 			}
@@ -131,12 +129,8 @@ func (app *application) printAuditSummary(conclusion string, summary audit.Summa
 }
 
 func addManifestFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(
-		path,
-		"manifest",
-		"",
-		"trust this manifest `FILE` instead of the configuration's, so that no credentials are needed",
-	)
+	command.Flags().StringVar(path, "manifest", "",
+		"trust this manifest `FILE` instead of the configuration's, so that no credentials are needed")
 }
 
 // loadManifest returns the manifest at path, or the configuration's if path is empty.
@@ -197,17 +191,11 @@ func (app *application) newVerifyReceiptCommand() *cobra.Command {
 				return err
 			}
 		}
-		study, version, modelHash := receipt.GetAttempt().GetStudy(), receipt.GetAttempt().GetRound(), hex.EncodeToString(
-			receipt.GetModelSha256(),
-		)
+		study, version, modelHash := receipt.GetAttempt().GetStudy(), receipt.GetAttempt().GetRound(),
+			hex.EncodeToString(receipt.GetModelSha256())
 		return app.printResult(map[string]any{"study": study, "version": version, "sha256": modelHash}, func(writer io.Writer) {
-			fmt.Fprintf(
-				writer,
-				"Version %d of study %s, with SHA-256 %s, was released after its round was charged.\n",
-				version,
-				study,
-				modelHash,
-			)
+			fmt.Fprintf(writer, "Version %d of study %s, with SHA-256 %s, was released after its round was charged.\n",
+				version, study, modelHash)
 		})
 	}
 	addManifestFlag(command, &manifestPath)

@@ -19,12 +19,8 @@ import (
 const maxCertificateDays = 3650
 
 func (app *application) newCertificateCommand() *cobra.Command {
-	return newGroupCommand(
-		"certificate",
-		"Request, issue and renew certificates",
-		app.newCertificateRequestCommand(),
-		app.newCertificateIssueCommand(),
-	)
+	return newGroupCommand("certificate", "Request, issue and renew certificates",
+		app.newCertificateRequestCommand(), app.newCertificateIssueCommand())
 }
 
 type requestOptions struct {
@@ -60,13 +56,8 @@ directory, and for a trustee trustee-manifest.key. 'pomona init' writes a ledger
 			return app.printResult(
 				map[string]string{"principal": principal.String(), "request": options.stem + ".csr"},
 				func(writer io.Writer) {
-					fmt.Fprintf(
-						writer,
-						"Send %s.csr to the authority of %s, and save its answer as %s.crt.\n",
-						options.stem,
-						principal,
-						options.stem,
-					)
+					fmt.Fprintf(writer, "Send %s.csr to the authority of %s, and save its answer as %s.crt.\n",
+						options.stem, principal, options.stem)
 				},
 			)
 		},
@@ -76,12 +67,8 @@ directory, and for a trustee trustee-manifest.key. 'pomona init' writes a ledger
 	flags.StringSliceVar(&options.ledgerAddresses, "ledger", nil, "`HOST:PORT` of some or all ledger nodes, for the configuration")
 	flags.StringVar(&options.listenAddress, "listen", "", "for a trustee's or relay's configuration, the `HOST:PORT` that it serves")
 	flags.StringSliceVar(&options.hosts, "host", nil, "a server's `HOST` name or IP address, which only tools such as curl check")
-	flags.BoolVar(
-		&options.isKeyReplaced,
-		"replace-key",
-		false,
-		"discard the existing key; a running process keeps using it until the new certificate arrives",
-	)
+	flags.BoolVar(&options.isKeyReplaced, "replace-key", false,
+		"discard the existing key; a running process keeps using it until the new certificate arrives")
 	requireFlags(command, "out")
 	return command
 }
@@ -93,10 +80,8 @@ func (options requestOptions) encodeConfig(principal identity.Principal) ([]byte
 	case len(options.ledgerAddresses) == 0 && options.listenAddress == "":
 		return nil, nil
 	case principal.Role == identity.RoleLedger || principal.Role == identity.RoleAggregator:
-		return nil, fmt.Errorf(
-			"--ledger and --listen do not apply to the role %s, whose configuration 'pomona init' writes",
-			principal.Role,
-		)
+		return nil, fmt.Errorf("--ledger and --listen do not apply to the role %s, whose configuration 'pomona init' writes",
+			principal.Role)
 	case len(options.ledgerAddresses) == 0:
 		return nil, errors.New("--listen requires --ledger")
 	case !isServer && options.listenAddress != "":
@@ -214,10 +199,8 @@ A request names its own role. Pass --principal for one that somebody else made. 
 				if err != nil {
 					return fmt.Errorf("%s: %w", path, err)
 				}
-				certificates = append(
-					certificates,
-					issuedCertificate{request.Principal.String(), strings.TrimSuffix(path, extension) + ".crt", notAfter, encoded},
-				)
+				certificates = append(certificates,
+					issuedCertificate{request.Principal.String(), strings.TrimSuffix(path, extension) + ".crt", notAfter, encoded})
 			}
 			return app.writeCertificates(certificates)
 		},
@@ -225,12 +208,8 @@ A request names its own role. Pass --principal for one that somebody else made. 
 	addAuthorityFlag(command, &authorityKeyPath)
 	addManifestFlag(command, &manifestPath)
 	command.Flags().StringVar(&expectedPrincipal, "principal", "", "refuse a request for any other than this `PRINCIPAL`")
-	command.Flags().IntVar(
-		&dayCount,
-		"days",
-		int(identity.DefaultCertificateLifetime/(24*time.Hour)),
-		"`DAYS` until the certificates expire",
-	)
+	command.Flags().IntVar(&dayCount, "days", int(identity.DefaultCertificateLifetime/(24*time.Hour)),
+		"`DAYS` until the certificates expire")
 	requireFlags(command, "ca-key")
 	return command
 }

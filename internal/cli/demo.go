@@ -41,21 +41,13 @@ With --json the progress goes to standard error, and the report to standard outp
 			}
 			return app.printResult(report, func(writer io.Writer) {
 				fmt.Fprintf(
-					writer,
-					"\nDone in %.0f s: accuracy %.1f%% (chance is %.0f%%) at epsilon %.2f. The cluster is stopped and removed.\n",
-					report.DurationSeconds,
-					100*report.Accuracy,
-					100*report.ChanceAccuracy,
-					report.Rounds[len(report.Rounds)-1].Epsilon,
+					writer, "\nDone in %.0f s: accuracy %.1f%% (chance is %.0f%%) at epsilon %.2f. The cluster is stopped and removed.\n",
+					report.DurationSeconds, 100*report.Accuracy, 100*report.ChanceAccuracy, report.Rounds[len(report.Rounds)-1].Epsilon,
 				)
 			})
 		},
 	}
-	command.Flags().DurationVar(
-		&options.UploadTimeout,
-		"upload-timeout",
-		demo.DefaultUploadTimeout,
-		"how long each round waits for uploads; raise it on a slow machine",
-	)
+	command.Flags().DurationVar(&options.UploadTimeout, "upload-timeout", demo.DefaultUploadTimeout,
+		"how long each round waits for uploads; raise it on a slow machine")
 	return command
 }

@@ -97,19 +97,11 @@ func printInventory(writer io.Writer, directory string, inventory *provision.Inv
 		}
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", server.Name, server.Address, cmp.Or(server.Zone, "-"), commands)
 	}
-	fmt.Fprintf(
-		writer,
-		"\n%s, %s, %s of each, and %s.\n",
-		formatCount(inventory.ShardCount, "shard"),
-		formatCount(inventory.DecisionGroupCount, "decision group"),
-		formatCount(inventory.ReplicaCount, "replica"),
-		formatCount(inventory.TrusteeCount, "trustee"),
-	)
-	fmt.Fprintf(
-		writer,
-		"Copy %s to each machine, and start each server with --config NAME.toml.\n",
-		provision.GetMachineDirectory(directory, "HOST"),
-	)
+	fmt.Fprintf(writer, "\n%s, %s, %s of each, and %s.\n",
+		formatCount(inventory.ShardCount, "shard"), formatCount(inventory.DecisionGroupCount, "decision group"),
+		formatCount(inventory.ReplicaCount, "replica"), formatCount(inventory.TrusteeCount, "trustee"))
+	fmt.Fprintf(writer, "Copy %s to each machine, and start each server with --config NAME.toml.\n",
+		provision.GetMachineDirectory(directory, "HOST"))
 	if slices.ContainsFunc(inventory.Servers, func(server provision.Server) bool { return server.IsStandby }) {
 		fmt.Fprintln(writer, "For a node that replaces another, run 'pomona node replace' instead of 'pomona node add'.")
 	}

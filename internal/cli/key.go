@@ -65,25 +65,15 @@ Keep the .key file, and send the .json file to whoever drafts the manifest. No k
 			return app.printResult(
 				map[string]string{"party": party, "detail": detail, "key": keyPath, "entry": entryPath},
 				func(writer io.Writer) {
-					fmt.Fprintf(
-						writer,
-						"Created %s: %s\nKeep %s, and send %s to whoever drafts the manifest.\n",
-						party,
-						detail,
-						keyPath,
-						entryPath,
-					)
+					fmt.Fprintf(writer, "Created %s: %s\nKeep %s, and send %s to whoever drafts the manifest.\n",
+						party, detail, keyPath, entryPath)
 				},
 			)
 		},
 	}
 	create.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` for the files")
-	create.Flags().StringSliceVar(
-		&addresses,
-		"address",
-		nil,
-		"for a trustee, the `HOST:PORT` that aggregators dial; repeat it for several processes",
-	)
+	create.Flags().StringSliceVar(&addresses, "address", nil,
+		"for a trustee, the `HOST:PORT` that aggregators dial; repeat it for several processes")
 	requireFlags(create, "dir")
 	return newGroupCommand("key", "Generate a party's own keys", create)
 }
@@ -130,10 +120,8 @@ func addAuthorityFlag(command *cobra.Command, path *string) {
 }
 
 func readAuthority(manifest *identity.Manifest, keyPath string) (*identity.Authority, error) {
-	authority, err := parseKeyFile(
-		keyPath,
-		func(keyPEM []byte) (*identity.Authority, error) { return identity.FindAuthority(manifest, keyPEM) },
-	)
+	authority, err := parseKeyFile(keyPath,
+		func(keyPEM []byte) (*identity.Authority, error) { return identity.FindAuthority(manifest, keyPEM) })
 	if err != nil {
 		return nil, fmt.Errorf("--ca-key: %w", err)
 	}

@@ -144,13 +144,8 @@ The key's .signed file remembers the last draft, because signing two with the sa
 					return err
 				}
 				if pinned.GetDigest() != draft.PreviousDigest {
-					return fmt.Errorf(
-						"the draft follows manifest %d with digest %s, but the pinned one is %d with digest %s",
-						draft.Previous.Sequence,
-						draft.PreviousDigest,
-						pinned.Sequence,
-						pinned.GetDigest(),
-					)
+					return fmt.Errorf("the draft follows manifest %d with digest %s, but the pinned one is %d with digest %s",
+						draft.Previous.Sequence, draft.PreviousDigest, pinned.Sequence, pinned.GetDigest())
 				}
 			}
 			keys, err := parseKeyFile(keyPath, identity.ParseTrusteeKeys)
@@ -171,12 +166,8 @@ The key's .signed file remembers the last draft, because signing two with the sa
 	}
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the trustee's keys")
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the reviewed draft")
-	command.Flags().BoolVar(
-		&isAbandoning,
-		"abandon-previous",
-		false,
-		"sign although this key signed another draft with this number, which never got a quorum or is over 7 days old",
-	)
+	command.Flags().BoolVar(&isAbandoning, "abandon-previous", false,
+		"sign although this key signed another draft with this number, which never got a quorum or is over 7 days old")
 	addManifestFlag(command, &manifestPath)
 	requireFlags(command, "key", "digest")
 	return command
@@ -201,8 +192,7 @@ func recordSignature(path string, draft *identity.Draft, isAbandoning bool) erro
 		if sequence >= draft.Sequence {
 			return fmt.Errorf(
 				"this key has signed another draft, number %d with digest %s: pass --abandon-previous only if that one cannot be published",
-				sequence,
-				digest,
+				sequence, digest,
 			)
 		}
 	}
@@ -267,10 +257,8 @@ other hospitals, and not only from the operator.`,
 				return err
 			}
 			if digestText == "" && isMissingFile(manifestPath) {
-				return newUsageError(
-					"--digest is missing, and %s does not exist yet: get the digest from the other hospitals",
-					manifestPath,
-				)
+				return newUsageError("--digest is missing, and %s does not exist yet: get the digest from the other hospitals",
+					manifestPath)
 			}
 			if digestText != "" {
 				if err := checkDigestFlag(digestText, offered.GetDigest()); err != nil {

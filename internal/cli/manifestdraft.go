@@ -64,19 +64,11 @@ the authority or the addresses of the party that has its name. A draft must be p
 	flags := command.Flags()
 	flags.StringVar(&options.outputPath, "out", "", "`FILE` for the draft")
 	flags.BoolVar(&options.isFirst, "first", false, "start a new deployment")
-	flags.StringVar(
-		&options.tokenEncoding,
-		"token-encoding",
-		string(identity.TokenEncodingHex),
-		"with --first, the `ENCODING` of patient tokens: hex or base64",
-	)
+	flags.StringVar(&options.tokenEncoding, "token-encoding", string(identity.TokenEncodingHex),
+		"with --first, the `ENCODING` of patient tokens: hex or base64")
 	flags.StringSliceVar(&options.removedParties, "remove", nil, "remove the `PARTY` hospital/NAME or trustee/HOSPITAL/NAME")
-	flags.StringArrayVar(
-		&options.revokedTargets,
-		"revoke",
-		nil,
-		"refuse every certificate of a principal, or only the key of a certificate if `TARGET` ends in .crt",
-	)
+	flags.StringArrayVar(&options.revokedTargets, "revoke", nil,
+		"refuse every certificate of a principal, or only the key of a certificate if `TARGET` ends in .crt")
 	addManifestFlag(command, &options.manifestPath)
 	requireFlags(command, "out")
 	for _, name := range []string{"manifest", "remove", "revoke"} {
@@ -139,9 +131,7 @@ func parseRevocation(current *identity.Manifest, target string) (identity.Revoca
 	}
 	if principal.Role == identity.RoleTrustee {
 		return identity.Revocation{}, fmt.Errorf(
-			"%s would keep its share of every round: replace it with --remove and a new ENTRY, or revoke only its .crt file",
-			principal,
-		)
+			"%s would keep its share of every round: replace it with --remove and a new ENTRY, or revoke only its .crt file", principal)
 	}
 	if _, found := current.FindHospital(principal.Hospital); !found && principal.Hospital != "" {
 		return identity.Revocation{}, fmt.Errorf("hospital %q is not in the manifest", principal.Hospital)

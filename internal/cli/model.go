@@ -119,14 +119,8 @@ func (app *application) newModelDownloadCommand() *cobra.Command {
 			return err
 		}
 		return app.printResult(result, func(writer io.Writer) {
-			fmt.Fprintf(
-				writer,
-				"Saved version %d to %s (%d bytes, SHA-256 %s).\n",
-				result.Version,
-				result.Path,
-				result.SizeBytes,
-				result.SHA256,
-			)
+			fmt.Fprintf(writer, "Saved version %d to %s (%d bytes, SHA-256 %s).\n",
+				result.Version, result.Path, result.SizeBytes, result.SHA256)
 			if result.Evaluation != nil {
 				fmt.Fprintf(writer, "Its evaluation gave %s.\n", result.Evaluation.formatMetrics())
 			}
@@ -164,8 +158,7 @@ func (app *application) newModelPinCommand(name, summary string, isPinned bool) 
 				return err
 			}
 			if _, err := session.PinModel(
-				ctx,
-				&pomonav1.PinModelRequest{Study: arguments[0], Version: version, Pinned: isPinned},
+				ctx, &pomonav1.PinModelRequest{Study: arguments[0], Version: version, Pinned: isPinned},
 			); err != nil {
 				return err
 			}

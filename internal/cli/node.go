@@ -97,8 +97,7 @@ old node needs a leader. If one has none because its replicas await the old node
 }
 
 func (app *application) newNodeRetireCommand(
-	name, summary string,
-	newRequest func(nodeIDs []uint64) *pomonav1.UpdateNodesRequest,
+	name, summary string, newRequest func(nodeIDs []uint64) *pomonav1.UpdateNodesRequest,
 ) *cobra.Command {
 	return app.completeUpdateCommand(
 		&cobra.Command{Use: name + " ID...", Short: summary, Args: cobra.MinimumNArgs(1)},
@@ -111,14 +110,10 @@ func (app *application) newNodeRetireCommand(
 
 // completeUpdateCommand makes command send a change of the nodes, and wait for the rebalancing.
 func (app *application) completeUpdateCommand(
-	command *cobra.Command,
-	parseRequest func(arguments []string) (*pomonav1.UpdateNodesRequest, error),
+	command *cobra.Command, parseRequest func(arguments []string) (*pomonav1.UpdateNodesRequest, error),
 ) *cobra.Command {
-	waitDuration := command.Flags().Duration(
-		"wait",
-		time.Hour,
-		"how long to wait until the replicas have moved; they move on after that, and 0s returns at once",
-	)
+	waitDuration := command.Flags().Duration("wait", time.Hour,
+		"how long to wait until the replicas have moved; they move on after that, and 0s returns at once")
 	command.RunE = app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 		request, err := parseRequest(arguments)
 		if err != nil {

@@ -45,12 +45,8 @@ type mechanismFlags struct {
 
 func (mechanism *mechanismFlags) addFlags(command *cobra.Command) {
 	mechanism.flags = command.Flags()
-	mechanism.flags.Float64Var(
-		&mechanism.noiseMultiplier,
-		"noise-multiplier",
-		0,
-		"ratio `Z` of the noise's standard deviation to one patient's L2 sensitivity",
-	)
+	mechanism.flags.Float64Var(&mechanism.noiseMultiplier, "noise-multiplier", 0,
+		"ratio `Z` of the noise's standard deviation to one patient's L2 sensitivity")
 	mechanism.flags.Float64Var(&mechanism.samplingRate, "sampling-rate", 1, "rate `Q` of a Poisson sample that stays secret")
 }
 
@@ -63,8 +59,7 @@ func (mechanism *mechanismFlags) parseMechanism() (*pomonav1.Mechanism, error) {
 		return nil, nil
 	}
 	if err := cmp.Or(
-		accounting.ValidateNoiseMultiplier(mechanism.noiseMultiplier),
-		accounting.ValidateSamplingRate(mechanism.samplingRate),
+		accounting.ValidateNoiseMultiplier(mechanism.noiseMultiplier), accounting.ValidateSamplingRate(mechanism.samplingRate),
 	); err != nil {
 		return nil, newFlagError(err)
 	}
@@ -72,12 +67,8 @@ func (mechanism *mechanismFlags) parseMechanism() (*pomonav1.Mechanism, error) {
 }
 
 func (app *application) newPrivacyCommand() *cobra.Command {
-	return newGroupCommand(
-		"privacy",
-		"Compute costs and capacities, without a cluster",
-		app.newPrivacyCostCommand(),
-		app.newPrivacyCapacityCommand(),
-	)
+	return newGroupCommand("privacy", "Compute costs and capacities, without a cluster",
+		app.newPrivacyCostCommand(), app.newPrivacyCapacityCommand())
 }
 
 func (app *application) newPrivacyCostCommand() *cobra.Command {

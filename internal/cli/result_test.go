@@ -46,10 +46,8 @@ func TestPrintStatusNamesUnreachableNodeOfReadyCluster(t *testing.T) {
 
 func TestSaveModelRefusesAnotherHash(t *testing.T) {
 	directory, hash := t.TempDir(), sha256.Sum256([]byte("weights"))
-	err := saveModel(
-		&pomonav1.GetModelResponse{Model: &pomonav1.ModelVersion{Sha256: hash[:]}, Weights: []byte("weighty")},
-		filepath.Join(directory, "model"),
-	)
+	err := saveModel(&pomonav1.GetModelResponse{Model: &pomonav1.ModelVersion{Sha256: hash[:]}, Weights: []byte("weighty")},
+		filepath.Join(directory, "model"))
 	if entries, _ := os.ReadDir(directory); err == nil || len(entries) != 0 {
 		t.Errorf("error %v, files %v; expected an error and no file", err, entries)
 	}

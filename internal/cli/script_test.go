@@ -29,9 +29,7 @@ func TestScripts(t *testing.T) {
 			environment.Setenv(name, value)
 			setTokenVariables(environment)
 			environment.Defer(func() {
-				if _, err := localcluster.StopDetached(
-					filepath.Join(environment.WorkDir, "cluster"),
-				); err != nil &&
+				if _, err := localcluster.StopDetached(filepath.Join(environment.WorkDir, "cluster")); err != nil &&
 					!errors.Is(err, os.ErrNotExist) {
 					environment.T().Fatal(fmt.Sprintf("stop cluster: %v", err))
 				}

@@ -94,10 +94,8 @@ func issueClientConfig(script *testscript.TestScript, hospital string) client.Co
 	prefix := "cluster/keys/" + hospital + "-ca"
 	authority, err := identity.ParseAuthority(manifest, []byte(script.ReadFile(prefix+".crt")), []byte(script.ReadFile(prefix+".key")))
 	script.Check(err)
-	credential, err := authority.IssueCredential(
-		identity.Principal{Role: identity.RoleClient, Name: "client", Hospital: hospital},
-		identity.IssueOptions{},
-	)
+	credential, err := authority.IssueCredential(identity.Principal{Role: identity.RoleClient, Name: "client", Hospital: hospital},
+		identity.IssueOptions{})
 	script.Check(err)
 	config.CertificatePEM, config.PrivateKeyPEM = credential.EncodeCertificatePEM(), credential.EncodePrivateKeyPEM()
 	return config

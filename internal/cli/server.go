@@ -23,27 +23,14 @@ import (
 // newServerCommands returns the command group of each server role.
 func (app *application) newServerCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newGroupCommand(
-			"ledger",
-			"Run a ledger node, which replicates budgets, decisions and models",
-			app.newInitCommand(ledger.Init),
-			app.newRunCommand(identity.RoleLedger, ledger.Run),
-		),
-		newGroupCommand(
-			"aggregator",
-			"Run an aggregator, which drives the rounds of the studies leased to it",
-			app.newRunCommand(identity.RoleAggregator, runAggregator),
-		),
-		newGroupCommand(
-			"trustee",
-			"Run a trustee, which opens mask shares after a round's commit",
-			app.newRunCommand(identity.RoleTrustee, runTrustee),
-		),
-		newGroupCommand(
-			"relay",
-			"Run a relay, which sums a hospital's masked vectors before they cross the WAN",
-			app.newRunCommand(identity.RoleRelay, relay.Run),
-		),
+		newGroupCommand("ledger", "Run a ledger node, which replicates budgets, decisions and models",
+			app.newInitCommand(ledger.Init), app.newRunCommand(identity.RoleLedger, ledger.Run)),
+		newGroupCommand("aggregator", "Run an aggregator, which drives the rounds of the studies leased to it",
+			app.newRunCommand(identity.RoleAggregator, runAggregator)),
+		newGroupCommand("trustee", "Run a trustee, which opens mask shares after a round's commit",
+			app.newRunCommand(identity.RoleTrustee, runTrustee)),
+		newGroupCommand("relay", "Run a relay, which sums a hospital's masked vectors before they cross the WAN",
+			app.newRunCommand(identity.RoleRelay, relay.Run)),
 	}
 }
 

@@ -113,17 +113,8 @@ func printNodes(writer io.Writer, nodes []health.Node) {
 		if !node.IsReachable {
 			state = "unreachable"
 		}
-		fmt.Fprintf(
-			writer,
-			"%d\t%s\t%s\t%s\t%s\t%d\t%d\n",
-			node.ID,
-			node.Address,
-			cmp.Or(node.Zone, "-"),
-			state,
-			node.State,
-			node.ReplicaCount,
-			node.LeaderCount,
-		)
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%d\n",
+			node.ID, node.Address, cmp.Or(node.Zone, "-"), state, node.State, node.ReplicaCount, node.LeaderCount)
 	}
 }
 
@@ -169,11 +160,8 @@ func printReport(writer io.Writer, report *health.Report) {
 		case group.Kind == health.KindBudgetShard:
 			detail = formatCount(group.PatientCount, "patient")
 		case group.Kind == health.KindDecision:
-			detail = fmt.Sprintf(
-				"%s, %s",
-				formatCount(len(group.Aggregators), "aggregator"),
-				formatCount(group.UnsettledDecisionCount, "unsettled decision"),
-			)
+			detail = fmt.Sprintf("%s, %s",
+				formatCount(len(group.Aggregators), "aggregator"), formatCount(group.UnsettledDecisionCount, "unsettled decision"))
 		}
 		replicas := strings.Join(convertAll(group.Replicas, formatLag), " ")
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%s\n", group.Name, leader, replicas, group.ReservationCount, detail)
@@ -181,13 +169,8 @@ func printReport(writer io.Writer, report *health.Report) {
 	for _, group := range report.Groups {
 		for _, replica := range group.Replicas {
 			if len(replica.AwaitedNodeIDs) > 0 {
-				fmt.Fprintf(
-					writer,
-					"The replica of %s on node %d is recovering, and awaits nodes %v.\n",
-					group.Name,
-					replica.NodeID,
-					replica.AwaitedNodeIDs,
-				)
+				fmt.Fprintf(writer, "The replica of %s on node %d is recovering, and awaits nodes %v.\n",
+					group.Name, replica.NodeID, replica.AwaitedNodeIDs)
 			}
 		}
 	}

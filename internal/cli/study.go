@@ -168,10 +168,8 @@ on the file's comments, layout or location.`,
 				return err
 			}
 			hash := hex.EncodeToString(spec.Hash[:])
-			return app.printResult(
-				map[string]string{"name": spec.GetName(), "hash": hash},
-				func(writer io.Writer) { fmt.Fprintln(writer, hash) },
-			)
+			return app.printResult(map[string]string{"name": spec.GetName(), "hash": hash},
+				func(writer io.Writer) { fmt.Fprintln(writer, hash) })
 		},
 	}
 }
@@ -196,15 +194,8 @@ func (app *application) newStudyListCommand() *cobra.Command {
 			err = app.printResult(map[string]any{"studies": studies}, func(writer io.Writer) {
 				fmt.Fprintln(writer, "STUDY\tSTATE\tROUNDS\tOWNER")
 				for _, study := range studies {
-					fmt.Fprintf(
-						writer,
-						"%s\t%s\t%d/%d\t%s\n",
-						study.Name,
-						study.State,
-						study.ChargedRoundCount,
-						study.RoundCount,
-						study.Owner,
-					)
+					fmt.Fprintf(writer, "%s\t%s\t%d/%d\t%s\n",
+						study.Name, study.State, study.ChargedRoundCount, study.RoundCount, study.Owner)
 				}
 			})
 			if unavailable := response.GetUnavailableDecisionGroups(); err == nil && len(unavailable) > 0 {

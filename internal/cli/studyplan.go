@@ -74,19 +74,11 @@ The operator and auditors also get a forecast of how many enrolled patients woul
 		},
 	}
 	options.flags = command.Flags()
-	options.flags.Float64Var(
-		&options.targetEpsilon,
-		"target-epsilon",
-		0,
-		"plan with the smallest noise multiplier that spends at most epsilon `E`",
-	)
+	options.flags.Float64Var(&options.targetEpsilon, "target-epsilon", 0,
+		"plan with the smallest noise multiplier that spends at most epsilon `E`")
 	options.flags.Float64Var(&options.delta, "delta", 1e-5, "delta `D` at which the study's own epsilon is stated")
-	options.flags.IntVar(
-		&options.hospitalCount,
-		"hospitals",
-		0,
-		"`COUNT` of hospitals that share the clients (default: the manifest's, at most client_count)",
-	)
+	options.flags.IntVar(&options.hospitalCount, "hospitals", 0,
+		"`COUNT` of hospitals that share the clients (default: the manifest's, at most client_count)")
 	options.flags.IntVar(&options.cohortSize, "cohort-size", 0, "expected `COUNT` of patients in a round (default: max_cohort_size)")
 	options.flags.BoolVar(&options.isOffline, "offline", false, "do not contact the cluster")
 	return command
@@ -103,12 +95,8 @@ func (app *application) planStudy(ctx context.Context, path string, options plan
 	}
 	if options.flags.Changed("hospitals") &&
 		(options.hospitalCount < studyspec.MinClientCount || options.hospitalCount > result.HospitalCount) {
-		return newUsageError(
-			"--hospitals is %d, expected %d to client_count %d",
-			options.hospitalCount,
-			studyspec.MinClientCount,
-			result.HospitalCount,
-		)
+		return newUsageError("--hospitals is %d, expected %d to client_count %d",
+			options.hospitalCount, studyspec.MinClientCount, result.HospitalCount)
 	}
 	if options.flags.Changed("cohort-size") && (options.cohortSize < 1 || uint64(options.cohortSize) > spec.GetMaxCohortSize()) {
 		return newUsageError("--cohort-size is %d, expected 1 to max_cohort_size %d", options.cohortSize, spec.GetMaxCohortSize())
@@ -144,11 +132,8 @@ func buildPlannedSpec(path string, options planOptions) (*studyspec.Spec, error)
 		if err != nil {
 			return nil, err
 		}
-		if file.Settings.NoiseMultiplier, err = studyplan.GetRounds(
-			provisional,
-		).FindNoiseMultiplier(
-			options.targetEpsilon,
-			options.delta,
+		if file.Settings.NoiseMultiplier, err = studyplan.GetRounds(provisional).FindNoiseMultiplier(
+			options.targetEpsilon, options.delta,
 		); err != nil {
 			return nil, newFlagError(err)
 		}
@@ -226,22 +211,12 @@ func (session *session) visitBudgets(ctx context.Context, visit func(policyID ui
 
 func (result *planResult) printText(writer io.Writer) {
 	spec := result.spec
-	fmt.Fprintf(
-		writer,
-		"Study:\t%s, %s at sampling_rate %v\n",
-		result.Name,
-		formatCount(result.RoundCount, "round"),
-		spec.GetSamplingRate(),
-	)
+	fmt.Fprintf(writer, "Study:\t%s, %s at sampling_rate %v\n",
+		result.Name, formatCount(result.RoundCount, "round"), spec.GetSamplingRate())
 	fmt.Fprintf(writer, "Noise multiplier:\t%v\n", result.NoiseMultiplier)
 	fmt.Fprintf(writer, "Epsilon:\tat most %s at delta %v, for this study alone\n", formatUpperBound(result.Epsilon), result.Delta)
-	fmt.Fprintf(
-		writer,
-		"Noise in the sum:\t%.3g x clip_norm per coordinate, with %d clients at %d hospitals\n",
-		result.Noise.Deviation,
-		spec.GetClientCount(),
-		result.HospitalCount,
-	)
+	fmt.Fprintf(writer, "Noise in the sum:\t%.3g x clip_norm per coordinate, with %d clients at %d hospitals\n",
+		result.Noise.Deviation, spec.GetClientCount(), result.HospitalCount)
 	fmt.Fprintf(writer, "Noise in the mean:\t%.3g x clip_norm over all %s, with %s in a round\n",
 		result.Noise.MeanNorm, formatCount(spec.ParameterCount, "parameter"), formatCount(result.CohortSize, "patient"))
 	if len(result.Policies) == 0 {
@@ -263,14 +238,8 @@ func (result *planResult) printText(writer io.Writer) {
 	if result.Policies[0].Forecast != nil {
 		fmt.Fprintln(writer, "\nPOLICY\tPATIENTS\tDENIED IN THE FIRST ROUND\tDENIED IN THE LAST ROUND")
 		for _, policy := range result.Policies {
-			fmt.Fprintf(
-				writer,
-				"%s\t%d\t%d\t%d\n",
-				policy.Policy,
-				policy.Forecast.PatientCount,
-				policy.Forecast.DeniedFirstRoundCount,
-				policy.Forecast.DeniedLastRoundCount,
-			)
+			fmt.Fprintf(writer, "%s\t%d\t%d\t%d\n",
+				policy.Policy, policy.Forecast.PatientCount, policy.Forecast.DeniedFirstRoundCount, policy.Forecast.DeniedLastRoundCount)
 		}
 	}
 }

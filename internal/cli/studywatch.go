@@ -185,13 +185,8 @@ func (event attemptEvent) formatLine(roundCount uint64) string {
 		line += "; " + event.Evaluation.formatMetrics()
 	}
 	if event.attemptCounts != nil {
-		line += fmt.Sprintf(
-			"; %s charged, %d denied; %d of %d clients",
-			formatCount(event.ChargedCount, "patient"),
-			event.DeniedCount,
-			event.SurvivorCount,
-			event.ClientCount,
-		)
+		line += fmt.Sprintf("; %s charged, %d denied; %d of %d clients",
+			formatCount(event.ChargedCount, "patient"), event.DeniedCount, event.SurvivorCount, event.ClientCount)
 	}
 	return line
 }

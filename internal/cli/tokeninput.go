@@ -40,10 +40,7 @@ type tokenInput struct {
 // openTokenInput opens and validates the file at path, or standard input for "-". It passes the number
 // of rows so far to reportProgress.
 func openTokenInput(
-	ctx context.Context,
-	path string,
-	options tokenfile.Options,
-	reportProgress func(rowCount int),
+	ctx context.Context, path string, options tokenfile.Options, reportProgress func(rowCount int),
 ) (_ *tokenInput, err error) {
 	input := &tokenInput{name: "standard input", file: os.Stdin, options: options}
 	if path != "-" {
@@ -118,9 +115,7 @@ func getRowToken(row tokenfile.Row) client.Token { return row.Token }
 // resolveTokenFile returns the patients of a token file, and calls visit once for each. It fails, with
 // their line numbers, if the caller may not name some of them.
 func (session *session) resolveTokenFile(
-	ctx context.Context,
-	path, column string,
-	visit func(client.Token, client.PatientIndex),
+	ctx context.Context, path, column string, visit func(client.Token, client.PatientIndex),
 ) (*patient.Set, error) {
 	input, err := openTokenInput(ctx, path, tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: column}, func(int) {})
 	if err != nil {
@@ -134,10 +129,8 @@ func (session *session) resolveTokenFile(
 	patients := patient.NewSet()
 	var problems tokenfile.Problems
 	err = input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
-		response, err := session.ResolvePatients(
-			ctx,
-			&pomonav1.ResolvePatientsRequest{Tokens: patient.JoinTokens(convertAll(rows, getRowToken))},
-		)
+		response, err := session.ResolvePatients(ctx,
+			&pomonav1.ResolvePatientsRequest{Tokens: patient.JoinTokens(convertAll(rows, getRowToken))})
 		if err != nil {
 			return err
 		}

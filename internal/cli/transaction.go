@@ -192,12 +192,8 @@ charges nothing more. If the analysis used more noise than was reserved, --noise
 			return app.printTransaction(response.GetTransaction(), nil)
 		}),
 	}
-	command.Flags().StringVar(
-		&unusedPath,
-		"unused",
-		"",
-		"token `FILE` of admitted patients whose data was not read, and who are not charged",
-	)
+	command.Flags().StringVar(&unusedPath, "unused", "",
+		"token `FILE` of admitted patients whose data was not read, and who are not charged")
 	addColumnFlag(command, &column)
 	mechanism.addFlags(command)
 	return command

@@ -39,9 +39,7 @@ func (manifest *Manifest) VerifyAttestation(purpose string, message []byte, atte
 		return Principal{}, err
 	}
 	if !ed25519.Verify(
-		certificate.PublicKey.ToEd25519(),
-		formatAttestedMessage(purpose, message, attestation.Time),
-		attestation.Signature,
+		certificate.PublicKey.ToEd25519(), formatAttestedMessage(purpose, message, attestation.Time), attestation.Signature,
 	) {
 		return Principal{}, errors.New("the signature does not match the contents")
 	}
@@ -49,9 +47,6 @@ func (manifest *Manifest) VerifyAttestation(purpose string, message []byte, atte
 }
 
 func formatAttestedMessage(purpose string, message []byte, signingTime time.Time) []byte {
-	return slices.Concat(
-		[]byte("pomona attestation\x00"+purpose+"\x00"),
-		binary.BigEndian.AppendUint64(nil, uint64(signingTime.UnixMilli())),
-		message,
-	)
+	return slices.Concat([]byte("pomona attestation\x00"+purpose+"\x00"),
+		binary.BigEndian.AppendUint64(nil, uint64(signingTime.UnixMilli())), message)
 }

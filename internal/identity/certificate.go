@@ -99,10 +99,8 @@ func parseCertificate(der []byte) (*x509.Certificate, SigningPublicKey, error) {
 		return nil, SigningPublicKey{}, fmt.Errorf("certificate's key algorithm is %s, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
 	if len(certificate.UnhandledCriticalExtensions) > 0 {
-		return nil, SigningPublicKey{}, fmt.Errorf(
-			"certificate has the unknown critical extension %s",
-			certificate.UnhandledCriticalExtensions[0],
-		)
+		return nil, SigningPublicKey{}, fmt.Errorf("certificate has the unknown critical extension %s",
+			certificate.UnhandledCriticalExtensions[0])
 	}
 	return certificate, SigningPublicKey(publicKey), nil
 }

@@ -37,14 +37,8 @@ func TestOnlyTheResponsibleAuthorityVerifies(t *testing.T) {
 			testutil.RequireErrorText(t, err, "")
 			certificate, err := deployment.GetManifest().VerifyCertificate(credential.certificateDER, time.Now())
 			if (err == nil) != (issuer == expectedIssuer) || (err == nil && certificate.Principal != principal) {
-				t.Errorf(
-					"%s issued by %q: certificate %v, error %v; expected only issuer %q to verify",
-					principal,
-					issuer,
-					certificate,
-					err,
-					expectedIssuer,
-				)
+				t.Errorf("%s issued by %q: certificate %v, error %v; expected only issuer %q to verify",
+					principal, issuer, certificate, err, expectedIssuer)
 			}
 		}
 	}
@@ -183,12 +177,7 @@ func FuzzParseCredential(f *testing.F) {
 	}
 	f.Add(local.GetCredential().EncodeCertificatePEM(), local.GetCredential().EncodePrivateKeyPEM())
 	f.Fuzz(func(t *testing.T, certificatePEM, privateKeyPEM []byte) {
-		if credential, err := ParseCredential(
-			local.GetManifest(),
-			certificatePEM,
-			privateKeyPEM,
-			time.Now(),
-		); err == nil &&
+		if credential, err := ParseCredential(local.GetManifest(), certificatePEM, privateKeyPEM, time.Now()); err == nil &&
 			credential.GetPrincipal() != local.GetPrincipal() {
 			t.Errorf("principal is %s, expected %s, the only one issued", credential.GetPrincipal(), local.GetPrincipal())
 		}

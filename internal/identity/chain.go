@@ -52,13 +52,8 @@ func (manifest *Manifest) SelectNewer(other *Manifest) (*Manifest, error) {
 		ancestor = ancestor.previous
 	}
 	if ancestor.digest != older.digest {
-		return nil, fmt.Errorf(
-			"manifest %d has digest %s in one chain and %s in the other: %w",
-			older.Sequence,
-			older.digest,
-			ancestor.digest,
-			ErrForkedChain,
-		)
+		return nil, fmt.Errorf("manifest %d has digest %s in one chain and %s in the other: %w",
+			older.Sequence, older.digest, ancestor.digest, ErrForkedChain)
 	}
 	return newer, nil
 }

@@ -125,13 +125,8 @@ func TestStoreMovesOnlyToDescendants(t *testing.T) {
 		expectedError error
 	}{{third, nil}, {second, nil}, {first, nil}, {fork, ErrForkedChain}, {fork.previous, ErrForkedChain}, {newTestDeployment(t).GetManifest(), ErrForkedChain}} {
 		if err := deployment.AdoptManifest(step.offered); !errors.Is(err, step.expectedError) || deployment.GetManifest() != third {
-			t.Errorf(
-				"step %d: error is %v at sequence %d, expected %v at 3",
-				index,
-				err,
-				deployment.GetManifest().Sequence,
-				step.expectedError,
-			)
+			t.Errorf("step %d: error is %v at sequence %d, expected %v at 3",
+				index, err, deployment.GetManifest().Sequence, step.expectedError)
 		}
 	}
 	if tenure.Err() == nil {
@@ -143,13 +138,8 @@ func TestRevocationOfAKeySparesThePrincipalsOtherKeys(t *testing.T) {
 	deployment := newTestDeployment(t)
 	const principal = "client/hospital-0/agent"
 	stolen, renewed := issueCredential(t, deployment, principal, IssueOptions{}), issueCredential(t, deployment, principal, IssueOptions{})
-	manifest := revokePrincipal(
-		t,
-		deployment,
-		deployment.GetManifest(),
-		Revocation{principal, stolen.privateKey.GetPublicKey()},
-		time.Now(),
-	)
+	manifest := revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{principal, stolen.privateKey.GetPublicKey()},
+		time.Now())
 	_, err := manifest.VerifyClientKey(signNewKey(stolen))
 	testutil.RequireErrorText(t, err, "is revoked in manifest 2")
 	request, err := EncodeRequest(stolen.principal, stolen.privateKey, nil)
@@ -176,11 +166,8 @@ func TestAttestationIsVerifiedByTheManifestOfItsTime(t *testing.T) {
 
 func TestListChangesNamesEveryDifference(t *testing.T) {
 	deployment := newTestDeployment(t)
-	draft, _ := draftReplacement(
-		t,
-		revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{Principal: "auditor/a"}, time.Now()),
-		time.Now(),
-	)
+	draft, _ := draftReplacement(t,
+		revokePrincipal(t, deployment, deployment.GetManifest(), Revocation{Principal: "auditor/a"}, time.Now()), time.Now())
 	draft.Revocations = []Revocation{{Principal: "auditor/b"}}
 	for _, hospital := range []string{"", "hospital-1", "lake"} {
 		authority, err := NewAuthority(DeploymentID{}, hospital)

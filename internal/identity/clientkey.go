@@ -86,12 +86,8 @@ type ClientKey struct {
 // same result. The caller must check that the result's Epoch is the one that it expects.
 func (manifest *Manifest) VerifyClientKey(signed SignedClientKey) (*ClientKey, error) {
 	if len(signed) <= clientKeyCertificateOffset || len(signed) > MaxSignedClientKeyBytes {
-		return nil, fmt.Errorf(
-			"client key has %d bytes, expected %d to %d",
-			len(signed),
-			clientKeyCertificateOffset+1,
-			MaxSignedClientKeyBytes,
-		)
+		return nil, fmt.Errorf("client key has %d bytes, expected %d to %d",
+			len(signed), clientKeyCertificateOffset+1, MaxSignedClientKeyBytes)
 	}
 	if signed[0] != clientKeyFormatVersion {
 		return nil, fmt.Errorf("client key's format version is %d, expected %d", signed[0], clientKeyFormatVersion)
@@ -112,13 +108,8 @@ func (manifest *Manifest) VerifyClientKey(signed SignedClientKey) (*ClientKey, e
 		return nil, fmt.Errorf("client key of %s: role is %s, expected %s", key.Principal, key.Principal.Role, RoleClient)
 	}
 	if key.Epoch < GetEpoch(certificate.NotBefore) || key.Epoch > GetEpoch(certificate.NotAfter) {
-		return nil, fmt.Errorf(
-			"client key of %s: epoch is %d, expected the certificate's %d to %d",
-			key.Principal,
-			key.Epoch,
-			GetEpoch(certificate.NotBefore),
-			GetEpoch(certificate.NotAfter),
-		)
+		return nil, fmt.Errorf("client key of %s: epoch is %d, expected the certificate's %d to %d",
+			key.Principal, key.Epoch, GetEpoch(certificate.NotBefore), GetEpoch(certificate.NotAfter))
 	}
 	message := formatClientKeyMessage(signed[:clientKeySignatureOffset], certificateDER)
 	if !ed25519.Verify(certificate.PublicKey[:], message, signed[clientKeySignatureOffset:clientKeyCertificateOffset]) {

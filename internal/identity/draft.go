@@ -39,13 +39,8 @@ func (manifest *Manifest) DraftSuccessor(now time.Time) *Draft {
 	if draft.DraftTime.Before(manifest.DraftTime) {
 		draft.DraftTime = manifest.DraftTime
 	}
-	draft.Hospitals, draft.Trustees, draft.Revocations = slices.Clone(
-		draft.Hospitals,
-	), slices.Clone(
-		draft.Trustees,
-	), slices.Clone(
-		draft.Revocations,
-	)
+	draft.Hospitals, draft.Trustees, draft.Revocations = slices.Clone(draft.Hospitals), slices.Clone(draft.Trustees),
+		slices.Clone(draft.Revocations)
 	return draft
 }
 
@@ -55,17 +50,11 @@ func (draft *Draft) AddEntry(entry Entry) error {
 	case entry.OperatorCA != nil && entry.Hospital == nil && entry.Trustee == nil:
 		draft.OperatorCA = entry.OperatorCA
 	case entry.OperatorCA == nil && entry.Hospital != nil && entry.Trustee == nil:
-		draft.Hospitals = replaceOrAppend(
-			draft.Hospitals,
-			*entry.Hospital,
-			func(hospital Hospital) bool { return hospital.Name == entry.Hospital.Name },
-		)
+		draft.Hospitals = replaceOrAppend(draft.Hospitals, *entry.Hospital,
+			func(hospital Hospital) bool { return hospital.Name == entry.Hospital.Name })
 	case entry.OperatorCA == nil && entry.Hospital == nil && entry.Trustee != nil:
-		draft.Trustees = replaceOrAppend(
-			draft.Trustees,
-			*entry.Trustee,
-			func(trustee Trustee) bool { return trustee.Name == entry.Trustee.Name },
-		)
+		draft.Trustees = replaceOrAppend(draft.Trustees, *entry.Trustee,
+			func(trustee Trustee) bool { return trustee.Name == entry.Trustee.Name })
 	default:
 		return errors.New("entry must have exactly one of operator_ca, hospital and trustee")
 	}
@@ -83,10 +72,8 @@ func replaceOrAppend[Element any](elements []Element, element Element, isReplace
 // RemoveParty removes "hospital/NAME" or "trustee/HOSPITAL/NAME".
 func (draft *Draft) RemoveParty(party string) error {
 	partyCount := len(draft.Hospitals) + len(draft.Trustees)
-	draft.Hospitals = slices.DeleteFunc(
-		draft.Hospitals,
-		func(hospital Hospital) bool { return formatHospitalParty(hospital.Name) == party },
-	)
+	draft.Hospitals = slices.DeleteFunc(draft.Hospitals,
+		func(hospital Hospital) bool { return formatHospitalParty(hospital.Name) == party })
 	draft.Trustees = slices.DeleteFunc(draft.Trustees, func(trustee Trustee) bool { return trustee.GetPrincipal().String() == party })
 	if len(draft.Hospitals)+len(draft.Trustees) == partyCount {
 		return fmt.Errorf("party is %.200q, expected hospital/NAME or trustee/HOSPITAL/NAME of the manifest", party)
@@ -125,11 +112,8 @@ func (draft *Draft) AddSignature(keys *TrusteeKeys) (Trustee, error) {
 }
 
 func (draft *Draft) putSignature(signature ManifestSignature) {
-	draft.Signatures = replaceOrAppend(
-		draft.Signatures,
-		signature,
-		func(other ManifestSignature) bool { return other.Trustee == signature.Trustee },
-	)
+	draft.Signatures = replaceOrAppend(draft.Signatures, signature,
+		func(other ManifestSignature) bool { return other.Trustee == signature.Trustee })
 }
 
 // MergeSignatures adds the signatures of another copy of the same draft.
@@ -172,13 +156,8 @@ func (draft *Draft) CheckQuorums() error {
 			}
 		}
 		if count := len(committee.Trustees) - len(missingNames); count < committee.GetTrusteeQuorum() {
-			return fmt.Errorf(
-				"signature count is %d, expected at least %d of the trustees of manifest %d; %v have not signed",
-				count,
-				committee.GetTrusteeQuorum(),
-				committee.Sequence,
-				missingNames,
-			)
+			return fmt.Errorf("signature count is %d, expected at least %d of the trustees of manifest %d; %v have not signed",
+				count, committee.GetTrusteeQuorum(), committee.Sequence, missingNames)
 		}
 	}
 	return nil
@@ -210,28 +189,16 @@ func (manifest *Manifest) validateLink() error {
 	case previous == nil:
 		return nil
 	case manifest.Sequence != previous.Sequence+1 || manifest.PreviousDigest != previous.digest:
-		return fmt.Errorf(
-			"sequence is %d with previous_digest %s, expected %d with %s",
-			manifest.Sequence,
-			manifest.PreviousDigest,
-			previous.Sequence+1,
-			previous.digest,
-		)
+		return fmt.Errorf("sequence is %d with previous_digest %s, expected %d with %s",
+			manifest.Sequence, manifest.PreviousDigest, previous.Sequence+1, previous.digest)
 	case manifest.Sequence > MaxChainLength:
 		return fmt.Errorf("sequence is %d, expected at most %d", manifest.Sequence, MaxChainLength)
 	case manifest.DeploymentID != previous.DeploymentID || manifest.TokenEncoding != previous.TokenEncoding:
-		return fmt.Errorf(
-			"deployment_id is %s and token_encoding %q, expected the predecessor's %s and %q",
-			manifest.DeploymentID,
-			manifest.TokenEncoding,
-			previous.DeploymentID,
-			previous.TokenEncoding,
-		)
+		return fmt.Errorf("deployment_id is %s and token_encoding %q, expected the predecessor's %s and %q",
+			manifest.DeploymentID, manifest.TokenEncoding, previous.DeploymentID, previous.TokenEncoding)
 	case manifest.DraftTime.Unix() <= 0 || manifest.DraftTime.Nanosecond() != 0 || manifest.DraftTime.Before(previous.DraftTime):
-		return fmt.Errorf(
-			"draft_time is %s, expected whole seconds and no earlier than the predecessor's",
-			manifest.DraftTime.Format(time.RFC3339Nano),
-		)
+		return fmt.Errorf("draft_time is %s, expected whole seconds and no earlier than the predecessor's",
+			manifest.DraftTime.Format(time.RFC3339Nano))
 	}
 	return nil
 }
@@ -271,12 +238,8 @@ func (manifest *Manifest) checkTrusteeName(trustee Trustee) error {
 				return nil
 			}
 			if other.Name == trustee.Name || other.SigningKey == trustee.SigningKey || other.ExchangeKey == trustee.ExchangeKey {
-				return fmt.Errorf(
-					"%s reuses the name or a key of %s in manifest %d, expected a new name with new keys",
-					trustee.GetPrincipal(),
-					other.GetPrincipal(),
-					earlier.Sequence,
-				)
+				return fmt.Errorf("%s reuses the name or a key of %s in manifest %d, expected a new name with new keys",
+					trustee.GetPrincipal(), other.GetPrincipal(), earlier.Sequence)
 			}
 		}
 	}

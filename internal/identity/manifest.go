@@ -325,13 +325,8 @@ func (manifest *Manifest) validateTrustees() error {
 		for otherIndex, other := range manifest.Trustees[:index] {
 			if other.Name == trustee.Name || other.Hospital == trustee.Hospital || other.SigningKey == trustee.SigningKey ||
 				other.ExchangeKey == trustee.ExchangeKey {
-				return fmt.Errorf(
-					"trustees[%d] (%s) shares its name, hospital or a key with trustees[%d] (%s)",
-					index,
-					trustee.GetPrincipal(),
-					otherIndex,
-					other.GetPrincipal(),
-				)
+				return fmt.Errorf("trustees[%d] (%s) shares its name, hospital or a key with trustees[%d] (%s)",
+					index, trustee.GetPrincipal(), otherIndex, other.GetPrincipal())
 			}
 		}
 	}

@@ -129,11 +129,8 @@ var (
 // a URI or a file name. The error calls the value fieldName.
 func ValidateName(fieldName, name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf(
-			"%s is %.80q, expected 1 to 63 characters of a-z, 0-9, '.', '_' and '-' that start with a letter or digit",
-			fieldName,
-			name,
-		)
+		return fmt.Errorf("%s is %.80q, expected 1 to 63 characters of a-z, 0-9, '.', '_' and '-' that start with a letter or digit",
+			fieldName, name)
 	}
 	return nil
 }

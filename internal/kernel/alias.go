@@ -23,11 +23,8 @@ func (table *AliasTable) DrawSamples(samples []uint32, edgeBitmap []uint64, buck
 	checkLength("buckets", len(buckets), len(samples))
 	checkLength("levels", len(levels), len(samples))
 	for start := drawSamplesSIMD(table, samples, edgeBitmap, buckets, levels); start < len(samples); start += DrawGroupLength {
-		edgeBitmap[start/DrawGroupLength] = table.drawGroup(
-			(*[DrawGroupLength]uint32)(samples[start:]),
-			(*[DrawGroupLength]uint8)(buckets[start:]),
-			(*[DrawGroupLength]uint8)(levels[start:]),
-		)
+		edgeBitmap[start/DrawGroupLength] = table.drawGroup((*[DrawGroupLength]uint32)(samples[start:]),
+			(*[DrawGroupLength]uint8)(buckets[start:]), (*[DrawGroupLength]uint8)(levels[start:]))
 	}
 }
 

@@ -11,13 +11,8 @@ func drawSamplesSIMD(table *AliasTable, samples []uint32, edgeBitmap []uint64, b
 	case avx2VAES:
 		drawSamplesAVX2(table, viewArrays[[4][8]uint32](samples), viewArrays[[32]uint8](buckets), viewArrays[[32]uint8](levels), edgeBitmap)
 	case avx512VAES:
-		drawSamplesAVX512(
-			table,
-			viewArrays[[4][16]uint32](samples),
-			viewArrays[[64]uint8](buckets),
-			viewArrays[[64]uint8](levels),
-			edgeBitmap,
-		)
+		drawSamplesAVX512(table, viewArrays[[4][16]uint32](samples), viewArrays[[64]uint8](buckets), viewArrays[[64]uint8](levels),
+			edgeBitmap)
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(samples)
@@ -48,15 +43,8 @@ func lookUp128(table []uint8, indexes archsimd.Uint8x64) archsimd.Uint8x64 {
 }
 
 func storeSamplesAVX512(words *[16]uint32, bins archsimd.Uint8x16, binShift archsimd.Uint32x16, wordShift archsimd.Int32x16) {
-	archsimd.LoadUint32x16(
-		words,
-	).AsInt32x16().ShiftRight(
-		wordShift,
-	).AsUint32x16().Xor(
-		bins.ExtendToUint32().ShiftLeft(binShift),
-	).Store(
-		words,
-	)
+	archsimd.LoadUint32x16(words).AsInt32x16().ShiftRight(wordShift).AsUint32x16().Xor(bins.ExtendToUint32().ShiftLeft(binShift)).
+		Store(words)
 }
 
 // drawSamplesAVX2 looks up each bucket in all 16 parts of a table, because AVX2 shuffles only 16 bytes.
@@ -68,13 +56,8 @@ func drawSamplesAVX2(table *AliasTable, samples [][4][8]uint32, buckets, levels 
 	}
 	binShift, wordShift := archsimd.BroadcastUint32x8(uint32(table.BinBits)), archsimd.BroadcastInt32x8(31-int32(table.BinBits))
 	// Adding indexBias sets the top bit of an index from 16 up, for which the shuffle gives zero.
-	firstEdgeBucket, partLength, indexBias := archsimd.BroadcastUint8x32(
-		table.FirstEdgeBucket,
-	), archsimd.BroadcastUint8x32(
-		16,
-	), archsimd.BroadcastUint8x32(
-		128-16,
-	)
+	firstEdgeBucket, partLength, indexBias := archsimd.BroadcastUint8x32(table.FirstEdgeBucket), archsimd.BroadcastUint8x32(16),
+		archsimd.BroadcastUint8x32(128-16)
 	var recentBits uint64
 	for index := range samples {
 		bucket, group := archsimd.LoadUint8x32(&buckets[index]), &samples[index]
@@ -97,13 +80,6 @@ func drawSamplesAVX2(table *AliasTable, samples [][4][8]uint32, buckets, levels 
 }
 
 func storeSamplesAVX2(words *[8]uint32, bins archsimd.Uint8x16, binShift archsimd.Uint32x8, wordShift archsimd.Int32x8) {
-	archsimd.LoadUint32x8(
-		words,
-	).AsInt32x8().ShiftRight(
-		wordShift,
-	).AsUint32x8().Xor(
-		bins.ExtendLo8ToUint32().ShiftLeft(binShift),
-	).Store(
-		words,
-	)
+	archsimd.LoadUint32x8(words).AsInt32x8().ShiftRight(wordShift).AsUint32x8().Xor(bins.ExtendLo8ToUint32().ShiftLeft(binShift)).
+		Store(words)
 }

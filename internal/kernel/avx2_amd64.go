@@ -16,11 +16,8 @@ func sumSquaredDifferencesAVX2(lanes *[normLaneCount]float64, first, second [][2
 	for index := range first {
 		low, high := archsimd.LoadUint32x8(&first[index][0]).AsInt32x8(), archsimd.LoadUint32x8(&first[index][1]).AsInt32x8()
 		if second != nil {
-			low, high = low.Sub(
-				archsimd.LoadUint32x8(&second[index][0]).AsInt32x8(),
-			), high.Sub(
-				archsimd.LoadUint32x8(&second[index][1]).AsInt32x8(),
-			)
+			low, high = low.Sub(archsimd.LoadUint32x8(&second[index][0]).AsInt32x8()),
+				high.Sub(archsimd.LoadUint32x8(&second[index][1]).AsInt32x8())
 		}
 		sum0, sum1 = addSquare(sum0, low.GetLo().ConvertToFloat64()), addSquare(sum1, low.GetHi().ConvertToFloat64())
 		sum2, sum3 = addSquare(sum2, high.GetLo().ConvertToFloat64()), addSquare(sum3, high.GetHi().ConvertToFloat64())
@@ -32,20 +29,10 @@ func sumSquares32AVX2(lanes *[normLaneCount]float64, groups [][4][4]float32) {
 	var sum0, sum1, sum2, sum3 archsimd.Float64x4
 	for index := range groups {
 		group := &groups[index]
-		sum0, sum1 = addSquare(
-			sum0,
-			archsimd.LoadFloat32x4(&group[0]).ConvertToFloat64(),
-		), addSquare(
-			sum1,
-			archsimd.LoadFloat32x4(&group[1]).ConvertToFloat64(),
-		)
-		sum2, sum3 = addSquare(
-			sum2,
-			archsimd.LoadFloat32x4(&group[2]).ConvertToFloat64(),
-		), addSquare(
-			sum3,
-			archsimd.LoadFloat32x4(&group[3]).ConvertToFloat64(),
-		)
+		sum0, sum1 = addSquare(sum0, archsimd.LoadFloat32x4(&group[0]).ConvertToFloat64()),
+			addSquare(sum1, archsimd.LoadFloat32x4(&group[1]).ConvertToFloat64())
+		sum2, sum3 = addSquare(sum2, archsimd.LoadFloat32x4(&group[2]).ConvertToFloat64()),
+			addSquare(sum3, archsimd.LoadFloat32x4(&group[3]).ConvertToFloat64())
 	}
 	storeLanes(lanes, sum0, sum1, sum2, sum3)
 }
@@ -77,13 +64,8 @@ func countEqualAVX2(first, second [][8]uint32) (equalCount int) {
 }
 
 func addTruncated32AVX2(sums [][4]int64, values [][4]float32, factor float64) {
-	factors, highOffset, lowOffset := archsimd.BroadcastFloat64x4(
-		factor,
-	), archsimd.BroadcastFloat64x4(
-		highHalfOffset,
-	), archsimd.BroadcastFloat64x4(
-		lowHalfOffset,
-	)
+	factors, highOffset, lowOffset := archsimd.BroadcastFloat64x4(factor), archsimd.BroadcastFloat64x4(highHalfOffset),
+		archsimd.BroadcastFloat64x4(lowHalfOffset)
 	for index := range sums {
 		products := archsimd.LoadFloat32x4(&values[index]).ConvertToFloat64().Mul(factors)
 		convertToInt64AVX2(products.Trunc(), highOffset, lowOffset).Add(archsimd.LoadInt64x4(&sums[index])).Store(&sums[index])
@@ -91,13 +73,8 @@ func addTruncated32AVX2(sums [][4]int64, values [][4]float32, factor float64) {
 }
 
 func addTruncated64AVX2(sums [][4]int64, values [][4]float64, factor float64) {
-	factors, highOffset, lowOffset := archsimd.BroadcastFloat64x4(
-		factor,
-	), archsimd.BroadcastFloat64x4(
-		highHalfOffset,
-	), archsimd.BroadcastFloat64x4(
-		lowHalfOffset,
-	)
+	factors, highOffset, lowOffset := archsimd.BroadcastFloat64x4(factor), archsimd.BroadcastFloat64x4(highHalfOffset),
+		archsimd.BroadcastFloat64x4(lowHalfOffset)
 	for index := range sums {
 		products := archsimd.LoadFloat64x4(&values[index]).Mul(factors)
 		convertToInt64AVX2(products.Trunc(), highOffset, lowOffset).Add(archsimd.LoadInt64x4(&sums[index])).Store(&sums[index])

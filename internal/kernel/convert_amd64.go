@@ -33,11 +33,8 @@ func sumSquaresSIMD[Value Float](lanes *[normLaneCount]float64, values []Value) 
 func sumSquares32AVX512(lanes *[normLaneCount]float64, pairs [][2][8]float32) {
 	var lowSum, highSum archsimd.Float64x8
 	for index := range pairs {
-		low, high := archsimd.LoadFloat32x8(
-			&pairs[index][0],
-		).ConvertToFloat64(), archsimd.LoadFloat32x8(
-			&pairs[index][1],
-		).ConvertToFloat64()
+		low, high := archsimd.LoadFloat32x8(&pairs[index][0]).ConvertToFloat64(),
+			archsimd.LoadFloat32x8(&pairs[index][1]).ConvertToFloat64()
 		lowSum, highSum = lowSum.Add(low.Mul(low)), highSum.Add(high.Mul(high))
 	}
 	lowSum.StoreSlice(lanes[:8])

@@ -90,12 +90,8 @@ func applyButterfliesAVX512(vectors [][8]float64, stride int) {
 	for ; len(vectors) > 0; vectors = vectors[4*stride:] {
 		first, second, third, fourth := vectors[:stride], vectors[stride:][:stride], vectors[2*stride:][:stride], vectors[3*stride:][:stride]
 		for index := range first {
-			a, b, c, d := computeButterflyAVX512(
-				archsimd.LoadFloat64x8(&first[index]),
-				archsimd.LoadFloat64x8(&second[index]),
-				archsimd.LoadFloat64x8(&third[index]),
-				archsimd.LoadFloat64x8(&fourth[index]),
-			)
+			a, b, c, d := computeButterflyAVX512(archsimd.LoadFloat64x8(&first[index]), archsimd.LoadFloat64x8(&second[index]),
+				archsimd.LoadFloat64x8(&third[index]), archsimd.LoadFloat64x8(&fourth[index]))
 			a.Store(&first[index])
 			b.Store(&second[index])
 			c.Store(&third[index])
@@ -110,15 +106,8 @@ func applyLaneButterfliesAVX512(vectors [][8]float64) {
 	signs2, partners2 := archsimd.LoadFloat64x8(&laneSigns[1]), archsimd.LoadUint64x8(&lanePartners[1])
 	signs4, partners4 := archsimd.LoadFloat64x8(&laneSigns[2]), archsimd.LoadUint64x8(&lanePartners[2])
 	for ; len(vectors) >= 4; vectors = vectors[4:] {
-		a, b, c, d := archsimd.LoadFloat64x8(
-			&vectors[0],
-		), archsimd.LoadFloat64x8(
-			&vectors[1],
-		), archsimd.LoadFloat64x8(
-			&vectors[2],
-		), archsimd.LoadFloat64x8(
-			&vectors[3],
-		)
+		a, b, c, d := archsimd.LoadFloat64x8(&vectors[0]), archsimd.LoadFloat64x8(&vectors[1]), archsimd.LoadFloat64x8(&vectors[2]),
+			archsimd.LoadFloat64x8(&vectors[3])
 		a, b = a.MulAdd(signs1, a.Permute(partners1)), b.MulAdd(signs1, b.Permute(partners1))
 		c, d = c.MulAdd(signs1, c.Permute(partners1)), d.MulAdd(signs1, d.Permute(partners1))
 		a, b = a.MulAdd(signs2, a.Permute(partners2)), b.MulAdd(signs2, b.Permute(partners2))
@@ -169,12 +158,8 @@ func applyButterfliesAVX2(vectors [][4]float64, stride int) {
 	for ; len(vectors) > 0; vectors = vectors[4*stride:] {
 		first, second, third, fourth := vectors[:stride], vectors[stride:][:stride], vectors[2*stride:][:stride], vectors[3*stride:][:stride]
 		for index := range first {
-			a, b, c, d := computeButterflyAVX2(
-				archsimd.LoadFloat64x4(&first[index]),
-				archsimd.LoadFloat64x4(&second[index]),
-				archsimd.LoadFloat64x4(&third[index]),
-				archsimd.LoadFloat64x4(&fourth[index]),
-			)
+			a, b, c, d := computeButterflyAVX2(archsimd.LoadFloat64x4(&first[index]), archsimd.LoadFloat64x4(&second[index]),
+				archsimd.LoadFloat64x4(&third[index]), archsimd.LoadFloat64x4(&fourth[index]))
 			a.Store(&first[index])
 			b.Store(&second[index])
 			c.Store(&third[index])
@@ -188,15 +173,8 @@ func applyLaneButterfliesAVX2(vectors [][4]float64) {
 	signs1 := archsimd.LoadFloat64x4Slice(laneSigns[0][:])
 	signs2 := archsimd.LoadFloat64x4Slice(laneSigns[1][:])
 	for ; len(vectors) >= 4; vectors = vectors[4:] {
-		a, b, c, d := archsimd.LoadFloat64x4(
-			&vectors[0],
-		), archsimd.LoadFloat64x4(
-			&vectors[1],
-		), archsimd.LoadFloat64x4(
-			&vectors[2],
-		), archsimd.LoadFloat64x4(
-			&vectors[3],
-		)
+		a, b, c, d := archsimd.LoadFloat64x4(&vectors[0]), archsimd.LoadFloat64x4(&vectors[1]), archsimd.LoadFloat64x4(&vectors[2]),
+			archsimd.LoadFloat64x4(&vectors[3])
 		a, b = a.MulAdd(signs1, a.SelectFromPairGrouped(1, 0, a)), b.MulAdd(signs1, b.SelectFromPairGrouped(1, 0, b))
 		c, d = c.MulAdd(signs1, c.SelectFromPairGrouped(1, 0, c)), d.MulAdd(signs1, d.SelectFromPairGrouped(1, 0, d))
 		a, b = a.MulAdd(signs2, a.Select128FromPair(1, 0, a)), b.MulAdd(signs2, b.Select128FromPair(1, 0, b))

@@ -67,12 +67,7 @@ func requireIdentical[Element comparable](t *testing.T, label string, actual, ex
 // checkElementwise compares apply with its definition for one element, on an
 // unaligned range of a longer slice whose other elements must not change.
 func checkElementwise[Output comparable, Input any](
-	t *testing.T,
-	label string,
-	outputs []Output,
-	inputs []Input,
-	apply func([]Output, []Input),
-	define func(Output, Input) Output,
+	t *testing.T, label string, outputs []Output, inputs []Input, apply func([]Output, []Input), define func(Output, Input) Output,
 ) {
 	t.Helper()
 	for _, length := range listLengths() {

@@ -89,11 +89,8 @@ func (keys *roundKeys) expandKey(seed *[SeedSize]byte) {
 	key := archsimd.LoadUint8x16(seed)
 	for round := range keys {
 		if round > 0 {
-			substituted := key.PermuteOrZero(
-				archsimd.LoadInt8x16(&rotateLastWord),
-			).AESEncryptLastRound(
-				archsimd.BroadcastUint32x4(roundConstants[round-1]),
-			)
+			substituted := key.PermuteOrZero(archsimd.LoadInt8x16(&rotateLastWord)).
+				AESEncryptLastRound(archsimd.BroadcastUint32x4(roundConstants[round-1]))
 			key = key.Xor(key.PermuteOrZero(archsimd.LoadInt8x16(&shiftOneWord)))
 			key = key.Xor(key.PermuteOrZero(archsimd.LoadInt8x16(&shiftTwoWords))).Xor(substituted)
 		}
@@ -104,11 +101,8 @@ func (keys *roundKeys) expandKey(seed *[SeedSize]byte) {
 }
 
 func broadcastSpanStartAVX512(counter uint64) archsimd.Uint8x64 {
-	return archsimd.BroadcastUint64x8(
-		bits.ReverseBytes64(counter &^ (spanBlockCount - 1)),
-	).And(
-		archsimd.LoadUint64x8Slice(counterLaneMask[:]),
-	).AsUint8x64()
+	return archsimd.BroadcastUint64x8(bits.ReverseBytes64(counter &^ (spanBlockCount - 1))).
+		And(archsimd.LoadUint64x8Slice(counterLaneMask[:])).AsUint8x64()
 }
 
 func encryptTwoRoundsAVX512(blocks archsimd.Uint8x64, keys *roundKeys) archsimd.Uint8x64 {
@@ -117,8 +111,7 @@ func encryptTwoRoundsAVX512(blocks archsimd.Uint8x64, keys *roundKeys) archsimd.
 }
 
 func encryptRoundAVX512(
-	key archsimd.Uint32x16,
-	s0, s1, s2, s3, s4, s5, s6, s7 archsimd.Uint8x64,
+	key archsimd.Uint32x16, s0, s1, s2, s3, s4, s5, s6, s7 archsimd.Uint8x64,
 ) (_, _, _, _, _, _, _, _ archsimd.Uint8x64) {
 	return s0.AESEncryptOneRound(key), s1.AESEncryptOneRound(key), s2.AESEncryptOneRound(key), s3.AESEncryptOneRound(key),
 		s4.AESEncryptOneRound(key), s5.AESEncryptOneRound(key), s6.AESEncryptOneRound(key), s7.AESEncryptOneRound(key)
@@ -130,14 +123,8 @@ func applyMaskAVX512(vector []uint32, counter uint64, keys *roundKeys, differenc
 	spanState := encryptTwoRoundsAVX512(broadcastSpanStartAVX512(counter), keys)
 	differenceVectors := viewArrays[[64]byte](differences[:])
 	for index, spanStart := 0, broadcastSpanStartAVX512(counter); index < len(differenceVectors); index++ {
-		encryptTwoRoundsAVX512(
-			spanStart.Xor(archsimd.LoadUint8x64Slice(blockIndexes[index*64:])),
-			keys,
-		).Xor(
-			spanState,
-		).Store(
-			&differenceVectors[index],
-		)
+		encryptTwoRoundsAVX512(spanStart.Xor(archsimd.LoadUint8x64Slice(blockIndexes[index*64:])),
+			keys).Xor(spanState).Store(&differenceVectors[index])
 	}
 
 	const groupBlockCount = 32
@@ -195,11 +182,8 @@ func applyMaskAVX512(vector []uint32, counter uint64, keys *roundKeys, differenc
 }
 
 func broadcastSpanStartAVX2(counter uint64) archsimd.Uint8x32 {
-	return archsimd.BroadcastUint64x4(
-		bits.ReverseBytes64(counter &^ (spanBlockCount - 1)),
-	).And(
-		archsimd.LoadUint64x4Slice(counterLaneMask[:]),
-	).AsUint8x32()
+	return archsimd.BroadcastUint64x4(bits.ReverseBytes64(counter &^ (spanBlockCount - 1))).
+		And(archsimd.LoadUint64x4Slice(counterLaneMask[:])).AsUint8x32()
 }
 
 func encryptTwoRoundsAVX2(blocks archsimd.Uint8x32, keys *roundKeys) archsimd.Uint8x32 {
@@ -217,14 +201,8 @@ func applyMaskAVX2(vector []uint32, counter uint64, keys *roundKeys, differences
 	spanState := encryptTwoRoundsAVX2(broadcastSpanStartAVX2(counter), keys)
 	differenceVectors := viewArrays[[32]byte](differences[:])
 	for index, spanStart := 0, broadcastSpanStartAVX2(counter); index < len(differenceVectors); index++ {
-		encryptTwoRoundsAVX2(
-			spanStart.Xor(archsimd.LoadUint8x32Slice(blockIndexes[index*32:])),
-			keys,
-		).Xor(
-			spanState,
-		).Store(
-			&differenceVectors[index],
-		)
+		encryptTwoRoundsAVX2(spanStart.Xor(archsimd.LoadUint8x32Slice(blockIndexes[index*32:])),
+			keys).Xor(spanState).Store(&differenceVectors[index])
 	}
 
 	const groupBlockCount = 16

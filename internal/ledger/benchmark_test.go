@@ -36,12 +36,8 @@ func (f *fixture) enrollPopulation(count int) []patient.Index {
 
 // chargePatients reserves and commits at a cost that exhausts no patient.
 func (f *fixture) chargePatients(key string, patients *pomonav1.PatientSelection) {
-	reserved := testutil.Must(
-		f.operator.ReserveBudget(
-			f.ctx,
-			&pomonav1.ReserveBudgetRequest{Key: key, Patients: patients, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 1e5}},
-		),
-	)
+	reserved := testutil.Must(f.operator.ReserveBudget(f.ctx,
+		&pomonav1.ReserveBudgetRequest{Key: key, Patients: patients, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 1e5}}))
 	if committed := testutil.Must(
 		f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key}),
 	); committed.Transaction.ChargedCount != reserved.Transaction.NamedCount {

@@ -35,12 +35,8 @@ func TestPoliciesAreImmutable(t *testing.T) {
 		checkEqual(t, "policy", testutil.Must(f.operator.CreatePolicy(f.ctx, request)).Policy, expected)
 	}
 	checkError(t, getError(f.operator.CreatePolicy(f.ctx, newPolicyRequest("wide", 1))), apierror.Conflict, `"wide"`)
-	checkEqual(
-		t,
-		"policies",
-		testutil.Must(f.researcher.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{})).Policies[1:],
-		[]*pomonav1.Policy{expected},
-	)
+	checkEqual(t, "policies", testutil.Must(f.researcher.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{})).Policies[1:],
+		[]*pomonav1.Policy{expected})
 
 	// Every node charges a new policy at once, and an opt-out is always denied.
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("opt-out", 0)))
@@ -49,9 +45,8 @@ func TestPoliciesAreImmutable(t *testing.T) {
 	testutil.Must(f.operator.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "opt-out", Tokens: tokens[0][:]}))
 	testutil.Must(f.operator.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "newest", Tokens: tokens[1][:]}))
 	for _, nodeID := range f.ListNodeIDs() {
-		response := testutil.Must(
-			f.NewClient("operator/admin", nodeID).ReserveBudget(f.ctx, newReserveRequest(fmt.Sprint(nodeID), selectTokens(tokens...))),
-		)
+		response := testutil.Must(f.NewClient("operator/admin",
+			nodeID).ReserveBudget(f.ctx, newReserveRequest(fmt.Sprint(nodeID), selectTokens(tokens...))))
 		checkEqual(t, "denied_positions", response.DeniedPositions, []uint32{0})
 	}
 }
@@ -62,58 +57,31 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 	other := f.NewClient("hospital/hospital-1/admin")
 	token := f.tokens[0]
 	checkError(t, getError(other.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: token[:]})), apierror.UnknownPatient, "hospital-1")
-	checkError(
-		t,
-		getError(other.WithdrawConsent(f.ctx, &pomonav1.WithdrawConsentRequest{Token: token[:]})),
-		apierror.UnknownPatient,
-		"hospital-1",
-	)
-	checkError(
-		t,
-		getError(other.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(token)))),
-		apierror.UnknownPatient,
-		"position 0",
-	)
-	checkError(
-		t,
-		getError(other.ReserveBudget(f.ctx, newReserveRequest("key", selectIndexes(f.indexes[0])))),
-		apierror.UnknownPatient,
-		fmt.Sprint(f.indexes[0]),
-	)
-	checkError(
-		t,
-		getError(other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Hospital: "hospital-0", Policy: "standard"})),
-		apierror.PermissionDenied,
-		"hospital-0",
-	)
+	checkError(t, getError(other.WithdrawConsent(f.ctx, &pomonav1.WithdrawConsentRequest{Token: token[:]})), apierror.UnknownPatient,
+		"hospital-1")
+	checkError(t, getError(other.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(token)))), apierror.UnknownPatient,
+		"position 0")
+	checkError(t, getError(other.ReserveBudget(f.ctx, newReserveRequest("key", selectIndexes(f.indexes[0])))), apierror.UnknownPatient,
+		fmt.Sprint(f.indexes[0]))
+	checkError(t, getError(other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Hospital: "hospital-0", Policy: "standard"})),
+		apierror.PermissionDenied, "hospital-0")
 
 	// A later enrollment adds the hospital and its prior spend.
 	tokens := patient.JoinTokens(append(makeTokens(patientCount, 1), token))
-	enrolled := testutil.Must(
-		other.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: tokens, PriorSpendUnits: []uint64{5, 6}}),
-	)
+	enrolled := testutil.Must(other.EnrollPatients(f.ctx,
+		&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: tokens, PriorSpendUnits: []uint64{5, 6}}))
 	checkEqual(t, "enrollment", enrolled, &pomonav1.EnrollPatientsResponse{
 		PatientIndexes: []uint32{enrolled.PatientIndexes[0], f.indexes[0]},
 		EnrolledCount:  1, ConflictPositions: []uint32{1}, RaisedPriorSpendCount: 1,
 	})
-	checkEqual(
-		t,
-		"prior spend",
-		testutil.Must(other.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: tokens[:patient.TokenSize]})).CommittedUnits,
-		5,
-	)
-	resolved := testutil.Must(
-		f.NewClient("client/hospital-0/agent").ResolvePatients(f.ctx, &pomonav1.ResolvePatientsRequest{Tokens: tokens}),
-	)
-	checkEqual(
-		t,
-		"resolution",
-		resolved,
-		&pomonav1.ResolvePatientsResponse{PatientIndexes: []uint32{0, f.indexes[0]}, UnknownPositions: []uint32{0}},
-	)
-	enrollment := testutil.Must(
-		f.aggregator.GetEnrollment(f.ctx, &pomonav1.GetEnrollmentRequest{Shard: patient.GetShard(f.indexes[0]), Hospital: "hospital-1"}),
-	)
+	checkEqual(t, "prior spend",
+		testutil.Must(other.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: tokens[:patient.TokenSize]})).CommittedUnits, 5)
+	resolved := testutil.Must(f.NewClient("client/hospital-0/agent").ResolvePatients(f.ctx,
+		&pomonav1.ResolvePatientsRequest{Tokens: tokens}))
+	checkEqual(t, "resolution", resolved,
+		&pomonav1.ResolvePatientsResponse{PatientIndexes: []uint32{0, f.indexes[0]}, UnknownPositions: []uint32{0}})
+	enrollment := testutil.Must(f.aggregator.GetEnrollment(f.ctx,
+		&pomonav1.GetEnrollmentRequest{Shard: patient.GetShard(f.indexes[0]), Hospital: "hospital-1"}))
 	checkEqual(t, "membership", testutil.Must(patient.DecodeSet(enrollment.PatientSet)).Contains(f.indexes[0]), true)
 
 	// Keys are scoped to the hospital.
@@ -123,12 +91,8 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 
 	testutil.Must(other.WithdrawConsent(f.ctx, &pomonav1.WithdrawConsentRequest{Token: token[:]}))
 	checkEqual(t, "consent_withdrawn", f.getBudget(0).ConsentWithdrawn, true)
-	checkEqual(
-		t,
-		"denied_positions",
-		testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[1], token)))).DeniedPositions,
-		[]uint32{1},
-	)
+	checkEqual(t, "denied_positions", testutil.Must(f.hospital.ReserveBudget(f.ctx,
+		newReserveRequest("key", selectTokens(f.tokens[1], token)))).DeniedPositions, []uint32{1})
 }
 
 func TestTransactionChargesOnce(t *testing.T) {
@@ -142,31 +106,15 @@ func TestTransactionChargesOnce(t *testing.T) {
 	}
 	for _, nodeID := range f.ListNodeIDs() {
 		response := testutil.Must(f.NewClient("hospital/hospital-0/admin", nodeID).ReserveBudget(f.ctx, reserve))
-		checkEqual(
-			t,
-			"admitted",
-			testutil.Must(patient.DecodeSet(response.AdmittedPatientSet)).ToArray(),
-			patient.NewSet(f.indexes...).ToArray(),
-		)
+		checkEqual(t, "admitted", testutil.Must(patient.DecodeSet(response.AdmittedPatientSet)).ToArray(),
+			patient.NewSet(f.indexes...).ToArray())
 	}
 	f.checkBudget(0, 0, costUnits)
-	checkError(
-		t,
-		getError(f.hospital.ReserveBudget(f.ctx, newReserveRequest("analysis", selectTokens(f.tokens[0])))),
-		apierror.Conflict,
-		"analysis",
-	)
-	checkError(
-		t,
-		getError(
-			f.hospital.CommitBudget(
-				f.ctx,
-				&pomonav1.CommitBudgetRequest{Key: "analysis", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 1}},
-			),
-		),
-		apierror.InvalidArgument,
-		"above the reserved",
-	)
+	checkError(t, getError(f.hospital.ReserveBudget(f.ctx, newReserveRequest("analysis", selectTokens(f.tokens[0])))), apierror.Conflict,
+		"analysis")
+	checkError(t, getError(f.hospital.CommitBudget(f.ctx,
+		&pomonav1.CommitBudgetRequest{Key: "analysis", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 1}})), apierror.InvalidArgument,
+		"above the reserved")
 
 	actualUnits := computeCostUnits(2 * noiseMultiplier)
 	for _, nodeID := range f.ListNodeIDs() {
@@ -179,12 +127,8 @@ func TestTransactionChargesOnce(t *testing.T) {
 	}
 	checkError(t, getError(f.hospital.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "analysis"})), apierror.Stale, "analysis")
 
-	listed := testutil.Must(
-		f.operator.ListBudgets(
-			f.ctx,
-			&pomonav1.ListBudgetsRequest{Shard: patient.GetShard(f.indexes[0]), FirstSlot: patient.GetSlot(f.indexes[0]), SlotCount: 1},
-		),
-	)
+	listed := testutil.Must(f.operator.ListBudgets(f.ctx,
+		&pomonav1.ListBudgetsRequest{Shard: patient.GetShard(f.indexes[0]), FirstSlot: patient.GetSlot(f.indexes[0]), SlotCount: 1}))
 	checkEqual(t, "remaining_units", listed.RemainingUnits, []uint64{capacityUnits - actualUnits})
 }
 
@@ -193,20 +137,15 @@ func TestTransactionEndsWithoutCharge(t *testing.T) {
 	f := startFixture(t, smallTopology)
 	testutil.Must(f.operator.ReserveBudget(f.ctx, newReserveRequest("released", selectIndexes(f.indexes...))))
 	for range 2 {
-		checkEqual(
-			t,
-			"state",
-			testutil.Must(f.operator.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "released"})).Transaction.State,
-			pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
-		)
+		checkEqual(t, "state", testutil.Must(f.operator.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "released"})).
+			Transaction.State, pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
 	}
 	abandoned := newReserveRequest("abandoned", selectIndexes(f.indexes...))
 	abandoned.Timeout = durationpb.New(time.Second)
 	testutil.Must(f.operator.ReserveBudget(f.ctx, abandoned))
 	testutil.WaitUntil(t, "the transaction expires", func() bool {
-		return testutil.Must(
-			f.operator.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "abandoned"}),
-		).Transaction.State == pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
+		return testutil.Must(f.operator.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "abandoned"})).
+			Transaction.State == pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
 	})
 	checkError(t, getError(f.operator.ReserveBudget(f.ctx, abandoned)), apierror.Stale, "has ended: expired")
 	for _, key := range []string{"released", "abandoned"} {
@@ -228,8 +167,7 @@ func TestConcurrentTransactionsStayWithinTheAllowance(t *testing.T) {
 				key := fmt.Sprint(nodeID, "-", index)
 				testutil.Must(client.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(f.indexes[:10]...))))
 				chargedCount.Add(
-					testutil.Must(client.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key})).Transaction.ChargedCount,
-				)
+					testutil.Must(client.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key})).Transaction.ChargedCount)
 			})
 		}
 	}
@@ -303,12 +241,8 @@ func TestBatchedCallsSucceedOrFailSeparately(t *testing.T) {
 	checkError(t, apierror.FromDetail(results[1].GetError()), apierror.UnknownPatient, "1048576")
 	checkError(t, apierror.FromDetail(results[2].GetError()), apierror.NotFound, "absent")
 	checkError(t, apierror.FromDetail(results[3].GetError()), apierror.InvalidArgument, "neither")
-	checkError(
-		t,
-		getError(f.hospital.BatchTransactions(f.ctx, &pomonav1.BatchTransactionsRequest{})),
-		apierror.InvalidArgument,
-		"calls has length 0",
-	)
+	checkError(t, getError(f.hospital.BatchTransactions(f.ctx, &pomonav1.BatchTransactionsRequest{})), apierror.InvalidArgument,
+		"calls has length 0")
 
 	// The client batches these by itself, and each caller must get its own answer.
 	var running sync.WaitGroup
@@ -316,12 +250,8 @@ func TestBatchedCallsSucceedOrFailSeparately(t *testing.T) {
 		running.Go(func() {
 			key := fmt.Sprint("caller-", caller)
 			if caller%2 == 1 {
-				checkError(
-					t,
-					getError(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key})),
-					apierror.NotFound,
-					fmt.Sprintf("%q", key),
-				)
+				checkError(t, getError(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key})), apierror.NotFound,
+					fmt.Sprintf("%q", key))
 			} else if reserved, err := f.hospital.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(f.indexes[1]))); reserved.GetTransaction().GetTransaction().GetKey() != key {
 				t.Errorf("the answer to %s is %v with error %v", key, reserved, err)
 			}

@@ -61,12 +61,8 @@ func TestRoundsContinueWhileAShardIsDown(t *testing.T) {
 	next := f.openAttempt("study", 2)
 	reserved := f.reserveAttempt(next, f.indexes...)
 	checkEqual(t, "unavailable_shards", reserved.UnavailableShards, []uint32{2})
-	checkEqual(
-		t,
-		"admission on the shard that is down",
-		testutil.Must(patient.DecodeSet(reserved.AdmittedPatientSet)).Contains(f.indexes[down]),
-		false,
-	)
+	checkEqual(t, "admission on the shard that is down",
+		testutil.Must(patient.DecodeSet(reserved.AdmittedPatientSet)).Contains(f.indexes[down]), false)
 	testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(next, 10)))
 
 	direct := testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest("partial", selectTokens(f.tokens[live], f.tokens[down]))))
@@ -136,12 +132,8 @@ func TestBudgetIsProvisionalWhileItsDecisionGroupIsDown(t *testing.T) {
 	)
 	status := testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{}))
 	checkEqual(t, "reachable", status.Nodes[decisionNodeID-1].Reachable, false)
-	checkEqual(
-		t,
-		"decision group",
-		status.Groups[4],
-		&pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION, Replicas: []*pomonav1.ReplicaStatus{{NodeId: decisionNodeID}}},
-	)
+	checkEqual(t, "decision group", status.Groups[4],
+		&pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION, Replicas: []*pomonav1.ReplicaStatus{{NodeId: decisionNodeID}}})
 
 	f.StartNodes(decisionNodeID)
 	testutil.Must(f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "key"}))
@@ -154,10 +146,8 @@ func TestRoundsNeedNoCatalogAfterARestart(t *testing.T) {
 	f.StopNodes(f.ListNodeIDs()...)
 	f.StartNodes(1, shardNodeID, decisionNodeID)
 	testutil.WaitUntil(t, "every group but the catalog has a leader", func() bool {
-		return !slices.ContainsFunc(
-			testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups[1:],
-			func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId == 0 },
-		)
+		return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups[1:],
+			func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId == 0 })
 	})
 	f.startStudy(newStudyRequest("study", 10))
 	f.runRound("study", 1)
@@ -185,12 +175,8 @@ func TestStateSurvivesRestartsAndADiskLoss(t *testing.T) {
 	testutil.Must(f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "key"}))
 	f.checkBudget(0, 2*costUnits, 0)
 	f.checkBudget(1, costUnits, 0)
-	checkEqual(
-		t,
-		"weights",
-		testutil.Must(f.operator.GetModel(f.ctx, &pomonav1.GetModelRequest{Study: "study"})).Weights,
-		encodeWeights(10, 1),
-	)
+	checkEqual(t, "weights", testutil.Must(f.operator.GetModel(f.ctx, &pomonav1.GetModelRequest{Study: "study"})).Weights,
+		encodeWeights(10, 1))
 	f.waitUntilSettled()
 }
 
@@ -219,9 +205,8 @@ func TestBudgetShowsADecisionThatItsShardHasNotSettled(t *testing.T) {
 	for _, key := range []string{"committed", "released", "undecided"} {
 		testutil.Must(f.operator.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(f.indexes[position]))))
 	}
-	testutil.Must(
-		f.operator.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: "committed", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 3}}),
-	)
+	testutil.Must(f.operator.CommitBudget(f.ctx,
+		&pomonav1.CommitBudgetRequest{Key: "committed", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 3}}))
 	testutil.Must(f.operator.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "released"}))
 	f.checkBudget(position, computeCostUnits(3), costUnits)
 	checkEqual(t, "hold_count", testutil.Must(f.operator.ListBudgets(f.ctx, &pomonav1.ListBudgetsRequest{Shard: 2})).HoldCount, 3)
@@ -235,11 +220,7 @@ func TestDeadlineOutlivesItsLeader(t *testing.T) {
 	testutil.Must(f.operator.ReserveBudget(f.ctx, request))
 	f.StopNodes(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups[2].LeaderNodeId)
 	f.waitUntilSettled()
-	checkEqual(
-		t,
-		"state",
-		testutil.Must(f.operator.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "abandoned"})).Transaction.State,
-		pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED,
-	)
+	checkEqual(t, "state", testutil.Must(f.operator.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: "abandoned"})).
+		Transaction.State, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED)
 	f.checkBudget(0, 0, 0)
 }

@@ -63,9 +63,8 @@ func startFixture(t testing.TB, topology localcluster.Topology) *fixture {
 		tokens:     makeTokens(0, patientCount),
 	}
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("standard", capacityUnits)))
-	f.indexes = testutil.Must(
-		f.hospital.EnrollPatients(f.ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(f.tokens)}),
-	).PatientIndexes
+	f.indexes = testutil.Must(f.hospital.EnrollPatients(f.ctx,
+		&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(f.tokens)})).PatientIndexes
 	return f
 }
 
@@ -152,15 +151,13 @@ func (f *fixture) startStudy(request *pomonav1.CreateStudyRequest) (stopRenewing
 }
 
 func (f *fixture) openAttempt(study string, requestID uint64) *pomonav1.AttemptID {
-	return testutil.Must(
-		f.aggregator.OpenAttempt(f.ctx, &pomonav1.OpenAttemptRequest{Study: study, Incarnation: incarnation, RequestId: requestID}),
-	).Attempt
+	return testutil.Must(f.aggregator.OpenAttempt(f.ctx,
+		&pomonav1.OpenAttemptRequest{Study: study, Incarnation: incarnation, RequestId: requestID})).Attempt
 }
 
 func (f *fixture) reserveAttempt(attempt *pomonav1.AttemptID, indexes ...patient.Index) *pomonav1.ReserveAttemptResponse {
-	return testutil.Must(
-		f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(indexes...)}),
-	)
+	return testutil.Must(f.aggregator.ReserveAttempt(f.ctx,
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(indexes...)}))
 }
 
 func newCommitRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav1.CommitAttemptRequest {
@@ -202,13 +199,8 @@ func (f *fixture) checkBudget(position int, expectedCommittedUnits, expectedRese
 	})
 	if budget.CommittedUnits != expectedCommittedUnits || budget.ReservedUnits != expectedReservedUnits ||
 		budget.RemainingUnits != capacityUnits-expectedCommittedUnits-expectedReservedUnits {
-		f.t.Errorf(
-			"patient %d has budget %v, expected committed_units %d and reserved_units %d",
-			position,
-			budget,
-			expectedCommittedUnits,
-			expectedReservedUnits,
-		)
+		f.t.Errorf("patient %d has budget %v, expected committed_units %d and reserved_units %d",
+			position, budget, expectedCommittedUnits, expectedReservedUnits)
 	}
 }
 

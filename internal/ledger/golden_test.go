@@ -139,14 +139,8 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	}
 	f := startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
 	directory := f.Configs[0].Server.DataDirectory
-	testutil.RequireNoError(
-		t,
-		os.WriteFile(
-			filepath.Join(directory, deploymentFileName),
-			[]byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()),
-			0o600,
-		),
-	)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, deploymentFileName),
+		[]byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()), 0o600))
 	request := newStudyRequest(goldenStudy, 10)
 	request.Spec.RoundCount, request.Spec.NoiseMultiplier, request.Spec.RetainedVersionCount = 100, 20, 2
 	stopRenewing := f.startStudy(request)
@@ -187,10 +181,8 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	queries, keySpaces := queryDirectory(t, replayedDirectory, 0)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, keySpaceFileName), keySpaces, 0o600))
 	for _, golden := range queries {
-		testutil.RequireNoError(
-			t,
-			os.WriteFile(filepath.Join(directory, answerDirectory, golden.name), statestore.Marshal(golden.result), 0o600),
-		)
+		testutil.RequireNoError(t,
+			os.WriteFile(filepath.Join(directory, answerDirectory, golden.name), statestore.Marshal(golden.result), 0o600))
 	}
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
@@ -217,10 +209,8 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		}
 		for _, golden := range queries {
 			expected := golden.result.ProtoReflect().New().Interface()
-			testutil.RequireNoError(
-				t,
-				proto.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, answerDirectory, golden.name))), expected),
-			)
+			testutil.RequireNoError(t,
+				proto.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, answerDirectory, golden.name))), expected))
 			if decisions, found := expected.(*statev1.DecisionResult); found && decisions.Statistics != nil {
 				// The first release stored the lease's address, but did not return it.
 				decisions.Statistics.AggregatorAddresses = []string{"127.0.0.1:1"}
@@ -230,25 +220,16 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		}
 		// A renumbered field would change the stored answers too, so these values are literal.
 		shard := results["shard"].(*statev1.ShardResult).Statistics
-		checkEqual(
-			t,
-			"patient_count, and whether a hold exists",
-			[]any{shard.GetPatientCount(), shard.GetHoldCount() > 0},
-			[]any{uint64(patientCount + 1), true},
-		)
+		checkEqual(t, "patient_count, and whether a hold exists",
+			[]any{shard.GetPatientCount(), shard.GetHoldCount() > 0}, []any{uint64(patientCount + 1), true})
 		checkEqual(t, "attempt count", len(results["attempts"].(*statev1.DecisionResult).Attempts.GetAttempts()), goldenRoundCount+1)
 		checkEqual(t, "weights", results["latest-model"].(*statev1.DecisionResult).Model.GetWeights(), encodeWeights(10, goldenRoundCount))
 		spec := testutil.Must(studyspec.Parse(results["studies"].(*statev1.DecisionResult).Studies[0].Spec))
 		checkEqual(t, "noise_multiplier", spec.GetNoiseMultiplier(), 20)
 
 		placement, policies := &statev1.PlacementCacheRecord{}, &statev1.PolicyCacheRecord{}
-		testutil.RequireNoError(
-			t,
-			errors.Join(
-				cachefile.Read(filepath.Join(directory, "placement.cache"), 1, placement),
-				cachefile.Read(filepath.Join(directory, "policies.cache"), 1, policies),
-			),
-		)
+		testutil.RequireNoError(t, errors.Join(cachefile.Read(filepath.Join(directory, "placement.cache"), 1, placement),
+			cachefile.Read(filepath.Join(directory, "policies.cache"), 1, policies)))
 		checkEqual(t, "cached placement", placement.Placement, results["placement"].(*statev1.CatalogResult).Placement)
 		checkEqual(t, "cached policies", policies.Policies, results["policies"].(*statev1.CatalogResult).Policies)
 	}

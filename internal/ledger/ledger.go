@@ -104,11 +104,8 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 		)
 	}
 	if nodeCount := len(configuration.Ledger.ListInitialNodes()); nodeCount < configuration.Ledger.ReplicaCount {
-		return fmt.Errorf(
-			"ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d",
-			nodeCount,
-			configuration.Ledger.ReplicaCount,
-		)
+		return fmt.Errorf("ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d",
+			nodeCount, configuration.Ledger.ReplicaCount)
 	}
 	initial := newInitialPlacement(configuration.Ledger)
 	votersByGroup := map[uint32][]uint64{}
@@ -199,10 +196,8 @@ func runNode(
 	mux := http.NewServeMux()
 	mux.Handle(service.NewHandler(
 		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller))
-	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(
-		peerService{groups, policies, members, manifests},
-		transport.NewHandlerOptions(),
-	)
+	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
+		transport.NewHandlerOptions())
 	peerPrefix := router.GetPeerPathPrefix(configuration.Ledger.RestoreID)
 	mux.Handle(peerPrefix+peerPath, http.StripPrefix(peerPrefix, peerHandler))
 	mux.Handle(peerPrefix+keyspaceexport.Path, keyspaceexport.Handler{Host: host, Logger: logger})
@@ -220,15 +215,8 @@ func runNode(
 		return err
 	}
 	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory)
-	logger.Info(
-		"ledger node is listening",
-		"node",
-		configuration.Ledger.NodeID,
-		"address",
-		server.GetAddress(),
-		"placement_version",
-		placements.GetPlacement().Version,
-	)
+	logger.Info("ledger node is listening",
+		"node", configuration.Ledger.NodeID, "address", server.GetAddress(), "placement_version", placements.GetPlacement().Version)
 
 	// Leaders hand over while the node still serves, so that no group waits for an
 	// election, and again afterwards, in case one was handed back meanwhile.
@@ -282,10 +270,7 @@ func getStorageConfig(configuration *config.Config) replication.StorageConfig {
 }
 
 func openHost(
-	configuration *config.Config,
-	dialer *transport.Dialer,
-	placements *placementcache.Cache,
-	logger *slog.Logger,
+	configuration *config.Config, dialer *transport.Dialer, placements *placementcache.Cache, logger *slog.Logger,
 ) (*replication.Host, error) {
 	return replication.Open(replication.Config{
 		StorageConfig: getStorageConfig(configuration),

@@ -32,18 +32,11 @@ func TestOneSuccessorIsPublishedAndReachesEveryNode(t *testing.T) {
 	undersigned := next.ToDraft()
 	undersigned.Signatures = undersigned.Signatures[:2]
 	checkError(t, getError(publish(undersigned.EncodeJSON())), apierror.InvalidArgument, "signature count is 2")
-	expired := identitytest.SignSuccessor(
-		t,
-		cluster.Deployment,
-		func(draft *identity.Draft) { draft.DraftTime = draft.DraftTime.AddDate(0, 0, -8) },
-	)
+	expired := identitytest.SignSuccessor(t, cluster.Deployment,
+		func(draft *identity.Draft) { draft.DraftTime = draft.DraftTime.AddDate(0, 0, -8) })
 	checkError(t, getError(publish(expired.EncodeJSON())), apierror.InvalidArgument, "draft_time")
-	checkError(
-		t,
-		getError(publish(identitytest.NewDeployment(t, identity.DeploymentOptions{}).GetManifest().EncodeJSON())),
-		apierror.Conflict,
-		"diverge",
-	)
+	checkError(t, getError(publish(identitytest.NewDeployment(t, identity.DeploymentOptions{}).GetManifest().EncodeJSON())),
+		apierror.Conflict, "diverge")
 	lockout := identitytest.SignSuccessor(t, cluster.Deployment, func(draft *identity.Draft) {
 		draft.OperatorCA = testutil.Must(identity.NewAuthority(draft.DeploymentID, "")).ToEntry().OperatorCA
 	})
@@ -56,19 +49,13 @@ func TestOneSuccessorIsPublishedAndReachesEveryNode(t *testing.T) {
 
 	cluster.StartNodes(3, 4)
 	for _, absent := range cluster.Configs[2:] {
-		testutil.WaitUntil(
-			t,
-			"the absent node has saved manifest 2",
-			func() bool { return testutil.Must(config.ReadManifest(absent.ManifestPath)).Sequence == 2 },
-		)
+		testutil.WaitUntil(t, "the absent node has saved manifest 2",
+			func() bool { return testutil.Must(config.ReadManifest(absent.ManifestPath)).Sequence == 2 })
 	}
 	cluster.StopNodes(2, 3, 4)
 	for knownSequence, expectedManifest := range map[uint64][]byte{1: next.EncodeJSON(), 2: nil} {
-		checkEqual(
-			t,
-			"answer without a quorum",
+		checkEqual(t, "answer without a quorum",
 			testutil.Must(operator.GetManifest(t.Context(), &pomonav1.GetManifestRequest{KnownSequence: knownSequence})),
-			&pomonav1.GetManifestResponse{Sequence: 2, Manifest: expectedManifest},
-		)
+			&pomonav1.GetManifestResponse{Sequence: 2, Manifest: expectedManifest})
 	}
 }

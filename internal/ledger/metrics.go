@@ -81,11 +81,8 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	} else {
 		emit := newEmitter(nil)
 		emit("pomona_disk_size_bytes", "The size of data_directory's filesystem.", float64(filesystem.Blocks)*float64(filesystem.Bsize))
-		emit(
-			"pomona_disk_available_bytes",
-			"The space on it that this process may still use.",
-			float64(filesystem.Bavail)*float64(filesystem.Bsize),
-		)
+		emit("pomona_disk_available_bytes", "The space on it that this process may still use.",
+			float64(filesystem.Bavail)*float64(filesystem.Bsize))
 	}
 
 	collector.mutex.Lock()
@@ -104,11 +101,8 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 
 func emitReplica(emit emitFunc, status replication.Status) {
 	emit("pomona_replica_leader", "1 if this replica leads its group.", monitoring.ConvertBool(status.IsLeader))
-	emit(
-		"pomona_replica_recovering",
-		"1 while this replica recovers, and does not vote.",
-		monitoring.ConvertBool(status.Role == replica.RoleRecovering),
-	)
+	emit("pomona_replica_recovering", "1 while this replica recovers, and does not vote.",
+		monitoring.ConvertBool(status.Role == replica.RoleRecovering))
 	emit("pomona_replica_diverged", "1 if this replica has stopped because a majority of its group has another state.",
 		monitoring.ConvertBool(status.Role == replica.RoleDiverged))
 	emit("pomona_replica_state_hashes_total", "Hashes of its state that this replica has computed for a comparison.",
@@ -134,10 +128,8 @@ func emitReplica(emit emitFunc, status replication.Status) {
 // emitDecisionGroup adds the group's queue heads to sinceByQueueHead. It emits nothing for a replica
 // that is recovering.
 func (collector *nodeCollector) emitDecisionGroup(emit emitFunc, id sharding.GroupID, sinceByQueueHead map[queueHead]time.Time) {
-	result, err := collector.groups.QueryLocalDecisions(
-		id,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}},
-	)
+	result, err := collector.groups.QueryLocalDecisions(id,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}})
 	var cursorsByShard map[uint32]uint64
 	if err != nil || collector.host.ReadLocal(uint32(id), func(machine statestore.StateMachine) {
 		cursorsByShard = versioned.Unwrap(machine).(*decision.Group).GetPendingCursors()
@@ -157,15 +149,11 @@ func (collector *nodeCollector) emitDecisionGroup(emit emitFunc, id sharding.Gro
 	statistics := result.Statistics
 	emit("pomona_decision_clock_seconds", "The logical clock, by which reservations expire.", float64(statistics.NowMs)/1000)
 	emit("pomona_undecided_reservations", "Attempts and direct transactions that are open.", float64(statistics.UndecidedCount))
-	emit(
-		"pomona_oldest_reservation_age_seconds",
-		"The age of the oldest of them, by the logical clock.",
-		float64(statistics.OldestUndecidedAgeMs)/1000,
-	)
+	emit("pomona_oldest_reservation_age_seconds", "The age of the oldest of them, by the logical clock.",
+		float64(statistics.OldestUndecidedAgeMs)/1000)
 	emit("pomona_unsettled_decisions", "Decisions that a shard has not confirmed.", float64(statistics.UnsettledDecisionCount))
 	emit(
-		"pomona_settlement_stall_seconds",
-		"The longest time for which a shard has left the same decision unconfirmed, as seen by scrapes.",
+		"pomona_settlement_stall_seconds", "The longest time for which a shard has left the same decision unconfirmed, as seen by scrapes.",
 		longestStall.Seconds(),
 	)
 	emit("pomona_aggregator_leases", "Aggregators that hold a lease on the group.", float64(len(statistics.Aggregators)))

@@ -83,21 +83,16 @@ func startSingleNode(t *testing.T) *ledgertest.Cluster {
 }
 
 func newHTTPClient(t *testing.T, cluster *ledgertest.Cluster, principal string) *http.Client {
-	client := transport.NewDialer(
-		identitytest.IssueIdentity(t, cluster.Deployment, principal),
-		nil,
-	).NewControlClient(
-		transport.ExpectLedgerNode(1),
-	)
+	client := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal),
+		nil).NewControlClient(transport.ExpectLedgerNode(1))
 	t.Cleanup(client.CloseIdleConnections)
 	return client
 }
 
 func postMessage(cluster *ledgertest.Cluster, client *http.Client, procedure string, message []byte) (statusCode int, body string) {
 	//nolint:bodyclose // The linter does not see through Must.
-	response := testutil.Must(
-		client.Post(transport.FormatURL(cluster.Addresses[0])+procedure, "application/proto", bytes.NewReader(message)),
-	)
+	response := testutil.Must(client.Post(transport.FormatURL(cluster.Addresses[0])+procedure, "application/proto",
+		bytes.NewReader(message)))
 	defer response.Body.Close()
 	return response.StatusCode, string(testutil.Must(io.ReadAll(response.Body)))
 }
@@ -135,12 +130,8 @@ func TestEveryCallAgainstEveryRole(t *testing.T) {
 func TestOversizedRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startSingleNode(t)
-	_, body := postMessage(
-		cluster,
-		newHTTPClient(t, cluster, "operator/admin"),
-		"/pomona.v1.LedgerService/EnrollPatients",
-		make([]byte, transport.MaxMessageBytes+2048),
-	)
+	_, body := postMessage(cluster, newHTTPClient(t, cluster, "operator/admin"), "/pomona.v1.LedgerService/EnrollPatients",
+		make([]byte, transport.MaxMessageBytes+2048))
 	if !strings.Contains(body, "67110912 bytes") {
 		t.Errorf("body is %q, expected the request's size", body)
 	}

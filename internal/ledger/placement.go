@@ -59,24 +59,15 @@ func newInitialPlacement(settings *config.Ledger) *statev1.Placement {
 // could be enrolled there with a second allowance.
 func pinLayout(configuration *config.Config) error {
 	path := filepath.Join(configuration.Server.DataDirectory, layoutFileName)
-	expected := fmt.Appendf(
-		nil,
-		"format_version = 1\nshard_count = %d\ndecision_group_count = %d\n",
-		configuration.Ledger.ShardCount,
-		configuration.Ledger.DecisionGroupCount,
-	)
+	expected := fmt.Appendf(nil, "format_version = 1\nshard_count = %d\ndecision_group_count = %d\n",
+		configuration.Ledger.ShardCount, configuration.Ledger.DecisionGroupCount)
 	stored, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return config.WriteSyncedFile(path, expected, 0o600)
 	}
 	if err == nil && !bytes.Equal(stored, expected) {
-		return fmt.Errorf(
-			"ledger.shard_count is %d and ledger.decision_group_count is %d, but they cannot change, and %s has %.200q",
-			configuration.Ledger.ShardCount,
-			configuration.Ledger.DecisionGroupCount,
-			path,
-			stored,
-		)
+		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, but they cannot change, and %s has %.200q",
+			configuration.Ledger.ShardCount, configuration.Ledger.DecisionGroupCount, path, stored)
 	}
 	return err
 }

@@ -27,32 +27,15 @@ func TestRoundIsChargedBeforeItsModelIsReadable(t *testing.T) {
 	f.reserveAttempt(aborted, f.indexes...)
 	attempt := f.openAttempt("study", 2)
 	checkEqual(t, "repeated attempt", f.openAttempt("study", 2), &pomonav1.AttemptID{Study: "study", Round: 1, Attempt: 2})
-	checkError(
-		t,
-		getError(f.aggregator.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{Attempt: aborted})),
-		apierror.Stale,
-		"attempt 1",
-	)
+	checkError(t, getError(f.aggregator.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{Attempt: aborted})), apierror.Stale,
+		"attempt 1")
 	checkError(t, getError(f.aggregator.CommitAttempt(ctx, newCommitRequest(aborted, parameterCount))), apierror.Stale, "newer attempt")
 	for range 2 {
-		checkEqual(
-			t,
-			"admitted count",
-			testutil.Must(patient.DecodeSet(f.reserveAttempt(attempt, f.indexes...).AdmittedPatientSet)).GetCardinality(),
-			patientCount,
-		)
+		checkEqual(t, "admitted count",
+			testutil.Must(patient.DecodeSet(f.reserveAttempt(attempt, f.indexes...).AdmittedPatientSet)).GetCardinality(), patientCount)
 	}
-	checkError(
-		t,
-		getError(
-			f.aggregator.ReserveAttempt(
-				ctx,
-				&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(f.indexes[1:]...)},
-			),
-		),
-		apierror.Conflict,
-		"patient_set",
-	)
+	checkError(t, getError(f.aggregator.ReserveAttempt(ctx,
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(f.indexes[1:]...)})), apierror.Conflict, "patient_set")
 	f.checkBudget(0, 0, costUnits)
 	release := newReleaseRequest(attempt, parameterCount)
 	checkError(t, getError(trustee.GetCommittedRound(ctx, getRound)), apierror.Stale, "round 1")
@@ -66,56 +49,24 @@ func TestRoundIsChargedBeforeItsModelIsReadable(t *testing.T) {
 	f.checkBudget(0, computeCostUnits(3), 0)
 	f.checkBudget(1, 0, 0)
 	checkError(t, getError(f.aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt})), apierror.Stale, "committed")
-	checkEqual(
-		t,
-		"trustee's view",
-		testutil.Must(trustee.GetCommittedRound(ctx, getRound)).SealedSum,
-		&pomonav1.SealedSum{UnmaskingRecord: commit.SealedSum.UnmaskingRecord, Packages: commit.SealedSum.Packages[1:]},
-	)
-	checkEqual(
-		t,
-		"sealed_sum is intact",
-		proto.Equal(testutil.Must(f.aggregator.GetCommittedRound(ctx, getRound)).SealedSum, commit.SealedSum),
-		true,
-	)
-	checkError(
-		t,
-		getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", Version: proto.Uint64(1)})),
-		apierror.NotFound,
-		"version 1",
-	)
+	checkEqual(t, "trustee's view", testutil.Must(trustee.GetCommittedRound(ctx, getRound)).SealedSum,
+		&pomonav1.SealedSum{UnmaskingRecord: commit.SealedSum.UnmaskingRecord, Packages: commit.SealedSum.Packages[1:]})
+	checkEqual(t, "sealed_sum is intact",
+		proto.Equal(testutil.Must(f.aggregator.GetCommittedRound(ctx, getRound)).SealedSum, commit.SealedSum), true)
+	checkError(t, getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", Version: proto.Uint64(1)})),
+		apierror.NotFound, "version 1")
 
 	testutil.Must(f.researcher.PinModel(ctx, &pomonav1.PinModelRequest{Study: "study", Version: 0, Pinned: true}))
 	for range 2 {
-		checkEqual(
-			t,
-			"state",
-			testutil.Must(f.aggregator.ReleaseModel(ctx, release)).Outcome.State,
-			pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
-		)
+		checkEqual(t, "state", testutil.Must(f.aggregator.ReleaseModel(ctx, release)).Outcome.State,
+			pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED)
 	}
-	checkEqual(
-		t,
-		"weights are intact",
-		bytes.Equal(testutil.Must(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study"})).Weights, release.Weights),
-		true,
-	)
-	checkEqual(
-		t,
-		"optimizer_state",
-		testutil.Must(
-			f.aggregator.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", MetadataOnly: true, IncludeOptimizerState: true}),
-		).OptimizerState,
-		release.OptimizerState,
-	)
-	checkEqual(
-		t,
-		"survivors",
-		testutil.Must(
-			f.operator.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", MetadataOnly: true, IncludeSurvivors: true}),
-		).Survivors,
-		commit.Survivors,
-	)
+	checkEqual(t, "weights are intact",
+		bytes.Equal(testutil.Must(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study"})).Weights, release.Weights), true)
+	checkEqual(t, "optimizer_state", testutil.Must(f.aggregator.GetModel(ctx,
+		&pomonav1.GetModelRequest{Study: "study", MetadataOnly: true, IncludeOptimizerState: true})).OptimizerState, release.OptimizerState)
+	checkEqual(t, "survivors", testutil.Must(f.operator.GetModel(ctx,
+		&pomonav1.GetModelRequest{Study: "study", MetadataOnly: true, IncludeSurvivors: true})).Survivors, commit.Survivors)
 	checkEqual(t, "version count", len(testutil.Must(f.hospital.ListModels(ctx, &pomonav1.ListModelsRequest{Study: "study"})).Models), 2)
 	f.waitUntilSettled()
 	f.checkBudget(0, computeCostUnits(3), 0)
@@ -134,12 +85,8 @@ func TestResearcherSeesNoCountsAndOnlyOwnModels(t *testing.T) {
 	f := startFixture(t, smallTopology)
 	ctx := f.ctx
 	f.startStudy(newStudyRequest("study", 10))
-	testutil.Must(
-		f.aggregator.AbortAttempt(
-			ctx,
-			&pomonav1.AbortAttemptRequest{Attempt: f.openAttempt("study", 1), Reason: "too few clients", Detail: "2 joined"},
-		),
-	)
+	testutil.Must(f.aggregator.AbortAttempt(ctx,
+		&pomonav1.AbortAttemptRequest{Attempt: f.openAttempt("study", 1), Reason: "too few clients", Detail: "2 joined"}))
 	f.runRound("study", 2)
 
 	full := testutil.Must(f.operator.ListAttempts(ctx, &pomonav1.ListAttemptsRequest{Study: "study"})).Attempts
@@ -163,12 +110,8 @@ func TestResearcherSeesNoCountsAndOnlyOwnModels(t *testing.T) {
 			},
 		},
 	)
-	checkEqual(
-		t,
-		"operator's spent_units",
-		testutil.Must(f.operator.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: "study"})).Study.SpentUnits,
-		[]uint64{costUnits},
-	)
+	checkEqual(t, "operator's spent_units",
+		testutil.Must(f.operator.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: "study"})).Study.SpentUnits, []uint64{costUnits})
 	pause := &pomonav1.SetStudyStateRequest{Study: "study", State: pomonav1.StudyState_STUDY_STATE_PAUSED}
 	for _, study := range []*pomonav1.Study{
 		testutil.Must(f.researcher.CreateStudy(ctx, newStudyRequest("study", 10))).Study,
@@ -181,24 +124,12 @@ func TestResearcherSeesNoCountsAndOnlyOwnModels(t *testing.T) {
 	getModel := &pomonav1.GetModelRequest{Study: "study"}
 	checkEqual(t, "operator's sum_sha256 length", len(testutil.Must(f.operator.GetModel(ctx, getModel)).Model.SumSha256), 32)
 	checkEqual(t, "researcher's sum_sha256", testutil.Must(f.researcher.GetModel(ctx, getModel)).Model.SumSha256, nil)
-	checkEqual(
-		t,
-		"listed sum_sha256",
-		testutil.Must(f.researcher.ListModels(ctx, &pomonav1.ListModelsRequest{Study: "study"})).Models[0].SumSha256,
-		nil,
-	)
-	checkError(
-		t,
-		getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", IncludeSurvivors: true})),
-		apierror.PermissionDenied,
-		"include_survivors",
-	)
-	checkError(
-		t,
-		getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", IncludeOptimizerState: true})),
-		apierror.PermissionDenied,
-		"include_optimizer_state",
-	)
+	checkEqual(t, "listed sum_sha256",
+		testutil.Must(f.researcher.ListModels(ctx, &pomonav1.ListModelsRequest{Study: "study"})).Models[0].SumSha256, nil)
+	checkError(t, getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", IncludeSurvivors: true})),
+		apierror.PermissionDenied, "include_survivors")
+	checkError(t, getError(f.researcher.GetModel(ctx, &pomonav1.GetModelRequest{Study: "study", IncludeOptimizerState: true})),
+		apierror.PermissionDenied, "include_optimizer_state")
 
 	other := f.NewClient("researcher/bob")
 	for _, err := range []error{
@@ -220,12 +151,8 @@ func TestStudyPausesAtItsAllowanceShareOrAFailedRound(t *testing.T) {
 	limited.Spec.MaxAllowanceShare = 0.5
 	f.startStudy(limited)
 	f.runRound("limited", 1)
-	checkError(
-		t,
-		getError(f.aggregator.OpenAttempt(f.ctx, &pomonav1.OpenAttemptRequest{Study: "limited", Incarnation: incarnation, RequestId: 2})),
-		apierror.StudyNotRunning,
-		"limited",
-	)
+	checkError(t, getError(f.aggregator.OpenAttempt(f.ctx,
+		&pomonav1.OpenAttemptRequest{Study: "limited", Incarnation: incarnation, RequestId: 2})), apierror.StudyNotRunning, "limited")
 
 	f.startStudy(newStudyRequest("failing", 10))
 	attempt := f.openAttempt("failing", 1)
@@ -256,17 +183,9 @@ func TestInvalidRoundCallsChangeNothing(t *testing.T) {
 	ctx := f.ctx
 	f.startStudy(newStudyRequest("study", 10))
 	attempt := f.openAttempt("study", 1)
-	checkError(
-		t,
-		getError(
-			f.aggregator.ReserveAttempt(
-				ctx,
-				&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(f.indexes[0], 9999)},
-			),
-		),
-		apierror.UnknownPatient,
-		"index 9999",
-	)
+	checkError(t, getError(f.aggregator.ReserveAttempt(ctx,
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: encodeIndexes(f.indexes[0], 9999)})), apierror.UnknownPatient,
+		"index 9999")
 	f.checkBudget(0, 0, 0)
 	f.reserveAttempt(attempt, f.indexes[0])
 

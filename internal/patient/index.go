@@ -37,12 +37,8 @@ func EncodeList(indexes []Index) ([]byte, error) {
 	var lowestAllowed uint64
 	for position, index := range indexes {
 		if uint64(index) < lowestAllowed {
-			return nil, fmt.Errorf(
-				"patient index %d at position %d does not exceed the previous index %d",
-				index,
-				position,
-				lowestAllowed-1,
-			)
+			return nil, fmt.Errorf("patient index %d at position %d does not exceed the previous index %d",
+				index, position, lowestAllowed-1)
 		}
 		encoded = binary.AppendUvarint(encoded, uint64(index)-lowestAllowed)
 		lowestAllowed = uint64(index) + 1

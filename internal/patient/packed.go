@@ -58,10 +58,8 @@ func readUint16(data []byte, position int) uint32 {
 func ParsePackedSet(encoded []byte) (PackedSet, error) {
 	set, isComplete := locateContainers(encoded)
 	if !isComplete {
-		return PackedSet{}, fmt.Errorf(
-			"%d bytes are not a valid Roaring bitmap: the header is unknown or describes another length",
-			len(encoded),
-		)
+		return PackedSet{}, fmt.Errorf("%d bytes are not a valid Roaring bitmap: the header is unknown or describes another length",
+			len(encoded))
 	}
 	if !set.isValid() {
 		return PackedSet{}, fmt.Errorf("%d bytes are not a valid Roaring bitmap: its members are out of order or miscounted", len(encoded))

@@ -190,11 +190,7 @@ func TestFilterBitmapsVisitsEachOfManyBlocksOnce(t *testing.T) {
 		clear(bitmap[100*(firstIndex/BlockSlotCount):])
 	})
 	if !filtered.Unpack().Equals(expected) || slices.Min(visitCounts[:]) != 1 || slices.Max(visitCounts[:]) != 1 {
-		t.Errorf(
-			"%d members remain after visits %v, expected %d after one of each block",
-			filtered.CountMembers(),
-			visitCounts,
-			expected.GetCardinality(),
-		)
+		t.Errorf("%d members remain after visits %v, expected %d after one of each block",
+			filtered.CountMembers(), visitCounts, expected.GetCardinality())
 	}
 }

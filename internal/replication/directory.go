@@ -46,11 +46,8 @@ func checkNodeIDs(fieldName string, nodeIDs []uint64) error {
 
 func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error) {
 	if config.DataDirectory == "" || config.DeploymentID == "" {
-		return nil, fmt.Errorf(
-			"DataDirectory is %q and DeploymentID is %q, expected both to be set",
-			config.DataDirectory,
-			config.DeploymentID,
-		)
+		return nil, fmt.Errorf("DataDirectory is %q and DeploymentID is %q, expected both to be set",
+			config.DataDirectory, config.DeploymentID)
 	}
 	if err := checkNodeID("NodeID", config.NodeID); err != nil {
 		return nil, err

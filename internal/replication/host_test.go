@@ -94,13 +94,7 @@ func TestPendingCommandsAreBounded(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	if _, err := cluster.getHost(
-		1,
-	).Propose(
-		ctx,
-		testGroup,
-		nil,
-	); !errors.Is(err, replication.ErrOutcomeUnknown) ||
+	if _, err := cluster.getHost(1).Propose(ctx, testGroup, nil); !errors.Is(err, replication.ErrOutcomeUnknown) ||
 		!errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("Propose returned %v after its deadline, expected ErrOutcomeUnknown and DeadlineExceeded", err)
 	}
@@ -126,12 +120,8 @@ func TestConcurrentCommandsShareEntries(t *testing.T) {
 	var writers sync.WaitGroup
 	for index := range commandCount {
 		writers.Go(func() {
-			if _, err := cluster.getHost(
-				leaderID,
-			).Propose(
-				t.Context(),
-				testGroup,
-				fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
+			if _, err := cluster.getHost(leaderID).Propose(
+				t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
 			); err != nil {
 				t.Error(err)
 			}
@@ -283,10 +273,8 @@ func BenchmarkPropose(b *testing.B) {
 			for _, nodeID := range cluster.listNodeIDs() {
 				config := cluster.getConfig(nodeID)
 				config.DataDirectory, config.FileSystem, config.Logger = b.TempDir(), nil, slog.New(slog.DiscardHandler)
-				testutil.RequireNoError(
-					b,
-					replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: cluster.listNodeIDs()}, nil),
-				)
+				testutil.RequireNoError(b,
+					replication.InitGroups(config.StorageConfig, map[uint32][]uint64{testGroup: cluster.listNodeIDs()}, nil))
 				host, err := replication.Open(config)
 				testutil.RequireNoError(b, err)
 				cluster.nodes[nodeID].host.Store(host)

@@ -41,12 +41,8 @@ var frequentCheckpoints = replication.Limits{CheckpointEntryCount: 7}
 
 func TestCrashDuringApplyDoesNotDivergeBudgetShard(t *testing.T) {
 	t.Parallel()
-	cluster := startMachineCluster(
-		t,
-		3,
-		frequentCheckpoints,
-		func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(0, store) },
-	)
+	cluster := startMachineCluster(t, 3, frequentCheckpoints,
+		func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(0, store) })
 	cluster.checkCrashesDuringApply(func(start, end int) {
 		for sequence := uint64(start / 3); sequence < uint64(end/3); sequence++ {
 			for _, operation := range []proto.Message{
@@ -62,12 +58,8 @@ func TestCrashDuringApplyDoesNotDivergeBudgetShard(t *testing.T) {
 
 func TestCrashDuringApplyDoesNotDivergeDecisionGroup(t *testing.T) {
 	t.Parallel()
-	cluster := startMachineCluster(
-		t,
-		3,
-		frequentCheckpoints,
-		func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(0, store) },
-	)
+	cluster := startMachineCluster(t, 3, frequentCheckpoints,
+		func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(0, store) })
 	cluster.checkCrashesDuringApply(func(start, end int) {
 		for number := start; number < end; number += 3 {
 			id := &pomonav1.TransactionID{Key: fmt.Sprint(number)}

@@ -105,15 +105,9 @@ func TestFollowerWithLostLogWaitsWhileLeaderIsDown(t *testing.T) {
 			if newLeaderID, _ := cluster.findLeader(testGroup); newLeaderID != 0 {
 				t.Fatalf("node %d leads without the committed entries", newLeaderID)
 			}
-			if err := cluster.getHost(
-				damagedID,
-			).ReadLocal(
-				testGroup,
-				func(statestore.StateMachine) {},
-			); !errors.Is(
-				err,
-				replication.ErrRecovering,
-			) {
+			if err := cluster.getHost(damagedID).ReadLocal(
+				testGroup, func(statestore.StateMachine) {},
+			); !errors.Is(err, replication.ErrRecovering) {
 				t.Errorf("ReadLocal returned %v, expected ErrRecovering", err)
 			}
 			cluster.start(leaderID)
@@ -147,10 +141,8 @@ func TestExcusedPeerLetsGroupRestartWithoutIt(t *testing.T) {
 	cluster.start(1)
 	cluster.start(2)
 	for nodeID := uint64(1); nodeID <= 2; nodeID++ {
-		cluster.waitUntil(
-			"only node 3 has not replied",
-			func() bool { return slices.Equal(cluster.getStatus(nodeID).AwaitedPeers, []uint64{3}) },
-		)
+		cluster.waitUntil("only node 3 has not replied",
+			func() bool { return slices.Equal(cluster.getStatus(nodeID).AwaitedPeers, []uint64{3}) })
 		testutil.RequireNoError(t, cluster.getHost(nodeID).ExcusePeer(3))
 	}
 	cluster.checkKeys(20)
@@ -256,8 +248,7 @@ func TestDeadVoterIsReplacedLearnerFirst(t *testing.T) {
 	cluster.writeKeys(0, 60)
 	cluster.crash(3)
 	leaderID := cluster.callLeader(
-		func(ctx context.Context, leader *replication.Host) error { return leader.AddLearner(ctx, testGroup, 4) },
-	)
+		func(ctx context.Context, leader *replication.Host) error { return leader.AddLearner(ctx, testGroup, 4) })
 	leader := cluster.getHost(leaderID)
 	if err := leader.PromoteLearner(t.Context(), testGroup, 4); !errors.Is(err, replication.ErrMembershipChange) {
 		t.Errorf("promoting a learner that has not started returned %v, expected ErrMembershipChange", err)

@@ -221,12 +221,8 @@ func (host *Host) ResignLeaderships(timeout time.Duration) {
 	var running sync.WaitGroup
 	for _, groupID := range host.listRunningGroups() {
 		running.Go(func() {
-			isResigning, _, _ := callCore(
-				ctx,
-				host,
-				groupID,
-				func(core *replica.Replica, done func(bool)) { done(core.ResignLeadership()) },
-			)
+			isResigning, _, _ := callCore(ctx, host, groupID,
+				func(core *replica.Replica, done func(bool)) { done(core.ResignLeadership()) })
 			for isResigning && ctx.Err() == nil {
 				leadership, changed, err := host.WatchLeadership(groupID)
 				if err != nil {

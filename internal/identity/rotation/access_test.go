@@ -125,13 +125,8 @@ func TestEveryCallAgainstEveryCertificate(t *testing.T) {
 		draft.AddRevocation(identity.Revocation{Principal: principal.String(), Key: revoked.PublicKey})
 		for kind, credential := range credentialsByKind {
 			for server := range addressesByServer {
-				client := transport.NewDialer(
-					identity.NewIdentity(deployment.ManifestStore, credential),
-					nil,
-				).NewControlClient(
-					transport.Peer{Role: server},
-					transport.WithFailureTimeout(time.Minute),
-				)
+				client := transport.NewDialer(identity.NewIdentity(deployment.ManifestStore, credential),
+					nil).NewControlClient(transport.Peer{Role: server}, transport.WithFailureTimeout(time.Minute))
 				t.Cleanup(client.CloseIdleConnections)
 				clients[clientKey{kind, caller, server}] = client
 			}
@@ -174,12 +169,8 @@ func TestEveryCallAgainstEveryCertificate(t *testing.T) {
 		}
 	}
 
-	outsider := transport.NewDialer(
-		identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent"),
-		nil,
-	).NewControlClient(
-		transport.Peer{Role: identity.RoleRelay},
-	)
+	outsider := transport.NewDialer(identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent"),
+		nil).NewControlClient(transport.Peer{Role: identity.RoleRelay})
 	defer outsider.CloseIdleConnections()
 	for _, call := range listCalls() {
 		if status := sendEmptyCall(t, outsider, addressesByServer[identity.RoleRelay], call); status != http.StatusForbidden {

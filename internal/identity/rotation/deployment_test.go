@@ -69,14 +69,8 @@ func (consortium *consortium) submitStudy() {
 // startAgent trains with the files that "pomona agent init" wrote, until the test ends.
 func (consortium *consortium) startAgent(hospital string) {
 	t := consortium.t
-	enrolled := testutil.Must(
-		consortium.openLedger(
-			hospital+"/admin.toml",
-		).EnrollTokens(
-			t.Context(),
-			client.Enrollment{Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(hospital))}},
-		),
-	)
+	enrolled := testutil.Must(consortium.openLedger(hospital+"/admin.toml").EnrollTokens(t.Context(),
+		client.Enrollment{Policy: "standard", Tokens: []client.Token{sha256.Sum256([]byte(hospital))}}))
 	agent := testutil.Must(client.NewAgent(consortium.loadConfig(hospital + "/agent/agent.toml")))
 	var running sync.WaitGroup
 	t.Cleanup(func() {
@@ -103,12 +97,8 @@ func (consortium *consortium) waitForRound(hospitals ...string) (signers []strin
 	t.Helper()
 	startTime := time.Now()
 	getLatest := func() *pomonav1.GetModelResponse {
-		return testutil.Must(
-			consortium.operator.GetModel(
-				t.Context(),
-				&pomonav1.GetModelRequest{Study: studyName, MetadataOnly: true, IncludeSurvivors: true},
-			),
-		)
+		return testutil.Must(consortium.operator.GetModel(t.Context(),
+			&pomonav1.GetModelRequest{Study: studyName, MetadataOnly: true, IncludeSurvivors: true}))
 	}
 	firstVersion, version := getLatest().Model.Version+2, uint64(0)
 	testutil.WaitUntil(t, fmt.Sprint("a round is released with the agents of ", hospitals), func() bool {
@@ -131,34 +121,21 @@ func (consortium *consortium) waitForManifest(sequence uint64, hospitals ...stri
 		paths = append(paths, hospital+"/manifest.json", hospital+"/agent/agent-manifest.json")
 	}
 	for _, path := range paths {
-		testutil.WaitUntil(
-			consortium.t,
-			fmt.Sprintf("%s has manifest %d", path, sequence),
-			func() bool { return testutil.Must(config.ReadManifest(consortium.getPath(path))).Sequence == sequence },
-		)
+		testutil.WaitUntil(consortium.t, fmt.Sprintf("%s has manifest %d", path, sequence),
+			func() bool { return testutil.Must(config.ReadManifest(consortium.getPath(path))).Sequence == sequence })
 	}
 }
 
 // waitForServedCertificate waits until a server presents the certificate that is now in its file.
 func (consortium *consortium) waitForServedCertificate(configPath string) {
-	server, caller := testutil.Must(
-		config.Load(consortium.getPath(configPath)),
-	), testutil.Must(
-		config.Load(consortium.getPath("north/admin.toml")),
-	)
+	server, caller := testutil.Must(config.Load(consortium.getPath(configPath))),
+		testutil.Must(config.Load(consortium.getPath("north/admin.toml")))
 	testutil.WaitUntil(consortium.t, configPath+" serves its new certificate", func() bool {
-		conn := testutil.Must(
-			caller.NewDialer().DialTLS(
-				consortium.t.Context(),
-				server.Server.AdvertisedAddress,
-				transport.Peer{Role: server.Identity.GetPrincipal().Role},
-			),
-		)
+		conn := testutil.Must(caller.NewDialer().DialTLS(consortium.t.Context(), server.Server.AdvertisedAddress,
+			transport.Peer{Role: server.Identity.GetPrincipal().Role}))
 		defer conn.Close()
-		return bytes.Equal(
-			conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw,
-			server.Identity.GetCredential().ToTLSCertificate().Certificate[0],
-		)
+		return bytes.Equal(conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw,
+			server.Identity.GetCredential().ToTLSCertificate().Certificate[0])
 	})
 }
 
@@ -188,8 +165,7 @@ func TestDeploymentPage(t *testing.T) {
 	}
 	consortium.waitForRound("east", "north", "south", "west")
 	consortium.runScript(
-		"pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json",
-	)
+		"pomona audit export > first.jsonl; pomona audit receipt heart 1 > first-receipt.json; cp north/manifest.json first-manifest.json")
 
 	consortium.runSection("Add a hospital")
 	consortium.startAgent("lake")
@@ -233,12 +209,10 @@ func TestDeploymentPage(t *testing.T) {
 	}
 
 	consortium.runScript(
-		"pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl",
-	)
+		"pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl")
 	consortium.expectRefusal("pomona audit verify last.jsonl --manifest first-manifest.json", "no trustee quorum")
 	consortium.runScript(
-		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key",
-	)
+		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key")
 	consortium.waitForManifest(5)
 	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
 }

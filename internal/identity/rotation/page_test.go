@@ -50,19 +50,11 @@ func startPageShell(t *testing.T, pagePath string) *pageShell {
 	})
 	shell := &pageShell{t: t, directory: t.TempDir(), sections: strings.Split(page, "\n## ")[1:]}
 	// The trap stops the servers when the input ends, also if the test process dies.
-	command := exec.Command(
-		"bash",
-		"-euo",
-		"pipefail",
-		"-c",
-		`exec 2>&1; trap 'kill -KILL $(jobs -p); wait' EXIT; while read -r file; do . "$file" </dev/null; echo "end of $file"; done`,
-	)
+	command := exec.Command("bash", "-euo", "pipefail", "-c",
+		`exec 2>&1; trap 'kill -KILL $(jobs -p); wait' EXIT; while read -r file; do . "$file" </dev/null; echo "end of $file"; done`)
 	command.Dir, command.SysProcAttr = shell.directory, &syscall.SysProcAttr{Setpgid: true}
-	command.Env = append(
-		os.Environ(),
-		clustertest.RaceEnvironment,
-		"PATH="+filepath.Dir(clustertest.BuildBinary(t))+string(os.PathListSeparator)+os.Getenv("PATH"),
-	)
+	command.Env = append(os.Environ(), clustertest.RaceEnvironment,
+		"PATH="+filepath.Dir(clustertest.BuildBinary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
 	stdin := testutil.Must(command.StdinPipe())
 	shell.stdin, shell.stdout = stdin, bufio.NewScanner(testutil.Must(command.StdoutPipe()))
 	testutil.RequireNoError(t, command.Start())

@@ -83,10 +83,8 @@ func TestInvalidFilesLeaveTheCredential(t *testing.T) {
 		"expected operator/admin": {other.EncodeCertificatePEM(), other.EncodePrivateKeyPEM()},
 		"no PEM block":            {nil, original.EncodePrivateKeyPEM()},
 	} {
-		testutil.RequireNoError(
-			t,
-			errors.Join(os.WriteFile(loaded.CertificatePath, files[0], 0o600), os.WriteFile(loaded.PrivateKeyPath, files[1], 0o600)),
-		)
+		testutil.RequireNoError(t,
+			errors.Join(os.WriteFile(loaded.CertificatePath, files[0], 0o600), os.WriteFile(loaded.PrivateKeyPath, files[1], 0o600)))
 		if _, err := loaded.ReloadCredential(); err == nil || !strings.Contains(err.Error(), expectedText) ||
 			loaded.Identity.GetCredential() != original {
 			t.Errorf("error is %v, expected %q and the original credential", err, expectedText)
@@ -106,14 +104,10 @@ func TestFollowerReadsANewerFileAndRepairsAnOlderOne(t *testing.T) {
 			return nil
 		})
 	})
-	testutil.Must(
-		config.PinManifest(loaded.ManifestPath, identitytest.SignSuccessor(t, deployment, identitytest.RevokePrincipal("researcher/ada"))),
-	)
+	testutil.Must(config.PinManifest(loaded.ManifestPath,
+		identitytest.SignSuccessor(t, deployment, identitytest.RevokePrincipal("researcher/ada"))))
 	testutil.WaitUntil(t, "the process has manifest 2", func() bool { return loaded.Identity.GetManifest().Sequence == 2 })
 	testutil.RequireNoError(t, config.WriteSyncedFile(loaded.ManifestPath, deployment.GetManifest().EncodeJSON(), 0o600))
-	testutil.WaitUntil(
-		t,
-		"the file has manifest 2 again",
-		func() bool { return testutil.Must(config.ReadManifest(loaded.ManifestPath)).Sequence == 2 },
-	)
+	testutil.WaitUntil(t, "the file has manifest 2 again",
+		func() bool { return testutil.Must(config.ReadManifest(loaded.ManifestPath)).Sequence == 2 })
 }

@@ -98,8 +98,7 @@ func (protocol *Protocol) resolveHolds(ctx context.Context, balance *statev1.Bal
 // summarizeBalance combines balance with one resolution, possibly nil, for each of its
 // holds. It reports isOutdated if the shard has settled a hold since balance was read.
 func summarizeBalance(
-	balance *statev1.Balance,
-	resolutions []*statev1.HoldResolution,
+	balance *statev1.Balance, resolutions []*statev1.HoldResolution,
 ) (budget *pomonav1.GetBudgetResponse, isOutdated bool) {
 	budget = &pomonav1.GetBudgetResponse{
 		Policy:           balance.Policy,
@@ -142,11 +141,8 @@ func addUnsettledCharge(statement *pomonav1.Statement, study string, chargedUnit
 	if statement == nil || study == "" || chargedUnits == 0 {
 		return
 	}
-	position, found := slices.BinarySearchFunc(
-		statement.Studies,
-		study,
-		func(spend *pomonav1.StudySpend, study string) int { return cmp.Compare(spend.Study, study) },
-	)
+	position, found := slices.BinarySearchFunc(statement.Studies, study,
+		func(spend *pomonav1.StudySpend, study string) int { return cmp.Compare(spend.Study, study) })
 	if !found {
 		statement.Studies = slices.Insert(statement.Studies, position, &pomonav1.StudySpend{Study: study})
 	}

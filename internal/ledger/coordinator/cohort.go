@@ -58,11 +58,8 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 	}
 	if len(resolution.UnknownPositions) > 0 {
 		return nil, apierror.New(
-			apierror.UnknownPatient,
-			"the token at position %d names no patient that the caller may name; %d of %d tokens do not",
-			resolution.UnknownPositions[0],
-			len(resolution.UnknownPositions),
-			len(tokens),
+			apierror.UnknownPatient, "the token at position %d names no patient that the caller may name; %d of %d tokens do not",
+			resolution.UnknownPositions[0], len(resolution.UnknownPositions), len(tokens),
 		)
 	}
 	resolved, unresolved := patient.NewSet(), map[patient.Token]struct{}{}
@@ -135,13 +132,9 @@ func (coordinator *Coordinator) ListReachableShards(cohort *Cohort) []uint32 {
 
 // GetEnrollment reads one shard's enrollment, linearizably.
 func (coordinator *Coordinator) GetEnrollment(
-	ctx context.Context,
-	request *pomonav1.GetEnrollmentRequest,
+	ctx context.Context, request *pomonav1.GetEnrollmentRequest,
 ) (*pomonav1.GetEnrollmentResponse, error) {
-	result, err := coordinator.router.QueryShard(
-		router.WithLargeResult(ctx),
-		request.Shard,
-		&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetEnrollment{GetEnrollment: request}},
-	)
+	result, err := coordinator.router.QueryShard(router.WithLargeResult(ctx), request.Shard,
+		&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetEnrollment{GetEnrollment: request}})
 	return result.EnrolledPatients, err
 }

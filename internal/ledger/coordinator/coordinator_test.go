@@ -30,12 +30,8 @@ func TestBatchAnswersBoundsEachCommand(t *testing.T) {
 			lengths = append(lengths, len(batch))
 		}
 		if !slices.Equal(lengths, testCase.expectedLengths) || !slices.Equal(slices.Concat(batches...), answers) {
-			t.Errorf(
-				"sizes %v: batch lengths are %v, expected %v with every answer in order",
-				testCase.sizes,
-				lengths,
-				testCase.expectedLengths,
-			)
+			t.Errorf("sizes %v: batch lengths are %v, expected %v with every answer in order",
+				testCase.sizes, lengths, testCase.expectedLengths)
 		}
 	}
 }
@@ -68,14 +64,8 @@ func TestSummarizeBalanceReturnsOnlyDecidedRefunds(t *testing.T) {
 	} {
 		budget, isOutdated := summarizeBalance(balance, []*statev1.HoldResolution{testCase.resolution})
 		if !proto.Equal(budget, testCase.expected) || isOutdated != testCase.expectedOutdated {
-			t.Errorf(
-				"resolution %v: budget is %v and isOutdated %t, expected %v and %t",
-				testCase.resolution,
-				budget,
-				isOutdated,
-				testCase.expected,
-				testCase.expectedOutdated,
-			)
+			t.Errorf("resolution %v: budget is %v and isOutdated %t, expected %v and %t",
+				testCase.resolution, budget, isOutdated, testCase.expected, testCase.expectedOutdated)
 		}
 	}
 }

@@ -32,10 +32,8 @@ func TestSetsLargerThanOneCommandAreAdmittedAndCommitted(t *testing.T) {
 			t.Fatal(err)
 		}
 		result := &statev1.DecisionResult{}
-		if err := proto.Unmarshal(
-			group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
-			result,
-		); err != nil ||
+		if err := proto.Unmarshal(group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
+			result); err != nil ||
 			result.Error != nil {
 			t.Fatalf("%T failed: %v, %v", operation, err, result.Error)
 		}

@@ -128,16 +128,11 @@ func isShardUnavailable(err error) bool {
 // makeAdmitCommands returns the commands that record answers, each with one answer or
 // at most maxBatchBytes of sets. The last is final, and must follow the others.
 func makeAdmitCommands(
-	subject *statev1.Subject,
-	answers []*statev1.ShardPatients,
-	namedCount uint64,
-	maxBatchBytes int,
+	subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64, maxBatchBytes int,
 ) (commands []*statev1.DecisionCommand) {
 	for _, batch := range batchAnswers(answers, maxBatchBytes) {
-		commands = append(
-			commands,
-			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Admit{Admit: &statev1.Admit{Subject: subject, Admitted: batch}}},
-		)
+		commands = append(commands,
+			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Admit{Admit: &statev1.Admit{Subject: subject, Admitted: batch}}})
 	}
 	final := commands[len(commands)-1].GetAdmit()
 	final.Final, final.NamedCount = true, namedCount

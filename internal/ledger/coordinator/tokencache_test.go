@@ -10,10 +10,7 @@ import (
 func TestTokenCacheAnswersOnlyTheSameHospitalAndWholeBatches(t *testing.T) {
 	makeBatch := func(numbers ...byte) (batch shardTokens) {
 		for position, number := range numbers {
-			batch.positions, batch.digests = append(
-				batch.positions,
-				uint32(position),
-			), append(
+			batch.positions, batch.digests = append(batch.positions, uint32(position)), append(
 				batch.digests,
 				slices.Repeat([]byte{number}, patient.DigestSize)...)
 		}

@@ -20,8 +20,7 @@ type slowShardLedger struct {
 }
 
 func (ledger *slowShardLedger) BatchTransactions(
-	_ context.Context,
-	request *pomonav1.BatchTransactionsRequest,
+	_ context.Context, request *pomonav1.BatchTransactionsRequest,
 ) (*pomonav1.BatchTransactionsResponse, error) {
 	ledger.batchLengths = append(ledger.batchLengths, len(request.Calls))
 	isFast := func(call *pomonav1.TransactionCall) bool { return !strings.HasPrefix(call.GetReserve().Key, "slow") }
@@ -54,13 +53,8 @@ func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 		go client.sendTransactions(slices.Clone(batch))
 		for index, expectedDelay := range []time.Duration{0, time.Second, time.Second} {
 			if result := <-batch[index].results; result.response != false || time.Since(startTime) != expectedDelay {
-				t.Errorf(
-					"call %d has result %v after %v, expected a finished one after %v",
-					index,
-					result,
-					time.Since(startTime),
-					expectedDelay,
-				)
+				t.Errorf("call %d has result %v after %v, expected a finished one after %v",
+					index, result, time.Since(startTime), expectedDelay)
 			}
 		}
 		if !slices.Equal(ledger.batchLengths, []int{3, 2}) {

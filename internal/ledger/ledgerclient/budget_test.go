@@ -85,12 +85,8 @@ func TestBacklogDrainsAfterAnOutageWithoutInterruptedCalls(t *testing.T) {
 			})
 		}
 		if running.Wait(); interruptedCount.Load() > 0 || successCount.Load() < minSuccessCount {
-			t.Errorf(
-				"%d calls were interrupted and %d succeeded, expected 0 and at least %d",
-				interruptedCount.Load(),
-				successCount.Load(),
-				minSuccessCount,
-			)
+			t.Errorf("%d calls were interrupted and %d succeeded, expected 0 and at least %d",
+				interruptedCount.Load(), successCount.Load(), minSuccessCount)
 		}
 	})
 }

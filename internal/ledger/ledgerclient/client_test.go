@@ -84,12 +84,7 @@ func (nodes *fakeNodes) checkRenewal(t *testing.T, client *Client, group uint32,
 	startTime := time.Now()
 	_, err := client.RenewLease(t.Context(), &pomonav1.RenewLeaseRequest{DecisionGroup: group})
 	synctest.Wait()
-	if calledNodes, duration := strings.Join(
-		nodes.calledNodes,
-		"",
-	), time.Since(
-		startTime,
-	); err != nil || calledNodes != expectedNodes ||
+	if calledNodes, duration := strings.Join(nodes.calledNodes, ""), time.Since(startTime); err != nil || calledNodes != expectedNodes ||
 		duration != expectedDuration {
 		t.Errorf("called %q in %v with error %v, expected %q in %v", calledNodes, duration, err, expectedNodes, expectedDuration)
 	}
@@ -219,10 +214,7 @@ func TestClientStopsWhenCanceled(t *testing.T) {
 		client := nodes.newClient()
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(10*time.Second, cancel)
-		if _, err := client.GetLayout(
-			ctx,
-			&pomonav1.GetLayoutRequest{},
-		); connect.CodeOf(err) != connect.CodeCanceled ||
+		if _, err := client.GetLayout(ctx, &pomonav1.GetLayoutRequest{}); connect.CodeOf(err) != connect.CodeCanceled ||
 			client.hedgeCount.Load() != 0 {
 			t.Errorf("error is %v and hedgeCount %d, expected a cancellation and 0", err, client.hedgeCount.Load())
 		}
@@ -231,8 +223,7 @@ func TestClientStopsWhenCanceled(t *testing.T) {
 
 func BenchmarkNew(b *testing.B) {
 	dialer := transport.NewDialer(
-		identitytest.IssueIdentity(b, identitytest.NewDeployment(b, identity.DeploymentOptions{}), "operator/admin"),
-		nil,
+		identitytest.IssueIdentity(b, identitytest.NewDeployment(b, identity.DeploymentOptions{}), "operator/admin"), nil,
 	)
 	b.ReportAllocs()
 	for b.Loop() {

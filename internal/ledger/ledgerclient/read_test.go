@@ -62,10 +62,8 @@ func TestFrequentReadsShareRequestsIfTheLedgerSupportsIt(t *testing.T) {
 			for version := range uint64(pollerCount) {
 				running.Go(func() {
 					for range pollCount {
-						response, err := client.GetModel(
-							t.Context(),
-							&pomonav1.GetModelRequest{Study: "study", Version: &version, MetadataOnly: true},
-						)
+						response, err := client.GetModel(t.Context(),
+							&pomonav1.GetModelRequest{Study: "study", Version: &version, MetadataOnly: true})
 						if err != nil || response.Model.Version != version {
 							t.Errorf("response is %v with error %v, expected version %d", response, err, version)
 						}

@@ -51,12 +51,8 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 	for _, group := range status.Groups {
 		for _, replica := range group.Replicas {
 			if replica.Recovering {
-				return fmt.Errorf(
-					"the replica of %s on node %d is recovering, and awaits nodes %v",
-					sharding.MakeGroupID(group.Kind, group.Index),
-					replica.NodeId,
-					replica.AwaitedNodeIds,
-				)
+				return fmt.Errorf("the replica of %s on node %d is recovering, and awaits nodes %v",
+					sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId, replica.AwaitedNodeIds)
 			}
 		}
 	}
@@ -66,11 +62,8 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 		}
 		for _, replica := range group.Replicas {
 			if !replica.Reachable {
-				return fmt.Errorf(
-					"the replica of %s on node %d does not answer",
-					sharding.MakeGroupID(group.Kind, group.Index),
-					replica.NodeId,
-				)
+				return fmt.Errorf("the replica of %s on node %d does not answer",
+					sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId)
 			}
 		}
 	}

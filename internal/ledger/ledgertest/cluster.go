@@ -122,10 +122,8 @@ func (cluster *Cluster) NewClient(principal string, nodeIDs ...uint64) *ledgercl
 			addresses = append(addresses, address)
 		}
 	}
-	client := ledgerclient.NewPinned(
-		transport.NewDialer(identitytest.IssueIdentity(cluster.t, cluster.Deployment, principal), nil),
-		addresses,
-	)
+	client := ledgerclient.NewPinned(transport.NewDialer(identitytest.IssueIdentity(cluster.t, cluster.Deployment, principal), nil),
+		addresses)
 	cluster.t.Cleanup(client.Close)
 	return client
 }

@@ -97,10 +97,8 @@ func (exchange *Exchange) GetNewerManifest(knownSequence uint64) (sequence uint6
 }
 
 func (exchange *Exchange) exchangeWithPeer(ctx context.Context, peer *router.Peer) error {
-	response, err := peer.ExchangeManifest(
-		ctx,
-		&peerv1.ExchangeManifestRequest{Sequence: exchange.follower.Manifests.GetManifest().Sequence},
-	)
+	response, err := peer.ExchangeManifest(ctx,
+		&peerv1.ExchangeManifestRequest{Sequence: exchange.follower.Manifests.GetManifest().Sequence})
 	if err == nil {
 		if len(response.Manifest) > 0 {
 			return exchange.follower.AdoptManifest(response.Manifest)
@@ -117,8 +115,7 @@ func (exchange *Exchange) exchangeWithPeer(ctx context.Context, peer *router.Pee
 
 // ExchangeManifest implements PeerService.ExchangeManifest.
 func (exchange *Exchange) ExchangeManifest(
-	_ context.Context,
-	request *peerv1.ExchangeManifestRequest,
+	_ context.Context, request *peerv1.ExchangeManifestRequest,
 ) (*peerv1.ExchangeManifestResponse, error) {
 	if len(request.Manifest) > 0 {
 		if err := exchange.follower.AdoptManifest(request.Manifest); err != nil {
@@ -190,12 +187,8 @@ func (exchange *Exchange) verifyPublication(encoded []byte, now time.Time) (*ide
 	}
 	for manifest := range offered.IterateChain() {
 		if age := now.Sub(manifest.DraftTime); manifest.Sequence > current.Sequence && (age > identity.MaxDraftAge || age < -maxClockSkew) {
-			return nil, fmt.Errorf(
-				"manifest %d has draft_time %s, expected a time within the last %s: draft the change again",
-				manifest.Sequence,
-				manifest.DraftTime.Format(time.RFC3339),
-				identity.MaxDraftAge,
-			)
+			return nil, fmt.Errorf("manifest %d has draft_time %s, expected a time within the last %s: draft the change again",
+				manifest.Sequence, manifest.DraftTime.Format(time.RFC3339), identity.MaxDraftAge)
 		}
 	}
 	return offered, nil

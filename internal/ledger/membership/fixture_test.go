@@ -75,12 +75,8 @@ func startFixture(t *testing.T, standbyNodeCount int) *fixture {
 	}
 	t.Cleanup(f.stopLoad)
 	for worker := range workerCount {
-		testutil.Must(
-			f.ledger.EnrollPatients(
-				ctx,
-				&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(makeTokens(worker))},
-			),
-		)
+		testutil.Must(f.ledger.EnrollPatients(ctx,
+			&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(makeTokens(worker))}))
 		workers.Go(func() {
 			for sequence := 0; transport.Sleep(ctx, 10*time.Millisecond) == nil; sequence++ {
 				if err := f.chargePatients(worker, fmt.Sprintf("key-%d-%d", worker, sequence)); err != nil {
@@ -150,14 +146,8 @@ func (f *fixture) checkCharges() {
 				return budget.ReservedUnits == 0
 			})
 			if commitCount := f.commitCounts[worker].Load(); budget.CommittedUnits != commitCount*costUnits {
-				f.t.Fatalf(
-					"patient %d of worker %d has budget %v, expected %d charges of %d units",
-					position,
-					worker,
-					budget,
-					commitCount,
-					costUnits,
-				)
+				f.t.Fatalf("patient %d of worker %d has budget %v, expected %d charges of %d units",
+					position, worker, budget, commitCount, costUnits)
 			}
 		}
 	}

@@ -30,12 +30,8 @@ const (
 // UpdateNodes implements LedgerService.UpdateNodes.
 func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.UpdateNodesRequest) (*pomonav1.UpdateNodesResponse, error) {
 	if len(request.AddedNodes) > maxAddedNodeCount {
-		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"added_nodes has %d elements, expected at most %d",
-			len(request.AddedNodes),
-			maxAddedNodeCount,
-		)
+		return nil, apierror.New(apierror.InvalidArgument, "added_nodes has %d elements, expected at most %d",
+			len(request.AddedNodes), maxAddedNodeCount)
 	}
 	for _, node := range request.AddedNodes {
 		if err := (config.LedgerNode{ID: node.Id, Address: node.Address, Zone: node.Zone}).Validate("node"); err != nil {
@@ -77,13 +73,8 @@ func (manager *Manager) describeNode(
 func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode) error {
 	response, err := manager.describeNode(ctx, node)
 	if err != nil {
-		return apierror.New(
-			apierror.Unavailable,
-			"node %d does not answer at %s; start it with 'pomona ledger run' first: %v",
-			node.Id,
-			node.Address,
-			err,
-		)
+		return apierror.New(apierror.Unavailable, "node %d does not answer at %s; start it with 'pomona ledger run' first: %v",
+			node.Id, node.Address, err)
 	}
 	minVersion := callerversion.GetMinVersion(identity.RoleLedger, manager.Placements.GetClusterVersion())
 	if response.Version < minVersion {
@@ -103,12 +94,8 @@ func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 		return nil, apierror.New(apierror.NotFound, "node %d is not in the cluster", request.NodeId)
 	}
 	if _, err := manager.describeNode(ctx, lost); err == nil || lost.Id == manager.NodeID {
-		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"node %d answers at %s, expected a node that will never run again",
-			lost.Id,
-			lost.Address,
-		)
+		return nil, apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again",
+			lost.Id, lost.Address)
 	}
 	if err := cmp.Or(ctx.Err(), manager.Host.ExcusePeer(lost.Id)); err != nil {
 		return nil, err

@@ -119,9 +119,7 @@ var errDeposed = errors.New("the replica's leadership has changed")
 // runWhileLeading calls work for each term that this node leads, with a context
 // that ends with the term, until ctx ends or the replica stops.
 func (manager *Manager) runWhileLeading(
-	ctx context.Context,
-	id sharding.GroupID,
-	work func(ctx context.Context, id sharding.GroupID, term uint64),
+	ctx context.Context, id sharding.GroupID, work func(ctx context.Context, id sharding.GroupID, term uint64),
 ) {
 	for ctx.Err() == nil {
 		leadership, changed, err := manager.Host.WatchLeadership(uint32(id))

@@ -77,11 +77,8 @@ func TestCorruptDiskStopsOnlyThatNode(t *testing.T) {
 	f.checkCharges()
 }
 
-var overloadSentBytes = flag.Int(
-	"overload-sent-bytes",
-	64<<10,
-	"bytes that each call of the overload test sends before it stalls; at 33554431, the test measures memory",
-)
+var overloadSentBytes = flag.Int("overload-sent-bytes", 64<<10,
+	"bytes that each call of the overload test sends before it stalls; at 33554431, the test measures memory")
 
 func TestOverloadIsRefusedWithRetryableError(t *testing.T) {
 	const callCount, callBytes, limitBytes = 128, 32 << 20, 512 << 20
@@ -114,23 +111,15 @@ func TestOverloadIsRefusedWithRetryableError(t *testing.T) {
 					stalledCount.Add(1)
 				}
 			}()
-			request := testutil.Must(
-				http.NewRequestWithContext(
-					ctx,
-					http.MethodPost,
-					transport.FormatURL(node.Address)+pomonav1connect.LedgerServiceEnrollPatientsProcedure,
-					body,
-				),
-			)
+			request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodPost,
+				transport.FormatURL(node.Address)+pomonav1connect.LedgerServiceEnrollPatientsProcedure, body))
 			request.ContentLength, request.Header["Content-Type"] = callBytes, []string{"application/proto"}
 			response, err := httpClient.Do(request)
 			if err != nil {
 				return
 			}
 			defer response.Body.Close()
-			if text, _ := io.ReadAll(
-				response.Body,
-			); bytes.Contains(text, []byte("resource_exhausted")) &&
+			if text, _ := io.ReadAll(response.Body); bytes.Contains(text, []byte("resource_exhausted")) &&
 				bytes.Contains(text, []byte("retry after")) {
 				refusedCount.Add(1)
 			}

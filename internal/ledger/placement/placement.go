@@ -30,11 +30,8 @@ const (
 const MaxNodeCount = 16 << 10
 
 func searchNodes(nodes []*pomonav1.LedgerNode, nodeID uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(
-		nodes,
-		nodeID,
-		func(node *pomonav1.LedgerNode, nodeID uint64) int { return cmp.Compare(node.Id, nodeID) },
-	)
+	return slices.BinarySearchFunc(nodes, nodeID,
+		func(node *pomonav1.LedgerNode, nodeID uint64) int { return cmp.Compare(node.Id, nodeID) })
 }
 
 // FindNode returns an element of nodes, which are in order of ID, or nil.
@@ -49,9 +46,7 @@ func FindNode(nodes []*pomonav1.LedgerNode, nodeID uint64) *pomonav1.LedgerNode 
 func FindGroup(placement *statev1.Placement, groupID uint32) *statev1.GroupPlacement {
 	groups := placement.GetGroups()
 	if index, found := slices.BinarySearchFunc(
-		groups,
-		groupID,
-		func(group *statev1.GroupPlacement, groupID uint32) int { return cmp.Compare(group.GroupId, groupID) },
+		groups, groupID, func(group *statev1.GroupPlacement, groupID uint32) int { return cmp.Compare(group.GroupId, groupID) },
 	); found {
 		return groups[index]
 	}
@@ -84,12 +79,9 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 			break
 		}
 		if baseVersion := operation.UpdateNodes.GetBaseVersion(); baseVersion < current.NodesVersion {
-			err = apierror.NewDetail(
-				apierror.Conflict,
+			err = apierror.NewDetail(apierror.Conflict,
 				"base_version is %d, but another request changed the nodes in version %d; check 'pomona status' and repeat the change",
-				baseVersion,
-				current.NodesVersion,
-			)
+				baseVersion, current.NodesVersion)
 		}
 		next.Rebalancing, next.NodesVersion = true, current.Version+1
 	case *statev1.CatalogCommand_ApplyPlan:
@@ -98,10 +90,7 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 		err = checkBaseVersion(current, operation.RaiseClusterVersion.GetBaseVersion())
 		next.ClusterVersion = max(next.ClusterVersion, operation.RaiseClusterVersion.GetClusterVersion())
 	case *statev1.CatalogCommand_FinishMove:
-		if group := FindGroup(
-			next,
-			operation.FinishMove.GetGroupId(),
-		); group != nil &&
+		if group := FindGroup(next, operation.FinishMove.GetGroupId()); group != nil &&
 			group.MoveVersion == operation.FinishMove.GetMoveVersion() {
 			group.Leaving = nil
 		}
@@ -148,11 +137,8 @@ func updateNodes(next *statev1.Placement, request *statev1.UpdateNodes) *pomonav
 			next.Nodes = slices.Insert(next.Nodes, index, node)
 		}
 	}
-	return cmp.Or(
-		retireNodes(next, request.GetDrainedNodeIds(), Draining),
-		retireNodes(next, request.GetRemovedNodeIds(), Removing),
-		checkActiveNodeCount(next),
-	)
+	return cmp.Or(retireNodes(next, request.GetDrainedNodeIds(), Draining), retireNodes(next, request.GetRemovedNodeIds(), Removing),
+		checkActiveNodeCount(next))
 }
 
 func retireNodes(next *statev1.Placement, nodeIDs []uint64, state pomonav1.NodeState) *pomonav1.Error {
@@ -170,12 +156,8 @@ func checkActiveNodeCount(next *statev1.Placement) *pomonav1.Error {
 	activeCount := len(listActiveNodes(next))
 	for _, group := range next.Groups {
 		if activeCount < len(group.Voters) {
-			return apierror.NewDetail(
-				apierror.InvalidArgument,
-				"%d nodes would stay active, expected at least the replica count %d; add a node first",
-				activeCount,
-				len(group.Voters),
-			)
+			return apierror.NewDetail(apierror.InvalidArgument,
+				"%d nodes would stay active, expected at least the replica count %d; add a node first", activeCount, len(group.Voters))
 		}
 	}
 	return nil
@@ -199,24 +181,14 @@ func applyPlan(next *statev1.Placement, plan *statev1.ApplyPlan) *pomonav1.Error
 	for _, planned := range plan.GetGroups() {
 		group := FindGroup(next, planned.GroupId)
 		if group == nil || len(planned.Voters) != len(group.Voters) {
-			return apierror.NewDetail(
-				apierror.InvalidArgument,
-				"group %d has %d voters in the plan, expected %d",
-				planned.GroupId,
-				len(planned.Voters),
-				len(group.GetVoters()),
-			)
+			return apierror.NewDetail(apierror.InvalidArgument, "group %d has %d voters in the plan, expected %d",
+				planned.GroupId, len(planned.Voters), len(group.GetVoters()))
 		}
 		for index, nodeID := range planned.Voters {
 			isNew := !slices.Contains(group.Voters, nodeID)
 			if slices.Contains(planned.Voters[:index], nodeID) || (isNew && FindNode(next.Nodes, nodeID).GetState() != Active) {
-				return apierror.NewDetail(
-					apierror.InvalidArgument,
-					"group %d has voters %v in the plan, and node %d is repeated or not active",
-					planned.GroupId,
-					planned.Voters,
-					nodeID,
-				)
+				return apierror.NewDetail(apierror.InvalidArgument,
+					"group %d has voters %v in the plan, and node %d is repeated or not active", planned.GroupId, planned.Voters, nodeID)
 			}
 			if isNew {
 				group.MoveVersion, group.Incoming = next.Version+1, nodeID

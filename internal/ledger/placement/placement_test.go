@@ -165,13 +165,8 @@ func (model *model) checkBalanced() {
 		}
 		for _, other := range listActiveNodes(model.current) {
 			if node.Zone == other.Zone && replicaCounts[node.Id] > replicaCounts[other.Id]+1 {
-				model.t.Fatalf(
-					"nodes %d and %d of one zone have %d and %d replicas",
-					node.Id,
-					other.Id,
-					replicaCounts[node.Id],
-					replicaCounts[other.Id],
-				)
+				model.t.Fatalf("nodes %d and %d of one zone have %d and %d replicas",
+					node.Id, other.Id, replicaCounts[node.Id], replicaCounts[other.Id])
 			}
 		}
 	}
@@ -187,13 +182,8 @@ func drawLayout(t *rapid.T) sharding.Layout {
 func TestRebalancingEndsBalancedAfterAnyInterleaving(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		replicaCount := rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "replicaCount")
-		model := newModel(
-			t,
-			rapid.IntRange(replicaCount, 12).Draw(t, "nodeCount"),
-			rapid.IntRange(1, 6).Draw(t, "zoneCount"),
-			replicaCount,
-			drawLayout(t),
-		)
+		model := newModel(t, rapid.IntRange(replicaCount, 12).Draw(t, "nodeCount"), rapid.IntRange(1, 6).Draw(t, "zoneCount"), replicaCount,
+			drawLayout(t))
 		drawNode := func(t *rapid.T) *pomonav1.LedgerNode { return rapid.SampledFrom(model.current.Nodes).Draw(t, "node") }
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(*rapid.T) { model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1)}) },
@@ -236,9 +226,8 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 		// Each replica on a new node took a move, so no plan can make fewer.
 		minMoveCount := 0
 		for _, group := range model.current.Groups {
-			minMoveCount += len(
-				slices.DeleteFunc(slices.Clone(group.Voters), func(nodeID uint64) bool { return nodeID <= uint64(nodeCount) }),
-			)
+			minMoveCount += len(slices.DeleteFunc(slices.Clone(group.Voters),
+				func(nodeID uint64) bool { return nodeID <= uint64(nodeCount) }))
 		}
 		if model.moveCount > minMoveCount+minMoveCount/4+2 {
 			t.Fatalf("made %d moves, expected about %d", model.moveCount, minMoveCount)
@@ -306,19 +295,10 @@ func TestDelayedDuplicateDoesNotUndoLaterChange(t *testing.T) {
 		{reactivation, false, Active}, {drain, true, Active},
 	} {
 		err := model.updateNodes(step.request)
-		if state := FindNode(
-			model.current.Nodes,
-			4,
-		).State; (err.GetReason() == apierror.Conflict) != step.isRefused ||
+		if state := FindNode(model.current.Nodes, 4).State; (err.GetReason() == apierror.Conflict) != step.isRefused ||
 			state != step.expectedState {
-			t.Fatalf(
-				"step %d returned %v with state %v, expected refusal %t and state %v",
-				index,
-				err,
-				state,
-				step.isRefused,
-				step.expectedState,
-			)
+			t.Fatalf("step %d returned %v with state %v, expected refusal %t and state %v",
+				index, err, state, step.isRefused, step.expectedState)
 		}
 		model.rebalance()
 	}

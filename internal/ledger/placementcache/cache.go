@@ -66,17 +66,11 @@ func Open(path string, layout sharding.Layout, configuredNodes []*pomonav1.Ledge
 
 func (cache *Cache) checkLayout(candidate *statev1.Placement) error {
 	if !slices.EqualFunc(
-		candidate.GetGroups(),
-		cache.layout.ListGroups(),
+		candidate.GetGroups(), cache.layout.ListGroups(),
 		func(group *statev1.GroupPlacement, id sharding.GroupID) bool { return group.GroupId == uint32(id) },
 	) {
-		return fmt.Errorf(
-			"the %d groups of placement version %d do not match ledger.shard_count %d and ledger.decision_group_count %d",
-			len(candidate.GetGroups()),
-			candidate.GetVersion(),
-			cache.layout.ShardCount,
-			cache.layout.DecisionGroupCount,
-		)
+		return fmt.Errorf("the %d groups of placement version %d do not match ledger.shard_count %d and ledger.decision_group_count %d",
+			len(candidate.GetGroups()), candidate.GetVersion(), cache.layout.ShardCount, cache.layout.DecisionGroupCount)
 	}
 	return nil
 }
@@ -117,10 +111,8 @@ func (cache *Cache) FindNode(nodeID uint64) (*pomonav1.LedgerNode, bool) {
 
 // ListNodes returns the placement's nodes that are not removed, as FindNode does.
 func (cache *Cache) ListNodes() []*pomonav1.LedgerNode {
-	return slices.DeleteFunc(
-		slices.Clone(cache.current.Load().nodes),
-		func(node *pomonav1.LedgerNode) bool { return node.State == placement.Removed },
-	)
+	return slices.DeleteFunc(slices.Clone(cache.current.Load().nodes),
+		func(node *pomonav1.LedgerNode) bool { return node.State == placement.Removed })
 }
 
 // ListConfiguredNodes returns the nodes of the configuration file.

@@ -75,10 +75,8 @@ func (cache *Cache) WatchPolicies() ([]*pomonav1.Policy, <-chan struct{}) {
 func (cache *Cache) ListPolicies(ctx context.Context) ([]*pomonav1.Policy, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	result, err := cache.router.QueryCatalog(
-		ctx,
-		&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}},
-	)
+	result, err := cache.router.QueryCatalog(ctx,
+		&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}})
 	return cache.MergePolicies(result.GetPolicies()), err
 }
 

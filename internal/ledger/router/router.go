@@ -154,18 +154,14 @@ func (router *Router) QueryLocalShard(shard uint32, query *statev1.ShardQuery) (
 
 // ProposeDecision replicates and applies a command.
 func (router *Router) ProposeDecision(
-	ctx context.Context,
-	id sharding.GroupID,
-	command *statev1.DecisionCommand,
+	ctx context.Context, id sharding.GroupID, command *statev1.DecisionCommand,
 ) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.DecisionResult{})
 }
 
 // QueryDecisions runs a linearizable query.
 func (router *Router) QueryDecisions(
-	ctx context.Context,
-	id sharding.GroupID,
-	query *statev1.DecisionQuery,
+	ctx context.Context, id sharding.GroupID, query *statev1.DecisionQuery,
 ) (*statev1.DecisionResult, error) {
 	return callGroup(ctx, router, id, peerv1.CallKind_CALL_KIND_QUERY, query, &statev1.DecisionResult{})
 }
@@ -197,12 +193,7 @@ type machineResult interface {
 }
 
 func callGroup[Result machineResult](
-	ctx context.Context,
-	router *Router,
-	id sharding.GroupID,
-	kind peerv1.CallKind,
-	request proto.Message,
-	result Result,
+	ctx context.Context, router *Router, id sharding.GroupID, kind peerv1.CallKind, request proto.Message, result Result,
 ) (Result, error) {
 	calls := []Call{{GroupID: id, IsQuery: kind == peerv1.CallKind_CALL_KIND_QUERY, Request: request, Result: result}}
 	router.RunCalls(ctx, calls)
@@ -212,8 +203,7 @@ func callGroup[Result machineResult](
 func queryLocalReplica[Result machineResult](router *Router, id sharding.GroupID, query proto.Message, result Result) (Result, error) {
 	payload := protocodec.MustMarshal(query)
 	if err := router.options.Host.ReadLocal(
-		uint32(id),
-		func(machine statestore.StateMachine) { payload = machine.Query(payload) },
+		uint32(id), func(machine statestore.StateMachine) { payload = machine.Query(payload) },
 	); err != nil {
 		return result, err
 	}

@@ -15,8 +15,7 @@ import (
 
 // ListAuditRecords implements LedgerService.
 func (service *Service) ListAuditRecords(
-	ctx context.Context,
-	request *pomonav1.ListAuditRecordsRequest,
+	ctx context.Context, request *pomonav1.ListAuditRecordsRequest,
 ) (*pomonav1.ListAuditRecordsResponse, error) {
 	if err := checkIndex("decision_group", request.DecisionGroup, service.layout.DecisionGroupCount); err != nil {
 		return nil, err
@@ -47,11 +46,8 @@ func (service *Service) GetReceipt(ctx context.Context, request *pomonav1.GetRec
 	if err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryDecisions(
-		ctx,
-		study.group,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetReleaseRecord{GetReleaseRecord: request}},
-	)
+	result, err := service.router.QueryDecisions(ctx, study.group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetReleaseRecord{GetReleaseRecord: request}})
 	if err != nil {
 		return nil, err
 	}

@@ -35,8 +35,7 @@ func admitBatch(ctx context.Context, callCount int) error {
 
 // BatchTransactions implements LedgerService.
 func (service *Service) BatchTransactions(
-	ctx context.Context,
-	request *pomonav1.BatchTransactionsRequest,
+	ctx context.Context, request *pomonav1.BatchTransactionsRequest,
 ) (*pomonav1.BatchTransactionsResponse, error) {
 	if err := admitBatch(ctx, len(request.Calls)); err != nil {
 		return nil, err

@@ -17,8 +17,7 @@ func (service *Service) GetManifest(ctx context.Context, request *pomonav1.GetMa
 
 // PublishManifest implements LedgerService.
 func (service *Service) PublishManifest(
-	ctx context.Context,
-	request *pomonav1.PublishManifestRequest,
+	ctx context.Context, request *pomonav1.PublishManifestRequest,
 ) (*pomonav1.PublishManifestResponse, error) {
 	return service.manifests.PublishManifest(ctx, request.Manifest)
 }

@@ -28,10 +28,8 @@ func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {
 	checkStatus := func(principal, procedure string, body io.Reader, expectedCode int) {
 		t.Helper()
 		recorder := httptest.NewRecorder()
-		limiter.ServeHTTP(
-			recorder,
-			httptest.NewRequestWithContext(transporttest.NewRequestContext(t, principal), http.MethodPost, procedure, body),
-		)
+		limiter.ServeHTTP(recorder,
+			httptest.NewRequestWithContext(transporttest.NewRequestContext(t, principal), http.MethodPost, procedure, body))
 		if recorder.Code != expectedCode {
 			t.Errorf("%s as %s: status is %d, expected %d", procedure, principal, recorder.Code, expectedCode)
 		}

@@ -51,19 +51,11 @@ func (service *Service) runReadCall(ctx context.Context, call *pomonav1.ReadCall
 
 // callIfPermitted gives a call in a batch the roles of its own procedure.
 func callIfPermitted[Request, Response any](
-	ctx context.Context,
-	procedure string,
-	handle func(context.Context, *Request) (*Response, error),
-	request *Request,
+	ctx context.Context, procedure string, handle func(context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	if roles := rolesByProcedure[procedure]; !hasRole(ctx, roles...) {
-		return nil, apierror.New(
-			apierror.PermissionDenied,
-			"role is %s, and %s requires one of %v",
-			transport.GetPrincipal(ctx).Role,
-			procedure,
-			roles,
-		)
+		return nil, apierror.New(apierror.PermissionDenied, "role is %s, and %s requires one of %v",
+			transport.GetPrincipal(ctx).Role, procedure, roles)
 	}
 	return handle(ctx, request)
 }

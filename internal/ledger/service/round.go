@@ -40,10 +40,8 @@ const (
 // getAttemptTimeout returns the deadline that ends an attempt whose aggregator
 // is stuck but keeps its lease.
 func (definition *studyDefinition) getAttemptTimeout() time.Duration {
-	return max(
-		definition.GetUploadTimeout().AsDuration(),
-		min(definition.GetPeriod().AsDuration(), studyspec.MaxUploadTimeout),
-	) + commitAllowance
+	return max(definition.GetUploadTimeout().AsDuration(),
+		min(definition.GetPeriod().AsDuration(), studyspec.MaxUploadTimeout)) + commitAllowance
 }
 
 // getShardTimeout leaves the clients most of the time between joining and uploading.
@@ -54,10 +52,9 @@ func (definition *studyDefinition) getShardTimeout() time.Duration {
 
 // RenewLease implements LedgerService.
 func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewLeaseRequest) (*pomonav1.RenewLeaseResponse, error) {
-	if err := cmp.Or(
-		checkIndex("decision_group", request.DecisionGroup, service.layout.DecisionGroupCount),
-		checkLength("address", len(request.Address), 0, maxAddressLength),
-	); err != nil {
+	if err := cmp.Or(checkIndex(
+		"decision_group", request.DecisionGroup, service.layout.DecisionGroupCount,
+	), checkLength("address", len(request.Address), 0, maxAddressLength)); err != nil {
 		return nil, err
 	}
 	if _, isDefined := pomonav1.LeaseMode_name[int32(request.Mode)]; !isDefined {
@@ -72,11 +69,8 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		DefersMoves:           request.DefersMoves,
 		AcceptsUnstartedStudy: !request.DefersMoves,
 	}}
-	result, err := service.router.ProposeDecision(
-		ctx,
-		service.layout.FindGroup(request),
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}},
-	)
+	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request),
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined}, err
 }
 
@@ -89,10 +83,8 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 	if err != nil {
 		return nil, err
 	}
-	costUnits, policies, err := service.computeCosts(
-		ctx,
-		&pomonav1.Mechanism{NoiseMultiplier: study.GetNoiseMultiplier(), SamplingRate: study.GetSamplingRate()},
-	)
+	costUnits, policies, err := service.computeCosts(ctx,
+		&pomonav1.Mechanism{NoiseMultiplier: study.GetNoiseMultiplier(), SamplingRate: study.GetSamplingRate()})
 	if err != nil {
 		return nil, err
 	}
@@ -121,8 +113,7 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 
 // ReserveAttempt implements LedgerService.
 func (service *Service) ReserveAttempt(
-	ctx context.Context,
-	request *pomonav1.ReserveAttemptRequest,
+	ctx context.Context, request *pomonav1.ReserveAttemptRequest,
 ) (*pomonav1.ReserveAttemptResponse, error) {
 	study, err := service.findStudy(ctx, request.Attempt.GetStudy())
 	if err != nil {
@@ -145,15 +136,8 @@ func (service *Service) ReserveAttempt(
 		return nil, err
 	}
 	if outcome := reservation.Outcome; outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_RESERVED {
-		return nil, apierror.New(
-			apierror.Stale,
-			"attempt %d of round %d of study %q has ended with state %v and reason %q",
-			request.Attempt.Attempt,
-			request.Attempt.Round,
-			request.Attempt.Study,
-			outcome.State,
-			outcome.Reason,
-		)
+		return nil, apierror.New(apierror.Stale, "attempt %d of round %d of study %q has ended with state %v and reason %q",
+			request.Attempt.Attempt, request.Attempt.Round, request.Attempt.Study, outcome.State, outcome.Reason)
 	}
 	return &pomonav1.ReserveAttemptResponse{
 		AdmittedPatientSet: reservation.AdmittedPatientSet,
@@ -172,18 +156,14 @@ func (service *Service) AbortAttempt(ctx context.Context, request *pomonav1.Abor
 		return nil, err
 	}
 	abort := &statev1.Abort{Subject: decision.MakeAttemptSubject(request.Attempt), Reason: request.Reason, Detail: request.Detail}
-	_, err = service.router.ProposeDecision(
-		ctx,
-		study.group,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}},
-	)
+	_, err = service.router.ProposeDecision(ctx, study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
 	return &pomonav1.AbortAttemptResponse{}, err
 }
 
 // CommitAttempt implements LedgerService.
 func (service *Service) CommitAttempt(
-	ctx context.Context,
-	request *pomonav1.CommitAttemptRequest,
+	ctx context.Context, request *pomonav1.CommitAttemptRequest,
 ) (*pomonav1.CommitAttemptResponse, error) {
 	study, err := service.findStudy(ctx, request.Attempt.GetStudy())
 	if err != nil {
@@ -208,10 +188,8 @@ func (service *Service) CommitAttempt(
 		SurvivorCount:     uint32(len(request.Survivors)),
 	}
 	for _, prepared := range request.SealedSum.Packages {
-		round.Packages = append(
-			round.Packages,
-			&statev1.StagedPackage{Trustee: prepared.Trustee, Package: staging.AddBlob(prepared.Package)},
-		)
+		round.Packages = append(round.Packages,
+			&statev1.StagedPackage{Trustee: prepared.Trustee, Package: staging.AddBlob(prepared.Package)})
 	}
 	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: staging.RequestDigest, Round: round}
 	commit.CheckedSets = checkedSets
@@ -250,12 +228,9 @@ func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
 // a commit is never refunded.
 func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttemptRequest) error {
 	if length := len(request.SealedSum.GetMaskedSum()); length%4 != 0 || length <= study.countWeightBytes() {
-		return apierror.New(
-			apierror.InvalidArgument,
+		return apierror.New(apierror.InvalidArgument,
 			"sealed_sum.masked_sum has %d bytes, expected 4-byte words and more of them than the study's %d parameters",
-			length,
-			study.ParameterCount,
-		)
+			length, study.ParameterCount)
 	}
 	for position, survivor := range request.Survivors {
 		if survivor == "" || strings.Contains(survivor, "\n") {
@@ -271,8 +246,7 @@ func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttempt
 
 // GetCommittedRound implements LedgerService.
 func (service *Service) GetCommittedRound(
-	ctx context.Context,
-	request *pomonav1.GetCommittedRoundRequest,
+	ctx context.Context, request *pomonav1.GetCommittedRoundRequest,
 ) (*pomonav1.GetCommittedRoundResponse, error) {
 	study, err := service.findStudy(ctx, request.Study)
 	if err != nil {
@@ -284,11 +258,8 @@ func (service *Service) GetCommittedRound(
 	} else if err := acquireResponseBytes(ctx, study.countWeightBytes()); err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryDecisions(
-		router.WithLargeResult(ctx),
-		study.group,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}},
-	)
+	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), study.group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}})
 	committed := result.CommittedRound
 	if err != nil || query.Trustee != "" {
 		return committed, err
@@ -320,10 +291,8 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	}
 	if round := request.Attempt.GetRound(); evaluation.IsEvaluationRound(study.StudySpec, round) != (request.Evaluation != nil) {
 		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"evaluation must be set exactly for an evaluation round; round is %d and evaluation.interval is %d",
-			round,
-			study.GetEvaluation().GetInterval(),
+			apierror.InvalidArgument, "evaluation must be set exactly for an evaluation round; round is %d and evaluation.interval is %d",
+			round, study.GetEvaluation().GetInterval(),
 		)
 	}
 	weightsHash := sha256.Sum256(request.Weights)
@@ -342,12 +311,8 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 		RejectionReason: request.RejectionReason,
 		RejectionDetail: request.RejectionDetail,
 	}
-	result, err := service.coordinator.ProposeStaged(
-		ctx,
-		study.group,
-		&staging,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: release}},
-	)
+	result, err := service.coordinator.ProposeStaged(ctx, study.group, &staging,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: release}})
 	return &pomonav1.ReleaseModelResponse{Outcome: result.GetOutcome()}, err
 }
 
@@ -370,10 +335,7 @@ func (service *Service) FailRound(ctx context.Context, request *pomonav1.FailRou
 		return nil, err
 	}
 	failure := &statev1.FailRound{Attempt: request.Attempt, Reason: request.Reason, Detail: request.Detail}
-	_, err = service.router.ProposeDecision(
-		ctx,
-		study.group,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_FailRound{FailRound: failure}},
-	)
+	_, err = service.router.ProposeDecision(ctx, study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_FailRound{FailRound: failure}})
 	return &pomonav1.FailRoundResponse{}, err
 }

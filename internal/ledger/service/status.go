@@ -102,19 +102,13 @@ func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) 
 	switch status.Kind {
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
 		var result *statev1.ShardResult
-		result, err = service.router.QueryShard(
-			ctx,
-			status.Index,
-			&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStatistics{GetStatistics: &statev1.GetShardStatistics{}}},
-		)
+		result, err = service.router.QueryShard(ctx, status.Index,
+			&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStatistics{GetStatistics: &statev1.GetShardStatistics{}}})
 		status.PatientCount, status.ReservationCount = result.Statistics.GetPatientCount(), result.Statistics.GetHoldCount()
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		var result *statev1.DecisionResult
-		result, err = service.router.QueryDecisions(
-			ctx,
-			id,
-			&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}},
-		)
+		result, err = service.router.QueryDecisions(ctx, id,
+			&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStatistics{GetStatistics: &statev1.GetDecisionStatistics{}}})
 		statistics := result.Statistics
 		status.ReservationCount, status.OldestReservationAgeMs = statistics.GetUndecidedCount(), statistics.GetOldestUndecidedAgeMs()
 		status.UnsettledDecisionCount, status.Aggregators = statistics.GetUnsettledDecisionCount(), statistics.GetAggregators()

@@ -100,12 +100,8 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 	if create.CeilingShares, err = service.listCeilingShares(ctx, spec); err != nil {
 		return nil, err
 	}
-	result, err := service.coordinator.ProposeStaged(
-		ctx,
-		service.layout.GetDecisionGroup(create.Name),
-		&staging,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}},
-	)
+	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
 	if err != nil {
 		return nil, err
 	}
@@ -150,8 +146,7 @@ func (service *Service) ListStudies(ctx context.Context, request *pomonav1.ListS
 
 // SetStudyState implements LedgerService.
 func (service *Service) SetStudyState(
-	ctx context.Context,
-	request *pomonav1.SetStudyStateRequest,
+	ctx context.Context, request *pomonav1.SetStudyStateRequest,
 ) (*pomonav1.SetStudyStateResponse, error) {
 	study, err := service.findStudy(ctx, request.Study)
 	if err != nil {
@@ -162,11 +157,8 @@ func (service *Service) SetStudyState(
 		Study: request.Study, State: request.State, RequestId: request.RequestId,
 		AllowNoisyRounds: request.AllowNoisyRounds,
 	}
-	result, err := service.router.ProposeDecision(
-		ctx,
-		study.group,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}},
-	)
+	result, err := service.router.ProposeDecision(ctx, study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}})
 	if err != nil {
 		return nil, err
 	}
@@ -207,11 +199,8 @@ func (service *Service) ListModels(ctx context.Context, request *pomonav1.ListMo
 	if err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryDecisions(
-		ctx,
-		study.group,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListModels{ListModels: request}},
-	)
+	result, err := service.router.QueryDecisions(ctx, study.group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListModels{ListModels: request}})
 	for _, model := range result.Models.GetModels() {
 		study.redactModel(ctx, model)
 	}
@@ -228,10 +217,7 @@ func (service *Service) PinModel(ctx context.Context, request *pomonav1.PinModel
 	pin := &statev1.PinModel{
 		Study: request.Study, Version: request.Version, Pinned: request.Pinned, RequestId: request.RequestId,
 	}
-	_, err = service.router.ProposeDecision(
-		ctx,
-		study.group,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}},
-	)
+	_, err = service.router.ProposeDecision(ctx, study.group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}})
 	return &pomonav1.PinModelResponse{}, err
 }

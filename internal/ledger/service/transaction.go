@@ -47,8 +47,7 @@ func isSampled(mechanism *pomonav1.Mechanism) bool { return cmp.Or(mechanism.Get
 
 // ReserveBudget implements LedgerService.
 func (service *Service) ReserveBudget(
-	ctx context.Context,
-	request *pomonav1.ReserveBudgetRequest,
+	ctx context.Context, request *pomonav1.ReserveBudgetRequest,
 ) (*pomonav1.ReserveBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
@@ -56,13 +55,8 @@ func (service *Service) ReserveBudget(
 	}
 	timeout := cmp.Or(request.Timeout.AsDuration(), maxTransactionTimeout)
 	if timeout < time.Millisecond || timeout > maxTransactionTimeout {
-		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"timeout is %v, expected %v to %v",
-			timeout,
-			time.Millisecond,
-			maxTransactionTimeout,
-		)
+		return nil, apierror.New(apierror.InvalidArgument, "timeout is %v, expected %v to %v",
+			timeout, time.Millisecond, maxTransactionTimeout)
 	}
 	costUnits, policies, err := service.computeCosts(ctx, request.Mechanism)
 	if err != nil {
@@ -170,11 +164,8 @@ func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1
 		return nil, err
 	}
 	if len(cohort.UnavailableShards) > 0 {
-		return nil, apierror.New(
-			apierror.Unavailable,
-			"uncharged_patients has tokens of shards %v, which did not answer",
-			cohort.UnavailableShards,
-		)
+		return nil, apierror.New(apierror.Unavailable, "uncharged_patients has tokens of shards %v, which did not answer",
+			cohort.UnavailableShards)
 	}
 	return cohort.EncodePatients(), nil
 }
@@ -182,11 +173,7 @@ func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1
 // proposeCommit completes and proposes the commit of a round or a direct
 // transaction. A nil mechanism charges the reserved cost.
 func (service *Service) proposeCommit(
-	ctx context.Context,
-	group sharding.GroupID,
-	staging *coordinator.Staging,
-	commit *statev1.Commit,
-	mechanism *pomonav1.Mechanism,
+	ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism,
 	unchargedPatientSet []byte,
 ) (*pomonav1.Outcome, error) {
 	if mechanism != nil {
@@ -205,8 +192,7 @@ func (service *Service) proposeCommit(
 
 // ReleaseBudget implements LedgerService.
 func (service *Service) ReleaseBudget(
-	ctx context.Context,
-	request *pomonav1.ReleaseBudgetRequest,
+	ctx context.Context, request *pomonav1.ReleaseBudgetRequest,
 ) (*pomonav1.ReleaseBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
@@ -214,18 +200,14 @@ func (service *Service) ReleaseBudget(
 	}
 	abort := &statev1.Abort{Subject: decision.MakeTransactionSubject(id), Reason: "its owner released it"}
 	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	result, err := service.router.ProposeDecision(
-		ctx,
-		group,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}},
-	)
+	result, err := service.router.ProposeDecision(ctx, group,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
 	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, err
 }
 
 // GetTransaction implements LedgerService.
 func (service *Service) GetTransaction(
-	ctx context.Context,
-	request *pomonav1.GetTransactionRequest,
+	ctx context.Context, request *pomonav1.GetTransactionRequest,
 ) (*pomonav1.GetTransactionResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
@@ -237,9 +219,6 @@ func (service *Service) GetTransaction(
 
 // getOutcome's result includes the admitted set of an undecided transaction.
 func (service *Service) getOutcome(ctx context.Context, group sharding.GroupID, subject *statev1.Subject) (*statev1.DecisionResult, error) {
-	return service.router.QueryDecisions(
-		router.WithLargeResult(ctx),
-		group,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetOutcome{GetOutcome: subject}},
-	)
+	return service.router.QueryDecisions(router.WithLargeResult(ctx), group,
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetOutcome{GetOutcome: subject}})
 }

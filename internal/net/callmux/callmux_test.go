@@ -126,14 +126,8 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 					if err != nil || !bytes.Equal(received, bytes.Repeat(body, repeatCount)) ||
 						response.StatusCode != http.StatusAccepted ||
 						strings.Join(response.Header["Received"], ",") != "first,second" {
-						t.Errorf(
-							"length %d, count %d: %d bytes in response %v with error %v, expected the repeated body",
-							length,
-							repeatCount,
-							len(received),
-							response,
-							err,
-						)
+						t.Errorf("length %d, count %d: %d bytes in response %v with error %v, expected the repeated body",
+							length, repeatCount, len(received), response, err)
 					}
 				})
 			}
@@ -250,16 +244,8 @@ func FuzzReadFrame(f *testing.F) {
 		}
 		secondLine, secondHeader, secondBody, err := parseMessage(append(appendMessageHead(nil, firstLine, header), body...))
 		if err != nil || secondLine != firstLine || !reflect.DeepEqual(secondHeader, header) || !bytes.Equal(secondBody, body) {
-			t.Errorf(
-				"message %q, %v, %q became %q, %v, %q with error %v",
-				firstLine,
-				header,
-				body,
-				secondLine,
-				secondHeader,
-				secondBody,
-				err,
-			)
+			t.Errorf("message %q, %v, %q became %q, %v, %q with error %v",
+				firstLine, header, body, secondLine, secondHeader, secondBody, err)
 		}
 	})
 }

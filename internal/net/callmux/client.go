@@ -116,12 +116,8 @@ func appendRequest(message []byte, request *http.Request) ([]byte, error) {
 	headLength, bodyLength := len(message), int(request.ContentLength)
 	if request.Method != http.MethodPost || request.ContentLength < 0 || request.ContentLength > MaxRequestBytes ||
 		headLength+bodyLength > maxPayloadBytes {
-		return message, fmt.Errorf(
-			"request is a %s with %d bytes of header and %d of body, expected a POST that fits in one frame",
-			request.Method,
-			headLength,
-			request.ContentLength,
-		)
+		return message, fmt.Errorf("request is a %s with %d bytes of header and %d of body, expected a POST that fits in one frame",
+			request.Method, headLength, request.ContentLength)
 	}
 	if bodyLength == 0 {
 		return message, nil

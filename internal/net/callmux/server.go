@@ -209,10 +209,6 @@ func (response *responseWriter) Write(body []byte) (int, error) {
 func (response *responseWriter) finishResponse() {
 	response.WriteHeader(http.StatusOK)
 	var head [256]byte
-	response.writer.writeFrame(
-		kindResponse,
-		response.callID,
-		appendMessageHead(head[:0], strconv.Itoa(response.statusCode), response.header),
-		response.unsent,
-	)
+	response.writer.writeFrame(kindResponse, response.callID,
+		appendMessageHead(head[:0], strconv.Itoa(response.statusCode), response.header), response.unsent)
 }

@@ -68,32 +68,20 @@ func (authorizer *authorizer) checkRequest(peer *identity.Certificate, request *
 		return connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	if authorizer.hospital != "" && peer.Principal.Hospital != authorizer.hospital {
-		return apierror.New(
-			apierror.PermissionDenied,
-			"%s may not call this server, expected a principal of %s",
-			peer.Principal,
-			authorizer.hospital,
-		)
+		return apierror.New(apierror.PermissionDenied, "%s may not call this server, expected a principal of %s",
+			peer.Principal, authorizer.hospital)
 	}
 	roles, found := authorizer.permissions[pattern]
 	if !found {
 		return apierror.New(apierror.PermissionDenied, "%s may not call this method and path, which no role may call", peer.Principal)
 	}
 	if !slices.Contains(roles, peer.Principal.Role) {
-		return apierror.New(
-			apierror.PermissionDenied,
-			"%s may not call %s: role is %s, expected one of %v",
-			peer.Principal,
-			pattern,
-			peer.Principal.Role,
-			roles,
-		)
+		return apierror.New(apierror.PermissionDenied, "%s may not call %s: role is %s, expected one of %v",
+			peer.Principal, pattern, peer.Principal.Role, roles)
 	}
 	if request.ContentLength > authorizer.maxBodyBytes {
-		return connect.NewError(
-			connect.CodeResourceExhausted,
-			fmt.Errorf("request body has %d bytes, expected at most %d", request.ContentLength, authorizer.maxBodyBytes),
-		)
+		return connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("request body has %d bytes, expected at most %d", request.ContentLength, authorizer.maxBodyBytes))
 	}
 	return nil
 }

@@ -24,10 +24,7 @@ func TestBulkWritesArriveIntact(t *testing.T) {
 		body := make([]byte, length)
 		rand.Read(body)
 		if _, err := fmt.Fprintf(
-			conn,
-			"POST /public/hash HTTP/1.1\r\nHost: ledger\r\nContent-Length: %d\r\n\r\n%s",
-			length,
-			body,
+			conn, "POST /public/hash HTTP/1.1\r\nHost: ledger\r\nContent-Length: %d\r\n\r\n%s", length, body,
 		); err != nil {
 			t.Fatal(err)
 		}

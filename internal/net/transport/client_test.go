@@ -28,10 +28,8 @@ import (
 func TestDialerVerifiesTheServer(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(t, "operator/admin", nil)
-	foreignDialer := NewDialer(
-		identitytest.IssueIdentity(t, identitytest.NewDeployment(t, identity.DeploymentOptions{}), "operator/admin"),
-		nil,
-	)
+	foreignDialer := NewDialer(identitytest.IssueIdentity(t, identitytest.NewDeployment(t, identity.DeploymentOptions{}), "operator/admin"),
+		nil)
 	for _, testCase := range []struct {
 		dialer        *Dialer
 		expected      Peer
@@ -100,11 +98,7 @@ func TestControlClientDetectsASilentPeerAndReconnects(t *testing.T) {
 		var group sync.WaitGroup
 		for range callCount {
 			group.Go(func() {
-				if _, err := server.postBody(
-					client,
-					phase.path,
-					nil,
-				); (err != nil) != phase.isDropping ||
+				if _, err := server.postBody(client, phase.path, nil); (err != nil) != phase.isDropping ||
 					(err != nil && connect.CodeOf(err) != connect.CodeUnavailable) {
 					t.Errorf("%s: error is %v", phase.name, err)
 				}
@@ -212,11 +206,8 @@ func BenchmarkCall(b *testing.B) {
 	both := server.newDialer(b, "operator/admin", nil).NewControlClient(ledgerPeer).Transport.(roundTripper).pooledTransport.(controlTransport)
 	for protocol, pool := range map[string]pooledTransport{"HTTP/2.0": both.large, "callmux": both.small} {
 		b.Run(protocol, func(b *testing.B) {
-			client := connect.NewClient[wrapperspb.BytesValue, wrapperspb.BytesValue](
-				newHTTPClient(pool),
-				FormatURL(server.GetAddress())+procedure,
-				NewClientOptions(),
-			)
+			client := connect.NewClient[wrapperspb.BytesValue, wrapperspb.BytesValue](newHTTPClient(pool),
+				FormatURL(server.GetAddress())+procedure, NewClientOptions())
 			request, startCPUTime := wrapperspb.Bytes(make([]byte, 4000)), getCPUTime(b)
 			for b.Loop() {
 				_, err := client.CallUnary(b.Context(), connect.NewRequest(request))

@@ -28,16 +28,10 @@ func UnmarshalBounded(data []byte, message proto.Message) error {
 	// An element takes at least 2 bytes, so a smaller message needs no pass.
 	if len(data) > 2*maxElementCount {
 		var counter elementCounter
-		if counter.addMessage(
-			data,
-			message.ProtoReflect().Descriptor(),
-		); counter.elementCount > maxElementCount ||
+		if counter.addMessage(data, message.ProtoReflect().Descriptor()); counter.elementCount > maxElementCount ||
 			counter.packedBytes > maxPackedBytes {
-			return fmt.Errorf(
-				"message has too many elements, expected at most %d, and %d bytes of packed numbers",
-				maxElementCount,
-				maxPackedBytes,
-			)
+			return fmt.Errorf("message has too many elements, expected at most %d, and %d bytes of packed numbers",
+				maxElementCount, maxPackedBytes)
 		}
 	}
 	return proto.Unmarshal(data, message)
@@ -69,11 +63,8 @@ func (counter *elementCounter) addMessage(data []byte, descriptor protoreflect.M
 
 // newBoundedCodecs replaces each of a Connect handler's default codecs.
 func newBoundedCodecs() connect.Option {
-	return connect.WithOptions(
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec("json")),
-		connect.WithCodec(jsonCodec("json; charset=utf-8")),
-	)
+	return connect.WithOptions(connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")))
 }
 
 type binaryCodec struct{}

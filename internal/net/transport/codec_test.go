@@ -31,19 +31,10 @@ func TestUnmarshalBoundedAtEachLimit(t *testing.T) {
 			t.Fatal(err)
 		}
 		decoded := testCase.message.ProtoReflect().New().Interface()
-		if err := UnmarshalBounded(
-			encoded,
-			decoded,
-		); (err == nil) != testCase.isAccepted ||
+		if err := UnmarshalBounded(encoded, decoded); (err == nil) != testCase.isAccepted ||
 			(proto.Size(decoded) == len(encoded)) != testCase.isAccepted {
-			t.Errorf(
-				"case %d: error is %v with %d of %d bytes decoded, expected isAccepted %t",
-				index,
-				err,
-				proto.Size(decoded),
-				len(encoded),
-				testCase.isAccepted,
-			)
+			t.Errorf("case %d: error is %v with %d of %d bytes decoded, expected isAccepted %t",
+				index, err, proto.Size(decoded), len(encoded), testCase.isAccepted)
 		}
 	}
 }
@@ -51,8 +42,7 @@ func TestUnmarshalBoundedAtEachLimit(t *testing.T) {
 // FuzzCountElements requires that the count misses nothing that decoding allocates.
 func FuzzCountElements(f *testing.F) {
 	seed, err := proto.Marshal(
-		&pomonav1.CreateStudyRequest{Spec: &pomonav1.StudySpec{Tensors: []*pomonav1.TensorSpec{{Shape: []uint64{1, 2}}, {}}}},
-	)
+		&pomonav1.CreateStudyRequest{Spec: &pomonav1.StudySpec{Tensors: []*pomonav1.TensorSpec{{Shape: []uint64{1, 2}}, {}}}})
 	if err != nil {
 		f.Fatal(err)
 	}

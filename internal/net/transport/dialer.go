@@ -65,11 +65,7 @@ func (dialer *Dialer) DialTLS(ctx context.Context, address string, expected Peer
 }
 
 func (dialer *Dialer) dialProtocol(
-	ctx context.Context,
-	address string,
-	expected Peer,
-	protocol string,
-	timeout time.Duration,
+	ctx context.Context, address string, expected Peer, protocol string, timeout time.Duration,
 ) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

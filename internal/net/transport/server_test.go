@@ -71,10 +71,8 @@ func TestServerRefusesInvalidClients(t *testing.T) {
 	server := startTestServer(t)
 	valid := identitytest.IssueIdentity(t, server.deployment, "operator/admin").GetCredential()
 	foreign := identitytest.IssueIdentity(t, identitytest.NewDeployment(t, identity.DeploymentOptions{}), "operator/admin").GetCredential()
-	expired, err := server.deployment.Authorities[""].IssueCredential(
-		valid.GetPrincipal(),
-		identity.IssueOptions{NotAfter: time.Now().Add(-time.Minute)},
-	)
+	expired, err := server.deployment.Authorities[""].IssueCredential(valid.GetPrincipal(),
+		identity.IssueOptions{NotAfter: time.Now().Add(-time.Minute)})
 	checkError(t, err, "")
 	wrongKey := valid.ToTLSCertificate()
 	wrongKey.PrivateKey = foreign.ToTLSCertificate().PrivateKey
@@ -107,10 +105,8 @@ func TestConnectionClosesWhenTheCertificateExpires(t *testing.T) {
 	t.Parallel()
 	server, notAfter := startTestServer(t), time.Now().Add(4*time.Second).Truncate(time.Second)
 	server.mux.HandleFunc("/public/stream", func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
-	credential, err := server.deployment.Authorities[""].IssueCredential(
-		identity.NewLedgerPrincipal(2),
-		identity.IssueOptions{NotAfter: notAfter},
-	)
+	credential, err := server.deployment.Authorities[""].IssueCredential(identity.NewLedgerPrincipal(2),
+		identity.IssueOptions{NotAfter: notAfter})
 	checkError(t, err, "")
 	client := NewDialer(identity.NewIdentity(server.deployment.ManifestStore, credential), nil).NewVectorClient(ledgerPeer)
 	_, err = server.postBody(client, "/public/stream", nil)
@@ -131,10 +127,8 @@ func TestShutdownFinishesShortRequestsAndCancelsLongOnes(t *testing.T) {
 	server := startTestServer(t)
 	entered, released := make(chan struct{}), make(chan struct{})
 	server.mux.HandleFunc("/public/short", func(http.ResponseWriter, *http.Request) { entered <- struct{}{}; <-released })
-	server.mux.HandleFunc(
-		"/public/long",
-		func(_ http.ResponseWriter, request *http.Request) { entered <- struct{}{}; <-request.Context().Done() },
-	)
+	server.mux.HandleFunc("/public/long",
+		func(_ http.ResponseWriter, request *http.Request) { entered <- struct{}{}; <-request.Context().Done() })
 	client := server.newDialer(t, "operator/admin", nil).NewVectorClient(ledgerPeer)
 	startRequest := func(path string) <-chan error {
 		result := make(chan error, 1)
@@ -172,12 +166,8 @@ func TestConnectCallsAreUncompressedAndAuthorized(t *testing.T) {
 	for _, protocol := range []connect.ClientOption{connect.WithClientOptions(), connect.WithGRPC()} {
 		callProcedure := func(principal string) (*connect.Response[wrapperspb.StringValue], error) {
 			httpClient := server.newDialer(t, principal, nil).NewControlClient(ledgerPeer)
-			client := connect.NewClient[wrapperspb.StringValue, wrapperspb.StringValue](
-				httpClient,
-				FormatURL(server.GetAddress())+procedure,
-				NewClientOptions(),
-				protocol,
-			)
+			client := connect.NewClient[wrapperspb.StringValue, wrapperspb.StringValue](httpClient,
+				FormatURL(server.GetAddress())+procedure, NewClientOptions(), protocol)
 			return client.CallUnary(t.Context(), connect.NewRequest(wrapperspb.String("name ")))
 		}
 		response, err := callProcedure("operator/admin")

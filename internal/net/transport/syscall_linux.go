@@ -20,12 +20,8 @@ func writeSocket(descriptor int, buffer []byte) (int, error) {
 }
 
 func invokeRawSyscall(number uintptr, descriptor int, buffer []byte) (int, error) {
-	byteCount, _, errno := syscall.RawSyscall(
-		number,
-		uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
-		uintptr(len(buffer)),
-	)
+	byteCount, _, errno := syscall.RawSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)))
 	if errno != 0 {
 		return 0, errno
 	}

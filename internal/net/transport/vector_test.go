@@ -17,10 +17,8 @@ import (
 
 func TestVectorClientReusesOnlyIntactConnections(t *testing.T) {
 	server := startTestServer(t)
-	server.mux.HandleFunc(
-		"/public/address",
-		func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.RemoteAddr) },
-	)
+	server.mux.HandleFunc("/public/address",
+		func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.RemoteAddr) })
 	server.mux.HandleFunc("/public/empty", func(http.ResponseWriter, *http.Request) {})
 	server.mux.HandleFunc("/public/close", func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Connection", "close") })
 	server.mux.HandleFunc("/public/header", func(writer http.ResponseWriter, _ *http.Request) {
@@ -81,12 +79,8 @@ func TestContextEndsEachPhaseOfAVectorRequest(t *testing.T) {
 	}{"request body": {"/public/stalled", testMaxBodyBytes}, "response header": {"/public/stalled", 1}, "response body": {"/public/partial", 1}} {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
-		request, err := http.NewRequestWithContext(
-			ctx,
-			http.MethodPost,
-			FormatURL(server.GetAddress())+testCase.path,
-			io.LimitReader(rand.Reader, testCase.bodyLength),
-		)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, FormatURL(server.GetAddress())+testCase.path,
+			io.LimitReader(rand.Reader, testCase.bodyLength))
 		checkError(t, err, "")
 		request.ContentLength = testCase.bodyLength
 		response, err := client.Do(request)

@@ -183,10 +183,8 @@ func TestDefaultPlacementSpreadsZonesAndLoad(t *testing.T) {
 		}
 		replicaCounts := map[uint64]int{}
 		for index := range zoneCount * nodesPerZone {
-			ledger.Nodes = append(
-				ledger.Nodes,
-				LedgerNode{uint64(index + 1), fmt.Sprintf("a:%d", index+1), fmt.Sprint(index % zoneCount), false},
-			)
+			ledger.Nodes = append(ledger.Nodes,
+				LedgerNode{uint64(index + 1), fmt.Sprintf("a:%d", index+1), fmt.Sprint(index % zoneCount), false})
 			replicaCounts[uint64(index+1)] = 0
 		}
 		ledger.ReplicaCount = rapid.IntRange(1, min(5, len(ledger.Nodes))).Draw(t, "replicaCount")
@@ -207,13 +205,8 @@ func TestDefaultPlacementSpreadsZonesAndLoad(t *testing.T) {
 				replicaCounts[nodeID]++
 			}
 			if len(nodeIDs) != ledger.ReplicaCount || len(zones) != min(zoneCount, ledger.ReplicaCount) {
-				t.Fatalf(
-					"group %v spans %d zones, expected %d replicas in as many of %d zones as possible",
-					nodeIDs,
-					len(zones),
-					ledger.ReplicaCount,
-					zoneCount,
-				)
+				t.Fatalf("group %v spans %d zones, expected %d replicas in as many of %d zones as possible",
+					nodeIDs, len(zones), ledger.ReplicaCount, zoneCount)
 			}
 		}
 		if counts := slices.Collect(maps.Values(replicaCounts)); slices.Max(counts)-slices.Min(counts) > 1 {

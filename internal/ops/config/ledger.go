@@ -52,13 +52,8 @@ func (node LedgerNode) Validate(key string) error {
 	case node.ID > math.MaxInt64:
 		return fmt.Errorf("%s.id is %d, expected at most %d", key, node.ID, math.MaxInt64)
 	case len(node.Address) > maxTextBytes || len(node.Zone) > maxTextBytes:
-		return fmt.Errorf(
-			"%s.address has %d bytes and its zone %d, expected at most %d each",
-			key,
-			len(node.Address),
-			len(node.Zone),
-			maxTextBytes,
-		)
+		return fmt.Errorf("%s.address has %d bytes and its zone %d, expected at most %d each",
+			key, len(node.Address), len(node.Zone), maxTextBytes)
 	}
 	return validateDialAddress(key+".address", node.Address)
 }
@@ -120,11 +115,8 @@ func (ledger *Ledger) placeGroup(replicaCounts, leaderCounts map[uint64]int) []u
 	var nodeIDs []uint64
 	for range ledger.ReplicaCount {
 		chosen := slices.MinFunc(candidates, func(a, b LedgerNode) int {
-			return cmp.Or(
-				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
-				cmp.Compare(replicaCounts[a.ID], replicaCounts[b.ID]),
-				cmp.Compare(a.ID, b.ID),
-			)
+			return cmp.Or(cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]), cmp.Compare(replicaCounts[a.ID], replicaCounts[b.ID]),
+				cmp.Compare(a.ID, b.ID))
 		})
 		candidates = slices.DeleteFunc(candidates, func(node LedgerNode) bool { return node == chosen })
 		zoneCounts[chosen.Zone]++
@@ -149,13 +141,8 @@ func (ledger *Ledger) Validate() error {
 		}
 		for otherIndex, other := range ledger.Nodes[:index] {
 			if other.ID == node.ID || other.Address == node.Address {
-				return fmt.Errorf(
-					"ledger.nodes[%d] (id %d, address %q) repeats the id or address of ledger.nodes[%d]",
-					index,
-					node.ID,
-					node.Address,
-					otherIndex,
-				)
+				return fmt.Errorf("ledger.nodes[%d] (id %d, address %q) repeats the id or address of ledger.nodes[%d]",
+					index, node.ID, node.Address, otherIndex)
 			}
 		}
 	}

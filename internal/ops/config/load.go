@@ -171,10 +171,8 @@ func (config *Config) validateMetricsAddress() error {
 		return nil
 	}
 	if _, err := netip.ParseAddrPort(config.MetricsAddress); err != nil {
-		return fmt.Errorf(
-			"metrics_address is %q, expected IP:PORT, such as 127.0.0.1:9400, or 0.0.0.0:9400 for every interface",
-			config.MetricsAddress,
-		)
+		return fmt.Errorf("metrics_address is %q, expected IP:PORT, such as 127.0.0.1:9400, or 0.0.0.0:9400 for every interface",
+			config.MetricsAddress)
 	}
 	return nil
 }

@@ -78,11 +78,8 @@ func (config *Config) ReloadCredential() (isChanged bool, err error) {
 	}
 	credential, err := identity.ParseCredential(config.Identity.GetManifest(), certificatePEM, privateKeyPEM, time.Now())
 	if err == nil {
-		if isChanged = string(
-			credential.EncodeCertificatePEM(),
-		) != string(
-			config.Identity.GetCredential().EncodeCertificatePEM(),
-		); isChanged {
+		isChanged = string(credential.EncodeCertificatePEM()) != string(config.Identity.GetCredential().EncodeCertificatePEM())
+		if isChanged {
 			err = config.Identity.ReplaceCredential(credential)
 		}
 	}

@@ -21,19 +21,8 @@ func startBrowser(t *testing.T) *rod.Browser {
 		t.Skip("chromium is not on PATH, so the dashboard is not tested in a browser")
 	}
 	// Chromium's sandbox does not run as root.
-	process := launcher.New().Bin(
-		path,
-	).Leakless(
-		false,
-	).NoSandbox(
-		os.Geteuid() == 0,
-	).Set(
-		"disable-gpu",
-	).Set(
-		"disable-quic",
-	).Set(
-		"disable-component-update",
-	)
+	process := launcher.New().Bin(path).Leakless(false).NoSandbox(os.Geteuid() == 0).Set("disable-gpu").Set("disable-quic").
+		Set("disable-component-update")
 	browser := rod.New().ControlURL(process.MustLaunch()).MustConnect()
 	t.Cleanup(func() {
 		browser.MustClose()
@@ -78,12 +67,9 @@ func TestPageInBrowser(t *testing.T) {
 
 	page.MustNavigate(server.GetURL()).MustElement("#servers td")
 	checkEqual(t, "URL", page.MustInfo().URL, origin)
-	checkEqual(
-		t,
-		"study, refusal and bar counts",
+	checkEqual(t, "study, refusal and bar counts",
 		[]int{countElements("#studies tbody tr"), countElements("#refusals tbody tr"), countElements("#allowance rect")},
-		[]int{150, 150, 50},
-	)
+		[]int{150, 150, 50})
 	for selector, expected := range map[string]string{
 		"#studies td": hostileText + "-000", "#studies td:nth-child(2)": hostileText, "#studies .badge": "upload", "#refusals bdi": hostileText,
 		"#policy option": hostileText, "#servers td:nth-child(3) span": hostileText,

@@ -74,12 +74,8 @@ func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
 	collector := newCollector(ledger, operator)
 	first := collector.collectSnapshot(t.Context())
 	// The latest 60 attempts are rounds 17 to 70, and 6 refusals.
-	checkEqual(
-		t,
-		"round, refusal and call counts",
-		[]int{first.Overhead.RoundCount, first.Studies[0].RefusalCount, int(ledger.attemptCallCount.Load())},
-		[]int{54, 6, 1},
-	)
+	checkEqual(t, "round, refusal and call counts",
+		[]int{first.Overhead.RoundCount, first.Studies[0].RefusalCount, int(ledger.attemptCallCount.Load())}, []int{54, 6, 1})
 	checkEqual(t, "median and 99th percentile", []uint32{first.Overhead.MedianMs, first.Overhead.P99Ms}, []uint32{53, 80})
 	checkEqual(t, "refusals", first.Refusals, []refusalRow{{
 		Study: "study-000", State: "aborted", Reason: "study", Count: 6,
@@ -129,12 +125,8 @@ func TestAllowanceWarnsOfMissingShard(t *testing.T) {
 	ledger.isShardDown.Store(true)
 	collector := newCollector(ledger, operator)
 	for range 2 {
-		checkEqual(
-			t,
-			"warnings",
-			collector.collectSnapshot(t.Context()).Warnings,
-			[]string{"Remaining allowance omits the patients of 1 of 2 shards, which did not answer."},
-		)
+		checkEqual(t, "warnings", collector.collectSnapshot(t.Context()).Warnings,
+			[]string{"Remaining allowance omits the patients of 1 of 2 shards, which did not answer."})
 	}
 }
 
@@ -143,24 +135,14 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := t.Context(), ledgertest.Start(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1})
 	admin, aggregator := cluster.NewClient("operator/admin"), cluster.NewClient("aggregator/first")
-	testutil.Must(
-		admin.CreatePolicy(
-			ctx,
-			&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8},
-		),
-	)
-	indexes := testutil.Must(
-		admin.EnrollPatients(
-			ctx,
-			&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens([]patient.Token{{1}, {2}, {3}})},
-		),
-	).PatientIndexes
+	testutil.Must(admin.CreatePolicy(ctx,
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
+	indexes := testutil.Must(admin.EnrollPatients(ctx,
+		&pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens([]patient.Token{{1}, {2}, {3}})})).PatientIndexes
 	weights := testutil.Must(client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{4}}})).EncodeSafetensors()
 	hash := sha256.Sum256(weights)
 	testutil.Must(
-		cluster.NewClient(
-			"researcher/owner",
-		).CreateStudy(
+		cluster.NewClient("researcher/owner").CreateStudy(
 			ctx,
 			&pomonav1.CreateStudyRequest{InitialWeights: weights, Spec: &pomonav1.StudySpec{
 				Name:                 "heart",
@@ -182,21 +164,15 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 		checkEqual(t, "stage", viewer.collectSnapshot(ctx).Studies[0].Stage, expected)
 	}
 	checkStage("waiting")
-	attempt := testutil.Must(
-		aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1}),
-	).Attempt
+	attempt := testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1})).
+		Attempt
 	checkStage("join")
-	testutil.Must(
-		aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: "too few joined", Detail: "2 clients"}),
-	)
+	testutil.Must(aggregator.AbortAttempt(ctx,
+		&pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: "too few joined", Detail: "2 clients"}))
 	checkStage("waiting")
 	attempt = testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 2})).Attempt
-	testutil.Must(
-		aggregator.ReserveAttempt(
-			ctx,
-			&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes[:2]...))},
-		),
-	)
+	testutil.Must(aggregator.ReserveAttempt(ctx,
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes[:2]...))}))
 	checkStage("upload")
 	testutil.Must(aggregator.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
 		Attempt:           attempt,

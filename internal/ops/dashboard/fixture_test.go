@@ -80,16 +80,11 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 }
 
 func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
-	response, spec := &pomonav1.ListStudiesResponse{}, testutil.Must(
-		proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}),
-	)
+	response, spec := &pomonav1.ListStudiesResponse{},
+		testutil.Must(proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}))
 	for index := range ledger.studyCount {
 		response.Studies = append(response.Studies, &pomonav1.Study{
-			Name: fmt.Sprintf(
-				"%s-%03d",
-				ledger.text,
-				index,
-			),
+			Name:           fmt.Sprintf("%s-%03d", ledger.text, index),
 			Spec:           spec,
 			Owner:          ledger.text,
 			State:          pomonav1.StudyState_STUDY_STATE_RUNNING,
@@ -149,8 +144,7 @@ func (ledger *fakeLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRe
 
 // GetAllowanceHistogram spreads the patients evenly.
 func (ledger *fakeLedger) GetAllowanceHistogram(
-	_ context.Context,
-	request *pomonav1.GetAllowanceHistogramRequest,
+	_ context.Context, request *pomonav1.GetAllowanceHistogramRequest,
 ) (*pomonav1.GetAllowanceHistogramResponse, error) {
 	histogram := &pomonav1.AllowanceHistogram{BelowThresholdCount: request.ThresholdUnits[0]}
 	for range budget.HistogramBinCount {

@@ -137,10 +137,8 @@ func (history *history) fetchLatestRelease(ctx context.Context, ledger pomonav1c
 }
 
 func (history *history) listReleased() []*pomonav1.Outcome {
-	return slices.DeleteFunc(
-		slices.Clone(history.outcomes),
-		func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased },
-	)
+	return slices.DeleteFunc(slices.Clone(history.outcomes),
+		func(outcome *pomonav1.Outcome) bool { return outcome.GetState() != stateReleased })
 }
 
 func (history *history) buildRow() studyRow {

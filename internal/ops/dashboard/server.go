@@ -82,11 +82,8 @@ func (server *Server) Serve(ctx context.Context) error {
 	})
 	mux.HandleFunc("GET /api/snapshot", func(writer http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+server.token)) != 1 {
-			http.Error(
-				writer,
-				"The token is missing or out of date. Open the full URL that 'pomona dashboard' printed.",
-				http.StatusUnauthorized,
-			)
+			http.Error(writer, "The token is missing or out of date. Open the full URL that 'pomona dashboard' printed.",
+				http.StatusUnauthorized)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -114,11 +111,8 @@ func (server *Server) guardHandler(next http.Handler) http.Handler {
 			writer.Header().Set(name, value)
 		}
 		if request.Host != loopbackHost+":"+server.port && request.Host != "localhost:"+server.port {
-			http.Error(
-				writer,
-				fmt.Sprintf("Host is %.80q, expected %s", request.Host, server.listener.Addr()),
-				http.StatusMisdirectedRequest,
-			)
+			http.Error(writer, fmt.Sprintf("Host is %.80q, expected %s", request.Host, server.listener.Addr()),
+				http.StatusMisdirectedRequest)
 			return
 		}
 		next.ServeHTTP(writer, request)

@@ -55,11 +55,8 @@ func compareBalances(policy *pomonav1.Policy, spentUnits, remainingUnits map[cli
 		}
 	}
 	if audit.OverspentCount > 0 || audit.MismatchCount > 0 {
-		return audit, fmt.Errorf(
-			"the audit failed: %d patients are overspent, and %d balances differ from the clients' records",
-			audit.OverspentCount,
-			audit.MismatchCount,
-		)
+		return audit, fmt.Errorf("the audit failed: %d patients are overspent, and %d balances differ from the clients' records",
+			audit.OverspentCount, audit.MismatchCount)
 	}
 	var err error
 	audit.MaxEpsilon, err = client.ComputeEpsilon(policy, maxSpentUnits)

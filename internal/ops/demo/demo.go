@@ -171,12 +171,8 @@ func (demo *demo) enrollPatients(ctx context.Context) error {
 		PatientCount: len(demo.accounts), ClientCount: len(demo.clients), ParameterCount: parameterCount,
 		PolicyEpsilon: policyEpsilon, PolicyDelta: policyDelta, ChanceAccuracy: 1.0 / diagnosisCount,
 	}
-	demo.printLine(
-		"%d patients at %d hospitals; %d are treated at more than one.",
-		len(demo.accounts),
-		hospitalCount,
-		demo.population.countMultiHospitalPeople(),
-	)
+	demo.printLine("%d patients at %d hospitals; %d are treated at more than one.",
+		len(demo.accounts), hospitalCount, demo.population.countMultiHospitalPeople())
 	demo.printLine("Each has one lifetime allowance: epsilon %v at delta %v.", demo.policy.GetEpsilon(), demo.policy.GetDelta())
 	demo.printLine("About %.0f%% have already spent most of it in other studies.", 100*priorSpendProbability)
 	return nil
@@ -187,12 +183,8 @@ func (demo *demo) trainModel(ctx context.Context, random *rand.Rand) error {
 	if err != nil {
 		return fmt.Errorf("create the study: %w", err)
 	}
-	demo.printLine(
-		"%d parameters, %d clients, %.0f%% dropout. Clients upload only masked, noised sums,",
-		parameterCount,
-		len(demo.clients),
-		100*dropoutRate,
-	)
+	demo.printLine("%d parameters, %d clients, %.0f%% dropout. Clients upload only masked, noised sums,",
+		parameterCount, len(demo.clients), 100*dropoutRate)
 	demo.printLine("and a round's model is released only after its patients are charged.")
 
 	ctx, stopClients := context.WithCancel(ctx)

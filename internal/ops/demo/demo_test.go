@@ -23,11 +23,8 @@ func runReducedDemo(ctx context.Context, t *testing.T, output writerFunc) (*Repo
 	t.Setenv("TMPDIR", directory)
 	name, value, _ := strings.Cut(clustertest.RaceEnvironment, "=")
 	t.Setenv(name, value)
-	report, err := Run(
-		ctx,
-		Options{BinaryPath: binaryPath, PatientCount: 100, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second},
-		output,
-	)
+	report, err := Run(ctx,
+		Options{BinaryPath: binaryPath, PatientCount: 100, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second}, output)
 	if entries, readErr := os.ReadDir(directory); readErr != nil || len(entries) != 0 {
 		t.Errorf("temporary directory holds %v with error %v, expected nothing", entries, readErr)
 	}

@@ -49,10 +49,8 @@ func (weights network) computeForward(features []float32) (hidden [hiddenCount]f
 	}
 	var logits [diagnosisCount]float32
 	for diagnosis := range logits {
-		logits[diagnosis] = weights.outputBias[diagnosis] + computeDotProduct(
-			getRow(weights.outputWeights, diagnosis, hiddenCount),
-			hidden[:],
-		)
+		logits[diagnosis] = weights.outputBias[diagnosis] + computeDotProduct(getRow(weights.outputWeights, diagnosis, hiddenCount),
+			hidden[:])
 	}
 	var total float32
 	for diagnosis, logit := range logits {

@@ -78,16 +78,8 @@ func (demo *demo) watchRounds(ctx context.Context, study string) error {
 			Epsilon:       epsilon,
 			Accuracy:      demo.evaluateModel(model),
 		}
-		demo.printLine(
-			rowFormat,
-			round,
-			row.AdmittedCount,
-			row.DeniedCount,
-			row.DropoutCount,
-			row.ChargedCount,
-			row.Epsilon,
-			formatAccuracy(row.Accuracy),
-		)
+		demo.printLine(rowFormat, round, row.AdmittedCount, row.DeniedCount, row.DropoutCount, row.ChargedCount, row.Epsilon,
+			formatAccuracy(row.Accuracy))
 		demo.report.Rounds, demo.report.Accuracy = append(demo.report.Rounds, row), row.Accuracy
 	}
 	fmt.Fprintln(demo.output)
@@ -102,10 +94,8 @@ func (demo *demo) waitForRelease(ctx context.Context, study string, round uint64
 	for attempt := uint32(1); attempt <= maxAttemptCount; attempt++ {
 		var outcome *pomonav1.Outcome
 		err := pollUntil(ctx, demo.UploadTimeout+maxAttemptOverhead, func(ctx context.Context) (bool, error) {
-			response, err := demo.operator.ListAttempts(
-				ctx,
-				&pomonav1.ListAttemptsRequest{Study: study, FirstRound: round, FirstAttempt: attempt, Limit: 1},
-			)
+			response, err := demo.operator.ListAttempts(ctx,
+				&pomonav1.ListAttemptsRequest{Study: study, FirstRound: round, FirstAttempt: attempt, Limit: 1})
 			if len(response.GetAttempts()) == 0 {
 				return false, err
 			}
@@ -122,20 +112,14 @@ func (demo *demo) waitForRelease(ctx context.Context, study string, round uint64
 		}
 		demo.printLine("%5d  attempt %d ended with no charge: %s", round, attempt, outcome.GetReason())
 	}
-	return nil, fmt.Errorf(
-		"round %d had no model after %d attempts: on a slow or busy machine, raise --upload-timeout from %v",
-		round,
-		maxAttemptCount,
-		demo.UploadTimeout,
-	)
+	return nil, fmt.Errorf("round %d had no model after %d attempts: on a slow or busy machine, raise --upload-timeout from %v",
+		round, maxAttemptCount, demo.UploadTimeout)
 }
 
 // chargeAccounts adds a round's cost for each patient whom a surviving client was given.
 func (demo *demo) chargeAccounts(id *pomonav1.AttemptID, survivors []string, costUnits uint64) {
 	for _, trainingClient := range demo.clients {
-		if admitted, found := trainingClient.admittedPatients.Load(
-			makeAttemptKey(id),
-		); found &&
+		if admitted, found := trainingClient.admittedPatients.Load(makeAttemptKey(id)); found &&
 			slices.Contains(survivors, trainingClient.name) {
 			for _, patient := range admitted.([]client.PatientIndex) {
 				demo.accounts[patient] += costUnits

@@ -153,10 +153,7 @@ func (report *Report) addWarning(format string, arguments ...any) {
 
 func newGroup(status *pomonav1.GroupStatus) Group {
 	group := Group{
-		Name: sharding.MakeGroupID(
-			status.GetKind(),
-			status.GetIndex(),
-		).String(),
+		Name:                   sharding.MakeGroupID(status.GetKind(), status.GetIndex()).String(),
 		Kind:                   FormatEnum(status.GetKind(), "GROUP_KIND_"),
 		Index:                  status.GetIndex(),
 		LeaderNodeID:           status.GetLeaderNodeId(),

@@ -117,25 +117,19 @@ func (cluster *Cluster) createProcesses() error {
 	}
 	for index := range cluster.Topology.AggregatorCount {
 		name := fmt.Sprintf("aggregator-%d", index)
-		cluster.Aggregators = append(
-			cluster.Aggregators,
-			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleAggregator, Name: name}),
-		)
+		cluster.Aggregators = append(cluster.Aggregators,
+			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleAggregator, Name: name}))
 	}
 	for processIndex := range cluster.Topology.ProcessesPerTrustee {
 		for _, trustee := range cluster.Deployment.GetManifest().Trustees {
-			cluster.Trustees = append(
-				cluster.Trustees,
-				cluster.newProcess(provision.FormatProcessName(trustee.Name, processIndex), len(cluster.Trustees), trustee.GetPrincipal()),
-			)
+			cluster.Trustees = append(cluster.Trustees,
+				cluster.newProcess(provision.FormatProcessName(trustee.Name, processIndex), len(cluster.Trustees), trustee.GetPrincipal()))
 		}
 	}
 	for index := range cluster.Topology.HospitalCount * cluster.Topology.RelaysPerHospital {
 		name, hospital := fmt.Sprintf("relay-%d", index), identity.FormatHospitalName(index/cluster.Topology.RelaysPerHospital)
-		cluster.Relays = append(
-			cluster.Relays,
-			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleRelay, Hospital: hospital, Name: name}),
-		)
+		cluster.Relays = append(cluster.Relays,
+			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleRelay, Hospital: hospital, Name: name}))
 	}
 	for _, process := range cluster.ListProcesses() {
 		port, err := reservePort()
@@ -166,8 +160,7 @@ func (cluster *Cluster) createProcesses() error {
 func (cluster *Cluster) Start(ctx context.Context) error {
 	if !cluster.isInitialized {
 		if err := forEachProcess(
-			cluster.LedgerNodes[:cluster.Topology.LedgerNodeCount],
-			func(node *Process) error { return node.initializeLedger(ctx) },
+			cluster.LedgerNodes[:cluster.Topology.LedgerNodeCount], func(node *Process) error { return node.initializeLedger(ctx) },
 		); err != nil {
 			return err
 		}

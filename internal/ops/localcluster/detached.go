@@ -125,13 +125,10 @@ func (record processRecord) stopProcess() error {
 
 func stopRecords(directory string, running []processRecord) error {
 	// As in Cluster.Close, aggregators go first. Stopping one again has no effect.
-	aggregators := slices.DeleteFunc(
-		slices.Clone(running),
-		func(record processRecord) bool { return record.Role != identity.RoleAggregator },
-	)
+	aggregators := slices.DeleteFunc(slices.Clone(running),
+		func(record processRecord) bool { return record.Role != identity.RoleAggregator })
 	if err := errors.Join(
-		forEachProcess(aggregators, processRecord.stopProcess),
-		forEachProcess(running, processRecord.stopProcess),
+		forEachProcess(aggregators, processRecord.stopProcess), forEachProcess(running, processRecord.stopProcess),
 	); err != nil {
 		return err
 	}

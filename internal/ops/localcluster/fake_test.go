@@ -66,10 +66,8 @@ func runFakeServer(role identity.Role, verb, configPath string) error {
 		return err
 	}
 	if verb == "init" {
-		return errors.Join(
-			os.MkdirAll(loaded.Server.DataDirectory, 0o700),
-			os.Mkdir(filepath.Join(loaded.Server.DataDirectory, markerFileName), 0o700),
-		)
+		return errors.Join(os.MkdirAll(loaded.Server.DataDirectory, 0o700),
+			os.Mkdir(filepath.Join(loaded.Server.DataDirectory, markerFileName), 0o700))
 	}
 	if text := os.Getenv(failureVariable); text != "" {
 		return errors.New(text)

@@ -91,12 +91,7 @@ func (cluster *Cluster) writeConfigs() error {
 	writer := cluster.newWriter()
 	for _, process := range cluster.ListProcesses() {
 		if err := writer.WriteConfig(
-			cluster.Directory,
-			process.Name,
-			process.Principal,
-			cluster.newProcessConfig(process),
-			loopbackHost,
-			"localhost",
+			cluster.Directory, process.Name, process.Principal, cluster.newProcessConfig(process), loopbackHost, "localhost",
 		); err != nil {
 			return err
 		}
@@ -121,10 +116,8 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	case identity.RoleAggregator:
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}
 		for _, trustee := range cluster.Trustees {
-			file.Aggregator.TrusteeAddresses[trustee.Principal.Name] = append(
-				file.Aggregator.TrusteeAddresses[trustee.Principal.Name],
-				trustee.Address,
-			)
+			file.Aggregator.TrusteeAddresses[trustee.Principal.Name] = append(file.Aggregator.TrusteeAddresses[trustee.Principal.Name],
+				trustee.Address)
 		}
 	}
 	return file

@@ -132,10 +132,8 @@ func (process *Process) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat(
-		process.options.Wrapper,
-		[]string{process.binaryPath, string(process.Principal.Role), "run", "--config", process.ConfigPath},
-	)
+	arguments := slices.Concat(process.options.Wrapper,
+		[]string{process.binaryPath, string(process.Principal.Role), "run", "--config", process.ConfigPath})
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), process.options.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
@@ -177,13 +175,8 @@ func (process *Process) superviseCommand(command *exec.Cmd, startResult chan<- e
 	// A process dies of SIGTERM itself if it has not yet installed its handler.
 	requestedSignal := process.run.requestedSignal
 	if requestedSignal == 0 || (!state.Success() && state.Sys().(syscall.WaitStatus).Signal() != requestedSignal) {
-		process.failure = fmt.Errorf(
-			"%s exited unexpectedly (%s); %s ends with:\n%s",
-			process.Name,
-			state,
-			process.LogPath,
-			process.ReadLogTail(),
-		)
+		process.failure = fmt.Errorf("%s exited unexpectedly (%s); %s ends with:\n%s",
+			process.Name, state, process.LogPath, process.ReadLogTail())
 	}
 	close(process.run.exited)
 	process.run = nil

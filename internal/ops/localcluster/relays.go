@@ -22,10 +22,8 @@ func FormatRelayThreadLimit(relayCount int) string {
 // ledger runs elsewhere. It does not wait until they listen. The caller must call Close.
 func StartRelays(options Options, deployment *identity.Deployment, ledgerAddresses, hospitals []string) (*Cluster, error) {
 	cluster := &Cluster{Directory: options.Directory, Deployment: deployment, options: options}
-	err := errors.Join(
-		os.MkdirAll(cluster.getPath(logDirectoryName), privateDirectoryMode),
-		os.MkdirAll(cluster.getPath(provision.KeyDirectoryName), privateDirectoryMode),
-	)
+	err := errors.Join(os.MkdirAll(cluster.getPath(logDirectoryName), privateDirectoryMode),
+		os.MkdirAll(cluster.getPath(provision.KeyDirectoryName), privateDirectoryMode))
 	if err != nil {
 		return nil, err
 	}
@@ -36,8 +34,7 @@ func StartRelays(options Options, deployment *identity.Deployment, ledgerAddress
 	for index := 0; err == nil && index < len(hospitals); index++ {
 		err = cluster.startRelay(
 			provision.Writer{Deployment: deployment, LedgerAddresses: ledgerAddresses, ListRelayAddresses: cluster.ListRelayAddresses},
-			hospitals[index],
-			len(hospitals),
+			hospitals[index], len(hospitals),
 		)
 	}
 	if err != nil {

@@ -38,11 +38,8 @@ func TestAttachedProcessesDieWithAKilledParent(t *testing.T) {
 	testutil.RequireErrorText(t, parent.Process.Kill(), "")
 	testutil.RequireErrorText(t, parent.Wait(), "signal: killed")
 	policy := transport.RetryPolicy{IsRetryable: func(error) bool { return true }}
-	testutil.RequireErrorText(
-		t,
-		transport.Retry(newTestContext(t), policy, func(context.Context) error { return checkRunningCount(0) }),
-		"",
-	)
+	testutil.RequireErrorText(t, transport.Retry(newTestContext(t), policy, func(context.Context) error { return checkRunningCount(0) }),
+		"")
 }
 
 func TestReusedPIDIsNotSignaled(t *testing.T) {
@@ -78,12 +75,8 @@ func TestProcessOptionsAndUsageSpanRestarts(t *testing.T) {
 	killed := process.GetUsage()
 	if killed.CPUTime == 0 || killed.CPUTime < running.CPUTime || running.PeakMemoryBytes < fakeMemoryBytes ||
 		killed.PeakMemoryBytes < running.PeakMemoryBytes {
-		t.Errorf(
-			"usage is %+v while running and %+v after Kill, expected CPU time and at least %d bytes of memory",
-			running,
-			killed,
-			fakeMemoryBytes,
-		)
+		t.Errorf("usage is %+v while running and %+v after Kill, expected CPU time and at least %d bytes of memory",
+			running, killed, fakeMemoryBytes)
 	}
 	testutil.RequireErrorText(t, process.Start(), "")
 	testutil.RequireErrorText(t, cluster.WaitUntilReady(newTestContext(t)), "")

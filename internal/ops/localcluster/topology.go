@@ -100,10 +100,8 @@ func (topology *Topology) newLedgerTable(nodeID uint64, addresses []string) *con
 		Placement:          topology.Placement,
 	}
 	for index, address := range addresses {
-		ledger.Nodes = append(
-			ledger.Nodes,
-			config.LedgerNode{ID: uint64(index + 1), Address: address, IsStandby: index >= topology.LedgerNodeCount},
-		)
+		ledger.Nodes = append(ledger.Nodes,
+			config.LedgerNode{ID: uint64(index + 1), Address: address, IsStandby: index >= topology.LedgerNodeCount})
 	}
 	return ledger
 }

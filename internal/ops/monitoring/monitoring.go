@@ -104,19 +104,14 @@ func (monitor *monitor) registerProcessMetrics(local *identity.Identity, version
 			func() float64 { return 1 },
 		),
 		NewGauge("pomona_ready", "1 if /health/ready succeeds.", func() float64 { return ConvertBool(monitor.checkReadiness() == nil) }),
-		NewGauge(
-			"pomona_manifest_sequence",
-			"The sequence number of the manifest in use.",
-			func() float64 { return float64(local.GetManifest().Sequence) },
-		),
+		NewGauge("pomona_manifest_sequence", "The sequence number of the manifest in use.",
+			func() float64 { return float64(local.GetManifest().Sequence) }),
 		NewGauge(
 			"pomona_certificate_expiry_timestamp_seconds",
 			"When the certificate in use, or its CA's, expires. 0 if it is no longer valid.",
 			func() float64 {
-				certificate, err := local.GetManifest().VerifyCertificate(
-					local.GetCredential().ToTLSCertificate().Certificate[0],
-					time.Now(),
-				)
+				certificate, err := local.GetManifest().VerifyCertificate(local.GetCredential().ToTLSCertificate().Certificate[0],
+					time.Now())
 				if err != nil {
 					return 0
 				}

@@ -114,12 +114,8 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		current.waitForResponse(t, "/health/live", http.StatusOK, "^live")
 		current.waitForResponse(t, "/health/ready", http.StatusOK, "^ready")
 		current.waitForResponse(t, "/debug/pprof/", http.StatusNotFound, "")
-		metrics := current.waitForResponse(
-			t,
-			"/metrics",
-			http.StatusOK,
-			`(?s)\npomona_certificate_expiry_timestamp_seconds [1-9].*\npomona_ready 1\n`,
-		)
+		metrics := current.waitForResponse(t, "/metrics",
+			http.StatusOK, `(?s)\npomona_certificate_expiry_timestamp_seconds [1-9].*\npomona_ready 1\n`)
 		if hasCPUTime := strings.Contains(metrics, "process_cpu_seconds_total"); hasCPUTime == (current == agentEndpoint) {
 			t.Errorf("%s exports CPU time: %t, expected it of every role but the agent", current, hasCPUTime)
 		}
@@ -142,28 +138,14 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		return regexp.MustCompile(`\npomona_certificate_expiry_timestamp_seconds [1-9].*`).FindString(metrics)
 	}
 	firstExpiry := readExpiry()
-	renewal := exec.CommandContext(
-		t.Context(),
-		clustertest.BuildBinary(t),
-		"certificate",
-		"issue",
-		"keys/agent-0.crt",
-		"--days",
-		"30",
-		"--ca-key",
-		"keys/hospital-0-ca.key",
-		"--manifest",
-		"manifest.json",
-	)
+	renewal := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "certificate", "issue", "keys/agent-0.crt", "--days", "30",
+		"--ca-key", "keys/hospital-0-ca.key", "--manifest", "manifest.json")
 	renewal.Dir = filepath.Dir(cluster.GetConfigPath("agent-0"))
 	if output, err := renewal.CombinedOutput(); err != nil {
 		t.Fatalf("renew the certificate: %v: %s", err, output)
 	}
-	testutil.WaitUntil(
-		t,
-		"the agent's expiry metric changes",
-		func() bool { return !slices.Contains([]string{"", firstExpiry}, readExpiry()) },
-	)
+	testutil.WaitUntil(t, "the agent's expiry metric changes",
+		func() bool { return !slices.Contains([]string{"", firstExpiry}, readExpiry()) })
 
 	if err := agent.Process.Signal(syscall.SIGTERM); err != nil {
 		t.Fatal(err)
@@ -204,12 +186,8 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 	ledger := ledgerclient.NewPinned(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:1])
 	defer ledger.Close()
 	token := bytes.Repeat([]byte{0xab}, 32)
-	testutil.Must(
-		ledger.CreatePolicy(
-			t.Context(),
-			&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8},
-		),
-	)
+	testutil.Must(ledger.CreatePolicy(t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
 	testutil.Must(ledger.EnrollPatients(t.Context(), &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: token}))
 	testutil.Must(ledger.ReserveBudget(t.Context(), &pomonav1.ReserveBudgetRequest{
 		Key:       "key",
@@ -225,12 +203,8 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 	}
 	testutil.Must(ledger.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "key"}))
 	stallMetric := regexp.QuoteMeta(`pomona_settlement_stall_seconds{group="decision group 0"} `)
-	metrics := survivor.waitForResponse(
-		t,
-		"/metrics",
-		http.StatusOK,
-		`(?s)pomona_replica_leader\{group="shard 0"\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`,
-	)
+	metrics := survivor.waitForResponse(t, "/metrics",
+		http.StatusOK, `(?s)pomona_replica_leader\{group="shard 0"\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`)
 	if strings.Contains(metrics, "abababab") || !strings.Contains(metrics, `pomona_call_duration_seconds_count{method="CommitBudget"}`) {
 		t.Errorf("metrics contain a token, or lack the call to CommitBudget:\n%s", metrics)
 	}
@@ -255,9 +229,7 @@ func TestMetricsAddressRequiresAnInterface(t *testing.T) {
 	cluster := testutil.Must(localcluster.Open(localcluster.Options{Directory: t.TempDir()}))
 	defer cluster.Close()
 	setMetricsAddress(t, cluster.GetAdminConfigPath(), ":9400")
-	if _, err := config.Load(
-		cluster.GetAdminConfigPath(),
-	); err == nil ||
+	if _, err := config.Load(cluster.GetAdminConfigPath()); err == nil ||
 		!strings.Contains(err.Error(), "metrics_address is "+strconv.Quote(":9400")) {
 		t.Errorf("error is %v, expected one that names metrics_address and its value", err)
 	}
@@ -293,9 +265,7 @@ func TestSystemdUnitsAreValidAndSandboxed(t *testing.T) {
 	for _, path := range paths {
 		// verify requires the executable to exist.
 		if err := os.WriteFile(
-			path,
-			[]byte(strings.ReplaceAll(readFile(path), "/usr/local/bin/pomona", clustertest.BuildBinary(t))),
-			0o644,
+			path, []byte(strings.ReplaceAll(readFile(path), "/usr/local/bin/pomona", clustertest.BuildBinary(t))), 0o644,
 		); err != nil {
 			t.Fatal(err)
 		}

@@ -95,13 +95,8 @@ func expandHosts(pattern string) ([]string, error) {
 		first, _ := strconv.Atoi(match[2])
 		last, _ := strconv.Atoi(match[3])
 		if last < first || last-first >= maxServerCount {
-			return nil, fmt.Errorf(
-				"%.80q has a range from %d to %d, expected 1 to %d ascending numbers",
-				pattern,
-				first,
-				last,
-				maxServerCount,
-			)
+			return nil, fmt.Errorf("%.80q has a range from %d to %d, expected 1 to %d ascending numbers",
+				pattern, first, last, maxServerCount)
 		}
 		hosts = nil
 		for number := first; number <= last; number++ {
@@ -126,12 +121,8 @@ func (description *Description) listServers() (servers []Server, err error) {
 	rolesByAddress := map[string]identity.Role{}
 	for _, server := range servers {
 		if role, found := rolesByAddress[server.Address]; found {
-			return nil, fmt.Errorf(
-				"address %s is given to the roles %s and %s; list the host once, or set another port",
-				server.Address,
-				role,
-				server.Role,
-			)
+			return nil, fmt.Errorf("address %s is given to the roles %s and %s; list the host once, or set another port",
+				server.Address, role, server.Role)
 		}
 		rolesByAddress[server.Address] = server.Role
 	}
@@ -176,8 +167,7 @@ func (machines Machines) appendServers(servers []Server) ([]Server, error) {
 					server.Role, server.Hospital = identity.Role(match[1]), identity.FormatHospitalName(hospitalIndex)
 				}
 				if !slices.Contains(
-					[]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee, identity.RoleRelay},
-					server.Role,
+					[]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee, identity.RoleRelay}, server.Role,
 				) {
 					return nil, fmt.Errorf("roles has %.80q, expected ledger, aggregator, trustee, relay, trustee-N or relay-N", role)
 				}

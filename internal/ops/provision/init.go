@@ -75,10 +75,7 @@ func Init(directory string, description *Description) (*Inventory, error) {
 			continue
 		}
 		if err := writer.writeServer(
-			GetMachineDirectory(directory, server.Host),
-			inventory,
-			server,
-			cmp.Or(description.DataDirectory, DataDirectoryName),
+			GetMachineDirectory(directory, server.Host), inventory, server, cmp.Or(description.DataDirectory, DataDirectoryName),
 		); err != nil {
 			return nil, fmt.Errorf("write the files of %s: %w", server.Name, err)
 		}
@@ -88,9 +85,7 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		return nil, err
 	}
 	if err := config.WriteSyncedFile(
-		filepath.Join(directory, inventoryFileName),
-		append([]byte(initHeader), text...),
-		privateFileMode,
+		filepath.Join(directory, inventoryFileName), append([]byte(initHeader), text...), privateFileMode,
 	); err != nil {
 		return nil, err
 	}
@@ -99,12 +94,8 @@ func Init(directory string, description *Description) (*Inventory, error) {
 
 func checkEmptyDirectory(directory string) error {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return fmt.Errorf(
-			"%s has %s but no %s, expected an empty directory or one that pomona init completed",
-			directory,
-			entries[0].Name(),
-			inventoryFileName,
-		)
+		return fmt.Errorf("%s has %s but no %s, expected an empty directory or one that pomona init completed",
+			directory, entries[0].Name(), inventoryFileName)
 	}
 	return nil
 }

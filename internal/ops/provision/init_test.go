@@ -49,25 +49,20 @@ func TestInitWritesEachMachineItsOwnValidFiles(t *testing.T) {
 		t.Errorf("ledger-7 has %+v, expected %+v", server, expectedServer)
 	}
 	if difference := cmp.Diff(
-		[]string{"second.hospital2.example:7400"},
-		configs["aggregator-0"].Aggregator.TrusteeAddresses["trustee-2"][1:],
+		[]string{"second.hospital2.example:7400"}, configs["aggregator-0"].Aggregator.TrusteeAddresses["trustee-2"][1:],
 	); difference != "" {
 		t.Errorf("further addresses of trustee-2 differ (-expected +actual):\n%s", difference)
 	}
 	if host := inventory.ListServers(identity.RoleTrustee)[3]; host.Name != "trustee-3" || host.Host != "trustee.hospital3.example" {
 		t.Errorf("the fourth trustee process is %+v, expected trustee-3 at hospital 3", host)
 	}
-	if addresses := testutil.Must(
-		config.Load(GetConfigPath(directory, "agent-2")),
-	).RelayAddresses; !slices.Equal(
-		addresses,
-		[]string{configs["relay-2"].Server.AdvertisedAddress},
+	if addresses := testutil.Must(config.Load(GetConfigPath(directory, "agent-2"))).RelayAddresses; !slices.Equal(
+		addresses, []string{configs["relay-2"].Server.AdvertisedAddress},
 	) {
 		t.Errorf("agent-2 has the relays %q, expected relay-2", addresses)
 	}
 	keyPaths := testutil.Must(
-		filepath.Glob(filepath.Join(GetMachineDirectory(directory, "ledger-04.south.example"), KeyDirectoryName, "*.key")),
-	)
+		filepath.Glob(filepath.Join(GetMachineDirectory(directory, "ledger-04.south.example"), KeyDirectoryName, "*.key")))
 	if len(keyPaths) != 1 || filepath.Base(keyPaths[0]) != "ledger-4.key" {
 		t.Errorf("a ledger machine has the keys %q, expected only its own", keyPaths)
 	}
@@ -90,13 +85,8 @@ func TestInitWritesEachMachineItsOwnValidFiles(t *testing.T) {
 	).FindZoneWithQuorum(); !found {
 		t.Error("neither of two zones has a quorum, expected one")
 	}
-	issued := testutil.Must(
-		testutil.Must(
-			LoadDeployment(directory),
-		).IssueIdentity(
-			identity.Principal{Role: identity.RoleClient, Name: "late", Hospital: "hospital-7"},
-		),
-	)
+	issued := testutil.Must(testutil.Must(LoadDeployment(directory)).
+		IssueIdentity(identity.Principal{Role: identity.RoleClient, Name: "late", Hospital: "hospital-7"}))
 	if issued.GetManifest().DeploymentID != testutil.Must(
 		config.Load(GetConfigPath(directory, "admin")),
 	).Identity.GetManifest().DeploymentID {
@@ -110,9 +100,7 @@ func TestInitExtendsADeployment(t *testing.T) {
 	oldText := testutil.Must(os.ReadFile(before["ledger-4"].Path))
 	inventory := testutil.Must(initFromText(directory, strings.Replace(sampleText, "{01..03}", "{00..02}", 1)))
 	after := loadConfigs(directory, inventory)
-	if added, _ := after["ledger-10"].Ledger.FindNode(
-		10,
-	); !added.IsStandby || added.Address != "ledger-00.north.example:7400" ||
+	if added, _ := after["ledger-10"].Ledger.FindNode(10); !added.IsStandby || added.Address != "ledger-00.north.example:7400" ||
 		after["ledger-3"] != nil {
 		t.Errorf("node 10 is %+v, expected the new standby, and no node 3", added)
 	}
@@ -120,17 +108,11 @@ func TestInitExtendsADeployment(t *testing.T) {
 		after["ledger-10"].Identity.GetManifest().DeploymentID != before["ledger-4"].Identity.GetManifest().DeploymentID {
 		t.Error("an existing node's configuration or the deployment has changed")
 	}
-	if _, err := initFromText(
-		directory,
-		strings.Replace(sampleText, "= 16", "= 32", 1),
-	); err == nil ||
+	if _, err := initFromText(directory, strings.Replace(sampleText, "= 16", "= 32", 1)); err == nil ||
 		!strings.Contains(err.Error(), "shard_count is 32, but the deployment was created with 16") {
 		t.Errorf("error is %v, expected a refusal of another shard_count", err)
 	}
-	if _, err := initFromText(
-		filepath.Join(directory, KeyDirectoryName),
-		sampleText,
-	); err == nil ||
+	if _, err := initFromText(filepath.Join(directory, KeyDirectoryName), sampleText); err == nil ||
 		!strings.Contains(err.Error(), "expected an empty directory") {
 		t.Errorf("error is %v, expected a refusal of a directory with other files", err)
 	}
@@ -158,17 +140,10 @@ func TestInitRefusesInvalidDescriptionsAndWritesNothing(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		_, err := initFromText(directory, strings.Replace(sampleText, testCase.old, testCase.new, 1))
-		if entries := testutil.Must(
-			os.ReadDir(directory),
-		); err == nil || !strings.Contains(err.Error(), testCase.expected) ||
+		if entries := testutil.Must(os.ReadDir(directory)); err == nil || !strings.Contains(err.Error(), testCase.expected) ||
 			len(entries) > 0 {
-			t.Errorf(
-				"with %q: error is %v and the directory has %d entries, expected %q and none",
-				testCase.new,
-				err,
-				len(entries),
-				testCase.expected,
-			)
+			t.Errorf("with %q: error is %v and the directory has %d entries, expected %q and none",
+				testCase.new, err, len(entries), testCase.expected)
 		}
 	}
 }

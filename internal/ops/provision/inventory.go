@@ -68,22 +68,16 @@ func newInventory(description *Description, previous *Inventory) (*Inventory, er
 		}
 	}
 	if min(inventory.HospitalCount, inventory.TrusteeCount) < 1 || max(inventory.HospitalCount, inventory.TrusteeCount) > maxHospitalCount {
-		return nil, fmt.Errorf(
-			"trustee_count is %d and hospital_count is %d, expected 1 to %d",
-			inventory.TrusteeCount,
-			inventory.HospitalCount,
-			maxHospitalCount,
-		)
+		return nil, fmt.Errorf("trustee_count is %d and hospital_count is %d, expected 1 to %d",
+			inventory.TrusteeCount, inventory.HospitalCount, maxHospitalCount)
 	}
 	for index := range servers {
 		switch server := &servers[index]; {
 		case server.Name != "":
 		case server.Role == identity.RoleLedger:
 			inventory.LastNodeID++
-			server.Name, server.NodeID, server.IsStandby = fmt.Sprintf(
-				"ledger-%d",
-				inventory.LastNodeID,
-			), inventory.LastNodeID, previous != nil
+			server.Name, server.NodeID, server.IsStandby = fmt.Sprintf("ledger-%d",
+				inventory.LastNodeID), inventory.LastNodeID, previous != nil
 		case server.Role == identity.RoleAggregator:
 			server.Name = fmt.Sprintf("aggregator-%d", inventory.AggregatorCount)
 			inventory.AggregatorCount++
@@ -91,21 +85,13 @@ func newInventory(description *Description, previous *Inventory) (*Inventory, er
 	}
 	ledgerNodes := inventory.ListServers(identity.RoleLedger)
 	if len(ledgerNodes) < max(inventory.ReplicaCount, 1) {
-		return nil, fmt.Errorf(
-			"%d machines have the role ledger, expected at least replica_count, which is %d",
-			len(ledgerNodes),
-			inventory.ReplicaCount,
-		)
+		return nil, fmt.Errorf("%d machines have the role ledger, expected at least replica_count, which is %d",
+			len(ledgerNodes), inventory.ReplicaCount)
 	}
 	for _, node := range ledgerNodes {
 		if first := ledgerNodes[0]; (node.Zone == "") != (first.Zone == "") {
-			return nil, fmt.Errorf(
-				"zone is %q for %s and %q for %s, expected a zone for every ledger node or for none",
-				first.Zone,
-				first.Host,
-				node.Zone,
-				node.Host,
-			)
+			return nil, fmt.Errorf("zone is %q for %s and %q for %s, expected a zone for every ledger node or for none",
+				first.Zone, first.Host, node.Zone, node.Host)
 		}
 	}
 	if len(inventory.ListServers(identity.RoleAggregator)) == 0 {
@@ -114,14 +100,8 @@ func newInventory(description *Description, previous *Inventory) (*Inventory, er
 	if description.Operator != nil {
 		return inventory, inventory.newLedgerTable(ledgerNodes[0]).Validate()
 	}
-	return inventory, cmp.Or(
-		inventory.newLedgerTable(ledgerNodes[0]).Validate(),
-		inventory.assignHospitals(
-			identity.RoleTrustee,
-			inventory.TrusteeCount,
-		),
-		inventory.assignHospitals(identity.RoleRelay, inventory.HospitalCount),
-	)
+	return inventory, cmp.Or(inventory.newLedgerTable(ledgerNodes[0]).Validate(), inventory.assignHospitals(identity.RoleTrustee,
+		inventory.TrusteeCount), inventory.assignHospitals(identity.RoleRelay, inventory.HospitalCount))
 }
 
 // applyManifest takes the hospitals and trustees from the operator's manifest.
@@ -132,11 +112,8 @@ func (inventory *Inventory) applyManifest(description *Description) error {
 	}
 	for _, server := range inventory.Servers {
 		if server.Role.IsHospitalRole() {
-			return fmt.Errorf(
-				"roles of %s has %s, expected only ledger and aggregator, because each hospital configures its own servers",
-				server.Host,
-				server.Role,
-			)
+			return fmt.Errorf("roles of %s has %s, expected only ledger and aggregator, because each hospital configures its own servers",
+				server.Host, server.Role)
 		}
 	}
 	for _, trustee := range manifest.Trustees {
@@ -144,21 +121,16 @@ func (inventory *Inventory) applyManifest(description *Description) error {
 			return fmt.Errorf("the manifest has no address for trustee %q, expected one for the aggregators", trustee.Name)
 		}
 	}
-	inventory.TrusteeCount, inventory.HospitalCount, inventory.TokenEncoding = len(
-		manifest.Trustees,
-	), len(
-		manifest.Hospitals,
-	), manifest.TokenEncoding
+	inventory.TrusteeCount, inventory.HospitalCount, inventory.TokenEncoding = len(manifest.Trustees), len(manifest.Hospitals),
+		manifest.TokenEncoding
 	return nil
 }
 
 func (inventory *Inventory) completeSizes() {
 	nodeCount := len(inventory.ListServers(identity.RoleLedger))
 	inventory.ShardCount = cmp.Or(inventory.ShardCount, min(max(minDefaultShardCount, nodeCount), config.MaxShardCount))
-	inventory.DecisionGroupCount = cmp.Or(
-		inventory.DecisionGroupCount,
-		min(max(minDefaultDecisionGroupCount, nodeCount/4), config.MaxDecisionGroupCount),
-	)
+	inventory.DecisionGroupCount = cmp.Or(inventory.DecisionGroupCount,
+		min(max(minDefaultDecisionGroupCount, nodeCount/4), config.MaxDecisionGroupCount))
 	inventory.ReplicaCount = cmp.Or(inventory.ReplicaCount, defaultReplicaCount)
 	inventory.TrusteeCount = cmp.Or(inventory.TrusteeCount, defaultTrusteeCount)
 	inventory.HospitalCount = cmp.Or(inventory.HospitalCount, inventory.TrusteeCount)
@@ -168,12 +140,8 @@ func (inventory *Inventory) completeSizes() {
 func (inventory *Inventory) inheritFrom(previous *Inventory) error {
 	for field, requested := range reflect.ValueOf(inventory.Sizes).Fields() {
 		if existing := reflect.ValueOf(previous.Sizes).FieldByIndex(field.Index); !requested.IsZero() && !requested.Equal(existing) {
-			return fmt.Errorf(
-				"%s is %v, but the deployment was created with %v, which cannot change",
-				field.Tag.Get("toml"),
-				requested,
-				existing,
-			)
+			return fmt.Errorf("%s is %v, but the deployment was created with %v, which cannot change",
+				field.Tag.Get("toml"), requested, existing)
 		}
 	}
 	inventory.Sizes, inventory.LastNodeID, inventory.AggregatorCount = previous.Sizes, previous.LastNodeID, previous.AggregatorCount
@@ -211,15 +179,8 @@ func (inventory *Inventory) assignHospitals(role identity.Role, hospitalCount in
 		server.Hospital = cmp.Or(server.Hospital, identity.FormatHospitalName(slices.Index(processCounts, slices.Min(processCounts))))
 		index, found := indexesByHospital[server.Hospital]
 		if !found {
-			return fmt.Errorf(
-				"roles of %s has the %s of %s, expected %s-0 to %s-%d",
-				server.Host,
-				role,
-				server.Hospital,
-				role,
-				role,
-				hospitalCount-1,
-			)
+			return fmt.Errorf("roles of %s has the %s of %s, expected %s-0 to %s-%d",
+				server.Host, role, server.Hospital, role, role, hospitalCount-1)
 		}
 		processCounts[index]++
 		for processIndex := 0; server.Name == ""; processIndex++ {
@@ -229,11 +190,8 @@ func (inventory *Inventory) assignHospitals(role identity.Role, hospitalCount in
 		}
 	}
 	if index := slices.Index(processCounts, 0); index >= 0 && role == identity.RoleTrustee {
-		return fmt.Errorf(
-			"%s has no machine, expected one for each of the trustee_count %d trustees",
-			identity.FormatTrusteeName(index),
-			hospitalCount,
-		)
+		return fmt.Errorf("%s has no machine, expected one for each of the trustee_count %d trustees",
+			identity.FormatTrusteeName(index), hospitalCount)
 	}
 	return nil
 }
@@ -247,10 +205,8 @@ func (inventory *Inventory) newLedgerTable(node Server) *config.Ledger {
 		ReplicaCount:       inventory.ReplicaCount,
 	}
 	for _, server := range inventory.ListServers(identity.RoleLedger) {
-		ledger.Nodes = append(
-			ledger.Nodes,
-			config.LedgerNode{ID: server.NodeID, Address: server.Address, Zone: server.Zone, IsStandby: server.IsStandby},
-		)
+		ledger.Nodes = append(ledger.Nodes,
+			config.LedgerNode{ID: server.NodeID, Address: server.Address, Zone: server.Zone, IsStandby: server.IsStandby})
 	}
 	return ledger
 }

@@ -223,10 +223,7 @@ func findMisses(entries []entry, indexes []patient.Index) (misses []patient.Inde
 // resolveMisses refreshes the shards of misses in parallel, and fails if a
 // refreshed shard still lacks one of them.
 func (cache *Cache) resolveMisses(
-	ctx context.Context,
-	hospital string,
-	entries []entry,
-	misses []patient.Index,
+	ctx context.Context, hospital string, entries []entry, misses []patient.Index,
 ) (unavailableShards []uint32, err error) {
 	refreshes := make([]*refresh, len(entries))
 	var isUnavailable [patient.MaxShardCount]bool

@@ -36,8 +36,7 @@ func (ledger *fakeLedger) update(modify func()) {
 }
 
 func (ledger *fakeLedger) fetchEnrollment(
-	ctx context.Context,
-	request *pomonav1.GetEnrollmentRequest,
+	ctx context.Context, request *pomonav1.GetEnrollmentRequest,
 ) (*pomonav1.GetEnrollmentResponse, error) {
 	response, isDown := &pomonav1.GetEnrollmentResponse{}, false
 	ledger.update(func() {
@@ -59,10 +58,8 @@ func (ledger *fakeLedger) fetchEnrollment(
 func TestVerifyAcceptsExactlyTheEnrolledPatients(t *testing.T) {
 	// Slots of both magnitudes give both dense and sparse snapshots.
 	drawIndex := rapid.Custom(func(t *rapid.T) patient.Index {
-		return patient.MakeIndex(
-			rapid.Uint32Range(0, shardCount).Draw(t, "shard"),
-			rapid.OneOf(rapid.Uint32Range(0, 70), rapid.Uint32Range(0, 70_000)).Draw(t, "slot"),
-		)
+		return patient.MakeIndex(rapid.Uint32Range(0, shardCount).Draw(t, "shard"),
+			rapid.OneOf(rapid.Uint32Range(0, 70), rapid.Uint32Range(0, 70_000)).Draw(t, "slot"))
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		enrolled := patient.NewSet(rapid.SliceOfN(drawIndex, 1, 40).Draw(t, "enrolled")...)
@@ -74,15 +71,8 @@ func TestVerifyAcceptsExactlyTheEnrolledPatients(t *testing.T) {
 			expectedReason = apierror.UnknownPatient
 		}
 		ledger := &fakeLedger{enrolled: enrolled}
-		verified, listError := NewCache(
-			t.Context(),
-			shardCount,
-			ledger.fetchEnrollment,
-		).VerifyIndexes(
-			t.Context(),
-			"north",
-			named.ToArray(),
-		)
+		verified, listError := NewCache(t.Context(), shardCount, ledger.fetchEnrollment).VerifyIndexes(t.Context(),
+			"north", named.ToArray())
 		_, setError := NewCache(t.Context(), shardCount, ledger.fetchEnrollment).VerifySet(t.Context(), "north", named)
 		if apierror.GetReason(listError) != expectedReason || apierror.GetReason(setError) != expectedReason ||
 			(expectedReason == 0 && !slices.Equal(verified, named.ToArray())) {
@@ -113,11 +103,7 @@ func TestMissesShareAFetchThatStartsAfterThem(t *testing.T) {
 		if ledger.fetchCount != 2 {
 			t.Errorf("fetchCount is %d, expected 2", ledger.fetchCount)
 		}
-		if _, err := cache.VerifyIndexes(
-			t.Context(),
-			"north",
-			[]patient.Index{1, 2},
-		); err == nil ||
+		if _, err := cache.VerifyIndexes(t.Context(), "north", []patient.Index{1, 2}); err == nil ||
 			!strings.Contains(err.Error(), `index 2 is not enrolled by hospital "north"`) {
 			t.Errorf("error is %v, expected one that names index 2", err)
 		}
@@ -141,11 +127,7 @@ func TestUnreachableShardIsAwaitedOnce(t *testing.T) {
 		checkVerification(indexes[:1], fetchTimeout)
 		time.Sleep(time.Minute)
 		checkVerification(indexes[:1], 0)
-		if shards, err := cache.VerifySet(
-			t.Context(),
-			"north",
-			patient.NewSet(indexes...),
-		); err != nil ||
+		if shards, err := cache.VerifySet(t.Context(), "north", patient.NewSet(indexes...)); err != nil ||
 			!slices.Equal(shards, []uint32{1}) {
 			t.Errorf("unavailable shards are %v with error %v, expected [1]", shards, err)
 		}

@@ -63,9 +63,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 					return &header{delimiter: delimiter, names: []string{tokenName}, priorSpendIndex: -1}, line, text, nil
 				}
 			}
-			if names := normalizeNames(
-				fields,
-			); slices.Contains(names, tokenName) &&
+			if names := normalizeNames(fields); slices.Contains(names, tokenName) &&
 				(len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
 				found, err := newHeader(fields, delimiter, options)
 				if err != nil {
@@ -77,8 +75,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 		if tokenLikePattern.MatchString(text) {
 			return nil, 0, "", fmt.Errorf(
 				"line %d has a token, but no header above it has a column named %q: add a header, or name the column with --column",
-				line,
-				options.TokenColumn,
+				line, options.TokenColumn,
 			)
 		}
 		isBlank = isBlank && strings.TrimSpace(text) == ""
@@ -86,11 +83,8 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 	if isBlank && err != nil {
 		return nil, 0, "", errors.New("the file is empty")
 	}
-	return nil, 0, "", fmt.Errorf(
-		"no header in the first %d lines has a column named %q: add a header, or name the column with --column",
-		maxHeaderLine,
-		options.TokenColumn,
-	)
+	return nil, 0, "", fmt.Errorf("no header in the first %d lines has a column named %q: add a header, or name the column with --column",
+		maxHeaderLine, options.TokenColumn)
 }
 
 func newHeader(fields []string, delimiter rune, options Options) (*header, error) {

@@ -20,11 +20,8 @@ func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
 		return 0, nil
 	}
 	if strings.Contains(text, ",") && groupedThousandsPattern.MatchString(text) {
-		return 0, fmt.Errorf(
-			"%s is %q, in which the comma may separate thousands or decimals: write a decimal point",
-			PriorSpendColumn,
-			text,
-		)
+		return 0, fmt.Errorf("%s is %q, in which the comma may separate thousands or decimals: write a decimal point",
+			PriorSpendColumn, text)
 	}
 	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 	var units uint64
@@ -40,12 +37,8 @@ func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
 		return capacityUnits, nil
 	}
 	if len(text) > maxQuotedLength {
-		return 0, fmt.Errorf(
-			"%s has %d characters, expected a number from 0 to the policy's capacity %v",
-			PriorSpendColumn,
-			len(text),
-			capacity,
-		)
+		return 0, fmt.Errorf("%s has %d characters, expected a number from 0 to the policy's capacity %v",
+			PriorSpendColumn, len(text), capacity)
 	}
 	return 0, fmt.Errorf("%s is %q, expected a number from 0 to the policy's capacity %v", PriorSpendColumn, text, capacity)
 }

@@ -119,12 +119,8 @@ func diagnoseToken(text string, encoding identity.TokenEncoding) error {
 	case length == expectedLength:
 		return fmt.Errorf("token has a character that is not valid in %s", encoding)
 	case length < expectedLength && encoding != identity.TokenEncodingBase64 && strings.Trim(digits, "0123456789") == "":
-		return fmt.Errorf(
-			"token has %d characters, expected %d in %s; a spreadsheet may have removed leading zeros",
-			length,
-			expectedLength,
-			encoding,
-		)
+		return fmt.Errorf("token has %d characters, expected %d in %s; a spreadsheet may have removed leading zeros",
+			length, expectedLength, encoding)
 	default:
 		return fmt.Errorf("token has %d characters, expected %d in %s", length, expectedLength, encoding)
 	}

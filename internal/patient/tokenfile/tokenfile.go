@@ -133,12 +133,8 @@ func (header *header) parseRow(fields []string, options Options) (row Row, err e
 	}
 	// An unquoted delimiter shifts the later columns, or cuts a decimal comma's number in two.
 	if columnCount := len(header.names); len(fields) > columnCount && !isBlankRow(fields[columnCount:]) {
-		return Row{}, fmt.Errorf(
-			"row has %d columns, expected %d: quote each value that contains %q",
-			len(fields),
-			columnCount,
-			header.delimiter,
-		)
+		return Row{}, fmt.Errorf("row has %d columns, expected %d: quote each value that contains %q",
+			len(fields), columnCount, header.delimiter)
 	}
 	if row.Token, err = ParseToken(getField(fields, header.tokenIndex), options.Encoding); err != nil {
 		return Row{}, err

@@ -121,8 +121,7 @@ func TestValidateRefusesInvalidFiles(t *testing.T) {
 
 func TestScanReadsPriorSpend(t *testing.T) {
 	rows, err := readRows(
-		expandTokens("Prior Spend;token\n0,5;$A\n;$B\n5E-1;$A\n2;"+strings.Repeat("1", 64)+"\n1e-20;"+strings.Repeat("2", 64)),
-		hexOptions,
+		expandTokens("Prior Spend;token\n0,5;$A\n;$B\n5E-1;$A\n2;"+strings.Repeat("1", 64)+"\n1e-20;"+strings.Repeat("2", 64)), hexOptions,
 	)
 	var units []uint64
 	for _, row := range rows {

@@ -37,12 +37,8 @@ func ComputeDefaultOrder(epsilon, delta float64) (int, error) {
 		}
 	}
 	if bestOrder == 0 {
-		return 0, fmt.Errorf(
-			"epsilon %v and delta %v give no capacity at any order up to %d: raise epsilon or delta",
-			epsilon,
-			delta,
-			MaxOrder,
-		)
+		return 0, fmt.Errorf("epsilon %v and delta %v give no capacity at any order up to %d: raise epsilon or delta",
+			epsilon, delta, MaxOrder)
 	}
 	return bestOrder, nil
 }

@@ -49,16 +49,8 @@ func TestCostBoundsBothDivergencesOfSummedDiscreteGaussians(t *testing.T) {
 					cost := requireValue[float64](t)(ComputeCost(noiseMultiplier, samplingRate, order))
 					const summationError = 1e-14
 					if max(forward, reverse) > cost+summationError || forward < cost*(1-referenceTolerance)-summationError {
-						t.Errorf(
-							"%d clients, shift %d, rate %v, order %d: divergences are %v and %v, expected %v and at most that",
-							clientCount,
-							shift,
-							samplingRate,
-							order,
-							forward,
-							reverse,
-							cost,
-						)
+						t.Errorf("%d clients, shift %d, rate %v, order %d: divergences are %v and %v, expected %v and at most that",
+							clientCount, shift, samplingRate, order, forward, reverse, cost)
 					}
 				}
 			}

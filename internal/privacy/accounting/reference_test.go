@@ -62,11 +62,7 @@ func TestCapacityIsNeverAboveReference(t *testing.T) {
 				t.Errorf("row %v: capacity is %v, expected the reference or slightly less", row, actual)
 			}
 		}
-		if actual := requireValue[float64](
-			t,
-		)(
-			ComputeEpsilon(expected, delta, expectedOrder),
-		); actual < epsilon ||
+		if actual := requireValue[float64](t)(ComputeEpsilon(expected, delta, expectedOrder)); actual < epsilon ||
 			actual > epsilon*(1+referenceTolerance) {
 			t.Errorf("row %v: epsilon is %v, expected the reference or slightly more", row, actual)
 		}

@@ -106,31 +106,19 @@ func TestTailMatchesMassFunction(t *testing.T) {
 	for _, sigma := range []uint32{MinSigma, MaxSigma} {
 		table, stream := getTable(sigma), newTestStream(5)
 		binBits := table.innerStrips.BinBits
-		tailStrips := slices.DeleteFunc(
-			slices.Clone(table.edgeStrips),
-			func(strip strip) bool { return int(strip.bin) < table.bodyBinCount },
-		)
+		tailStrips := slices.DeleteFunc(slices.Clone(table.edgeStrips),
+			func(strip strip) bool { return int(strip.bin) < table.bodyBinCount })
 		var samples []uint32
 		for index := range drawCount {
 			if sample, isAccepted := table.drawFromStrip(
-				tailStrips[index%len(tailStrips)],
-				uint32(int32(stream.readUint32())>>(31-binBits)),
-				stream,
+				tailStrips[index%len(tailStrips)], uint32(int32(stream.readUint32())>>(31-binBits)), stream,
 			); isAccepted {
 				samples = append(samples, sample)
 			}
 		}
 		// Each draw selects one of the strips' signed cells, and the curve has area peak*sigma*sqrt(2 pi).
-		countPerMass := drawCount * float64(
-			table.peak,
-		) * float64(
-			sigma,
-		) * math.Sqrt(
-			2*math.Pi,
-		) / math.Ldexp(
-			float64(2*len(tailStrips)),
-			rowBits+int(binBits),
-		)
+		countPerMass := drawCount * float64(table.peak) * float64(sigma) * math.Sqrt(2*math.Pi) / math.Ldexp(float64(2*len(tailStrips)),
+			rowBits+int(binBits))
 		tailStart := int64(table.bodyBinCount) << binBits
 		checkBinCounts(t, sigma, countByBin(sigma, samples), func(low, high int64) float64 {
 			return countPerMass * (computeMass(sigma, max(low, tailStart), max(high, tailStart)) + computeMass(sigma, min(low, -tailStart), min(high, -tailStart)))
@@ -214,13 +202,8 @@ func TestBatchHoldsExactlyTheAcceptedDraws(t *testing.T) {
 			samples := sampler.drawBatch(drawCount, table)
 			slices.Sort(samples)
 			if slices.Sort(expected); !slices.Equal(samples, expected) {
-				t.Fatalf(
-					"sigma %d: the %d samples of batch %d differ from its %d accepted draws",
-					sigma,
-					len(samples),
-					batch,
-					len(expected),
-				)
+				t.Fatalf("sigma %d: the %d samples of batch %d differ from its %d accepted draws",
+					sigma, len(samples), batch, len(expected))
 			}
 		}
 	}
@@ -332,10 +315,7 @@ func TestEveryLengthIsFilled(t *testing.T) {
 func TestAddGaussianRefusesSigmaOutOfRange(t *testing.T) {
 	for _, sigma := range []uint32{0, MinSigma - 1, MaxSigma + 1} {
 		vector := []uint32{7}
-		if err := AddGaussian(
-			vector,
-			sigma,
-		); err == nil || !strings.Contains(err.Error(), fmt.Sprint("sigma is ", sigma)) ||
+		if err := AddGaussian(vector, sigma); err == nil || !strings.Contains(err.Error(), fmt.Sprint("sigma is ", sigma)) ||
 			vector[0] != 7 {
 			t.Errorf("sigma %d: error %v, vector %v; expected an error that names sigma and no change", sigma, err, vector)
 		}

@@ -94,18 +94,10 @@ func TestGetTableSeparatesSigmasInOneCacheEntry(t *testing.T) {
 func TestEveryBodyBinHasAnInnerBucket(t *testing.T) {
 	for sigma := uint32(MinSigma); sigma <= 4500; sigma++ {
 		table := buildTable(sigma)
-		if bucketCount := int(
-			table.innerStrips.FirstEdgeBucket,
-		); bucketCount < table.bodyBinCount ||
+		if bucketCount := int(table.innerStrips.FirstEdgeBucket); bucketCount < table.bodyBinCount ||
 			bucketCount*levelCount+len(table.edgeStrips) != stripCount {
-			t.Fatalf(
-				"sigma %d: %d inner buckets and %d edge strips, expected at least %d buckets and %d strips in all",
-				sigma,
-				bucketCount,
-				len(table.edgeStrips),
-				table.bodyBinCount,
-				stripCount,
-			)
+			t.Fatalf("sigma %d: %d inner buckets and %d edge strips, expected at least %d buckets and %d strips in all",
+				sigma, bucketCount, len(table.edgeStrips), table.bodyBinCount, stripCount)
 		}
 	}
 }
@@ -123,13 +115,8 @@ func TestBoundInverseCurveEnclosesKnownValues(t *testing.T) {
 		lower, upper := boundInverseCurve(magnitude, 16, precision)
 		if new(big.Rat).SetInt(lower).Cmp(expected) > 0 || new(big.Rat).SetInt(upper).Cmp(expected) < 0 ||
 			new(big.Int).Sub(upper, lower).BitLen() > 16 {
-			t.Errorf(
-				"magnitude %d: bounds are [%v, %v], expected a tight interval around %s",
-				magnitude,
-				lower,
-				upper,
-				expected.FloatString(3),
-			)
+			t.Errorf("magnitude %d: bounds are [%v, %v], expected a tight interval around %s",
+				magnitude, lower, upper, expected.FloatString(3))
 		}
 	}
 }

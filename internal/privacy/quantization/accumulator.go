@@ -100,12 +100,8 @@ func (accumulator *Accumulator) AddClippedSum(gradientSum []float64, patientCoun
 // len(gradientSum) coordinates from offset on.
 func (accumulator *Accumulator) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
 	if parameterCount := len(accumulator.gradientSum); offset < 0 || len(gradientSum) > parameterCount-offset {
-		return fmt.Errorf(
-			"gradient_sum has offset %d and length %d, expected a range within parameter_count %d",
-			offset,
-			len(gradientSum),
-			parameterCount,
-		)
+		return fmt.Errorf("gradient_sum has offset %d and length %d, expected a range within parameter_count %d",
+			offset, len(gradientSum), parameterCount)
 	}
 	if err := accumulator.checkPatientCount(patientCount); err != nil {
 		return err

@@ -53,13 +53,8 @@ func (codec *Codec) Encode(vector []uint32, accumulator *Accumulator, admittedCo
 		return err
 	}
 	if len(accumulator.gradientSum) != parameters.ParameterCount || accumulator.clipNorm != parameters.ClipNorm {
-		return fmt.Errorf(
-			"accumulator has parameter_count %d and clip_norm %v, expected %d and %v",
-			len(accumulator.gradientSum),
-			accumulator.clipNorm,
-			parameters.ParameterCount,
-			parameters.ClipNorm,
-		)
+		return fmt.Errorf("accumulator has parameter_count %d and clip_norm %v, expected %d and %v",
+			len(accumulator.gradientSum), accumulator.clipNorm, parameters.ParameterCount, parameters.ClipNorm)
 	}
 	if err := parameters.CheckCohortSize(admittedCount); err != nil {
 		return err
@@ -109,11 +104,8 @@ func (codec *Codec) Decode(vector []uint32) (Sum, error) {
 	return Sum{
 		Gradient:    values[:parameters.ParameterCount],
 		NoisedCount: values[parameters.ParameterCount] / (countWeight * parameters.ClipNorm),
-		CountStandardDeviation: float64(
-			parameters.Sigma,
-		) * math.Sqrt(
-			float64(parameters.ClientCount),
-		) / (countWeight * codec.unitsPerClipNorm),
+		CountStandardDeviation: float64(parameters.Sigma) * math.Sqrt(float64(parameters.ClientCount)) /
+			(countWeight * codec.unitsPerClipNorm),
 	}, nil
 }
 

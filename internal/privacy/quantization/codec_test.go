@@ -129,9 +129,7 @@ func TestAddGradientClipsExtremeValues(t *testing.T) {
 	} {
 		accumulator := accumulateGradients(t, Settings{ParameterCount: 2, ClipNorm: testCase.clipNorm}, testCase.gradient)
 		for index, expected := range testCase.expected {
-			if actual := float64(
-				accumulator.gradientSum[index],
-			) / fixedPointOne; math.Abs(actual-expected) > 1e-7 ||
+			if actual := float64(accumulator.gradientSum[index]) / fixedPointOne; math.Abs(actual-expected) > 1e-7 ||
 				accumulator.GetPatientCount() != 1 {
 				t.Errorf("%+v: coordinate %d is %v and the count is %d", testCase, index, actual, accumulator.GetPatientCount())
 			}
@@ -219,15 +217,8 @@ func TestNoisedSumHasChargedVariance(t *testing.T) {
 	effective, err := parameters.ComputeEffectiveNoiseMultiplier(clientCount - 100)
 	testutil.RequireNoError(t, err)
 	// From the honest survivors' noise in sensitivities to all clients' noise in clip norms.
-	deviation := effective * math.Sqrt(
-		clientCount/(clientCount-100.0),
-	) * float64(
-		parameters.Sensitivity,
-	) / float64(
-		parameters.Scale,
-	) * math.Sqrt(
-		65,
-	) / 8
+	deviation := effective * math.Sqrt(clientCount/(clientCount-100.0)) * float64(parameters.Sensitivity) / float64(parameters.Scale) *
+		math.Sqrt(65) / 8
 
 	// An empty sample carries the same noise as a full one.
 	for _, sampledCount := range []int{0, patientsPerClient} {
@@ -267,12 +258,8 @@ func TestEncodingMatchesPinnedDigest(t *testing.T) {
 	for _, parameterCount := range []int{1, 14, 300, 4095, 10_000, 100_000} {
 		settings := Settings{parameterCount, 0.7, 9, 20_000, DefaultMaxDropout}
 		codec := NewCodec(requireParameters(t, settings, 40, 3), [SeedSize]byte{31: 1})
-		accumulator := accumulateGradients(
-			t,
-			settings,
-			generateGradient(random, parameterCount, 1),
-			generateGradient(random, parameterCount, 1e-3),
-		)
+		accumulator := accumulateGradients(t, settings, generateGradient(random, parameterCount, 1),
+			generateGradient(random, parameterCount, 1e-3))
 		vector := requireVector(t, codec, accumulator, 3)
 		sum, err := codec.Decode(vector)
 		testutil.RequireNoError(t, err)

@@ -152,30 +152,19 @@ func DeriveParameters(settings Settings, clientCount, largestHospitalClientCount
 		return Parameters{}, fmt.Errorf("client_count is %d, expected 1 to %d", clientCount, MaxClientCount)
 	}
 	if largestHospitalClientCount < 1 || largestHospitalClientCount > clientCount {
-		return Parameters{}, fmt.Errorf(
-			"largest_hospital_client_count is %d, expected 1 to client_count %d",
-			largestHospitalClientCount,
-			clientCount,
-		)
+		return Parameters{}, fmt.Errorf("largest_hospital_client_count is %d, expected 1 to client_count %d",
+			largestHospitalClientCount, clientCount)
 	}
 	otherClientCount := clientCount - largestHospitalClientCount
 	minHonestSurvivors := settings.countMinHonestSurvivors(otherClientCount)
 	if minHonestSurvivors < 1 {
-		return Parameters{}, fmt.Errorf(
-			"%w: max_dropout %v of %d leaves none; lower max_dropout or add hospitals",
-			ErrTooFewSurvivors,
-			settings.MaxDropout,
-			otherClientCount,
-		)
+		return Parameters{}, fmt.Errorf("%w: max_dropout %v of %d leaves none; lower max_dropout or add hospitals",
+			ErrTooFewSurvivors, settings.MaxDropout, otherClientCount)
 	}
 	parameters, err := settings.deriveScales(float64(clientCount), float64(minHonestSurvivors))
 	if err != nil {
-		return Parameters{}, fmt.Errorf(
-			"roster of %d clients, %d in the largest hospital: %w",
-			clientCount,
-			largestHospitalClientCount,
-			err,
-		)
+		return Parameters{}, fmt.Errorf("roster of %d clients, %d in the largest hospital: %w",
+			clientCount, largestHospitalClientCount, err)
 	}
 	parameters.ClientCount, parameters.MinHonestSurvivors = clientCount, minHonestSurvivors
 	return parameters, nil
@@ -199,13 +188,8 @@ func (settings Settings) deriveScales(clientCount, minHonestSurvivors float64) (
 		if noiseRange > signalRange {
 			remedy = fmt.Sprintf("noise_multiplier %v or max_dropout %v", settings.NoiseMultiplier, settings.MaxDropout)
 		}
-		return Parameters{}, fmt.Errorf(
-			"a 32-bit sum allows scale %.0f, but parameter_count %d needs at least %.0f: lower %s",
-			max(scale, 0),
-			settings.ParameterCount,
-			minScale,
-			remedy,
-		)
+		return Parameters{}, fmt.Errorf("a 32-bit sum allows scale %.0f, but parameter_count %d needs at least %.0f: lower %s",
+			max(scale, 0), settings.ParameterCount, minScale, remedy)
 	}
 
 	sensitivity := math.Ceil(float64(scale*(1+relativeArithmeticError)) + rootLength + absoluteArithmeticError)
@@ -213,10 +197,7 @@ func (settings Settings) deriveScales(clientCount, minHonestSurvivors float64) (
 	if sigma < noise.MinSigma {
 		return Parameters{}, fmt.Errorf(
 			"noise parameter sigma is %.0f, expected at least %d: raise noise_multiplier %v or lower max_cohort_size %d",
-			sigma,
-			noise.MinSigma,
-			settings.NoiseMultiplier,
-			settings.MaxCohortSize,
+			sigma, noise.MinSigma, settings.NoiseMultiplier, settings.MaxCohortSize,
 		)
 	}
 	// rangePerSigma * sigma < 2^31 and rangePerSigma >= 8, so sigma < noise.MaxSigma.
@@ -251,12 +232,8 @@ func (settings Settings) CheckCohortSize(admittedCount int) error {
 // MinHonestSurvivors it returns ErrTooFewSurvivors, and the attempt must abort.
 func (parameters Parameters) ComputeEffectiveNoiseMultiplier(honestSurvivorCount int) (float64, error) {
 	if honestSurvivorCount < parameters.MinHonestSurvivors {
-		return 0, fmt.Errorf(
-			"%w: %d survived, expected at least %d",
-			ErrTooFewSurvivors,
-			honestSurvivorCount,
-			parameters.MinHonestSurvivors,
-		)
+		return 0, fmt.Errorf("%w: %d survived, expected at least %d",
+			ErrTooFewSurvivors, honestSurvivorCount, parameters.MinHonestSurvivors)
 	}
 	if honestSurvivorCount >= parameters.ClientCount {
 		return 0, fmt.Errorf("honest_survivor_count is %d, expected less than client_count %d", honestSurvivorCount, parameters.ClientCount)

@@ -59,15 +59,8 @@ func TestBenchmarkStudiesAreFeasible(t *testing.T) {
 			if err != nil {
 				t.Errorf("%s, largest hospital %d: %v", study.name, largestCount, err)
 			}
-			t.Logf(
-				"%s, largest hospital %d: h %d, G %d, Δ %d, σ %d",
-				study.name,
-				largestCount,
-				parameters.MinHonestSurvivors,
-				parameters.Scale,
-				parameters.Sensitivity,
-				parameters.Sigma,
-			)
+			t.Logf("%s, largest hospital %d: h %d, G %d, Δ %d, σ %d",
+				study.name, largestCount, parameters.MinHonestSurvivors, parameters.Scale, parameters.Sensitivity, parameters.Sigma)
 		}
 	}
 }
@@ -92,15 +85,8 @@ func TestDerivedParametersFitInt32AndSupplyNoise(t *testing.T) {
 		if expected := (100 - int(math.Round(100*settings.MaxDropout))) * (clientCount - largestCount) / 100; parameters.MinHonestSurvivors != expected {
 			t.Fatalf("MinHonestSurvivors is %d, expected %d", parameters.MinHonestSurvivors, expected)
 		}
-		maxSum := parameters.computeClamp(
-			settings.MaxCohortSize,
-		) + float64(
-			clientCount-1,
-		) + tailDeviations*float64(
-			parameters.Sigma,
-		)*math.Sqrt(
-			float64(clientCount),
-		)
+		maxSum := parameters.computeClamp(settings.MaxCohortSize) + float64(clientCount-1) +
+			tailDeviations*float64(parameters.Sigma)*math.Sqrt(float64(clientCount))
 		if maxSum > math.MaxInt32 || parameters.Sigma < noise.MinSigma || parameters.Sigma > noise.MaxSigma {
 			t.Fatalf("%+v allows a sum of %v, expected an int32 and a valid sigma", parameters, maxSum)
 		}

@@ -54,10 +54,8 @@ func (replica *Replica) noteElection(isNewTerm bool) {
 		replica.election.termCount++
 	}
 	backoffShift := min(max(replica.election.termCount-1, 0), 2)
-	replica.election.campaignTick = replica.tickCount + replica.drawTicks(
-		electionTicks,
-		electionTicks/2,
-	)<<backoffShift + replica.estimateElectionTicks()
+	replica.election.campaignTick = replica.tickCount + replica.drawTicks(electionTicks,
+		electionTicks/2)<<backoffShift + replica.estimateElectionTicks()
 }
 
 // estimateElectionTicks returns the time for two round trips, which is zero for

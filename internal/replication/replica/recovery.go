@@ -79,11 +79,8 @@ func (replica *Replica) listAwaitedPeers() []uint64 {
 
 func (replica *Replica) tickRecovery() {
 	if replica.recovery.round == 0 {
-		replica.recovery.noteMemberships(
-			replica.log.getMembership(replica.hardState.CommitIndex),
-			replica.log.getLatestMembership(),
-			replica.log.getLast(),
-		)
+		replica.recovery.noteMemberships(replica.log.getMembership(replica.hardState.CommitIndex), replica.log.getLatestMembership(),
+			replica.log.getLast())
 		replica.startRecoveryRound(nil)
 	} else if replica.tickCount%recoveryRetryTicks == 0 {
 		replica.sendRecoveryRequests()

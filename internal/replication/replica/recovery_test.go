@@ -62,8 +62,7 @@ func startScriptedGroup(t *testing.T, votersByStoredGroup map[uint32][]uint64, s
 	}
 	group := &scriptedGroup{t: t, random: rand.New(rand.NewPCG(1, 1))}
 	group.Replica = New(
-		Config{NodeID: 1, Storage: engine, Environment: group, Open: testmachine.Open, Limits: DefaultLimits, Logger: logger},
-	)
+		Config{NodeID: 1, Storage: engine, Environment: group, Open: testmachine.Open, Limits: DefaultLimits, Logger: logger})
 	group.AddSeedPeers(seedPeers)
 	group.Tick()
 	group.runTasks()
@@ -283,11 +282,7 @@ func TestRemovalIsReportedOnceQuorumHasSavedItsCommit(t *testing.T) {
 		t.Fatalf("errors are %v and membership is %+v, expected a finished removal", errs, membership)
 	}
 	if group.applied.Index <= membership.Index || savedCommitIndex < membership.Index {
-		t.Errorf(
-			"applied index is %d and saved commit index %d, expected an entry after index %d",
-			group.applied.Index,
-			savedCommitIndex,
-			membership.Index,
-		)
+		t.Errorf("applied index is %d and saved commit index %d, expected an entry after index %d",
+			group.applied.Index, savedCommitIndex, membership.Index)
 	}
 }

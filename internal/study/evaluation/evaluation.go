@@ -86,12 +86,8 @@ func ValidateSpec(spec *pomonav1.StudySpec, parameterCount int) error {
 	case task == binaryTask && (binCount < MinScoreBinCount || binCount > MaxScoreBinCount):
 		return fmt.Errorf("evaluation.score_bin_count is %d, expected %d to %d", binCount, MinScoreBinCount, MaxScoreBinCount)
 	case CountCoordinates(settings) > parameterCount:
-		return fmt.Errorf(
-			"evaluation with score_bin_count %d needs a model of at least %d parameters, but this one has %d",
-			binCount,
-			CountCoordinates(settings),
-			parameterCount,
-		)
+		return fmt.Errorf("evaluation with score_bin_count %d needs a model of at least %d parameters, but this one has %d",
+			binCount, CountCoordinates(settings), parameterCount)
 	}
 	return nil
 }

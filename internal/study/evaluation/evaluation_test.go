@@ -63,10 +63,8 @@ func TestOtherTasksOmitMetrics(t *testing.T) {
 }
 
 func TestAnyRowsStayWithinClipNorm(t *testing.T) {
-	value := rapid.OneOf(
-		rapid.Float32(),
-		rapid.SampledFrom([]float32{0, 1, float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}),
-	)
+	value := rapid.OneOf(rapid.Float32(),
+		rapid.SampledFrom([]float32{0, 1, float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}))
 	row := rapid.Custom(func(t *rapid.T) Row {
 		return Row{value.Draw(t, "loss"), value.Draw(t, "label"), value.Draw(t, "prediction")}
 	})

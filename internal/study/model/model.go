@@ -61,13 +61,8 @@ func newModel(tensors []Tensor, weights []float32) (*Model, error) {
 			return nil, fmt.Errorf("tensor %q appears twice", tensor.Name)
 		}
 		if tensor.Values != nil && len(tensor.Values) != elementCount {
-			return nil, fmt.Errorf(
-				"tensor %q has %d values, expected %d for shape %v",
-				tensor.Name,
-				len(tensor.Values),
-				elementCount,
-				tensor.Shape,
-			)
+			return nil, fmt.Errorf("tensor %q has %d values, expected %d for shape %v",
+				tensor.Name, len(tensor.Values), elementCount, tensor.Shape)
 		}
 		if err := tensor.checkFinite(); err != nil {
 			return nil, err
@@ -120,12 +115,8 @@ func (tensor Tensor) countElements() (int, error) {
 	elementCount := 1
 	for _, dimension := range tensor.Shape {
 		if dimension < 1 || dimension > quantization.MaxParameterCount/elementCount {
-			return 0, fmt.Errorf(
-				"tensor %q has shape %v, expected positive dimensions and at most %d elements",
-				tensor.Name,
-				tensor.Shape,
-				quantization.MaxParameterCount,
-			)
+			return 0, fmt.Errorf("tensor %q has shape %v, expected positive dimensions and at most %d elements",
+				tensor.Name, tensor.Shape, quantization.MaxParameterCount)
 		}
 		elementCount *= dimension
 	}

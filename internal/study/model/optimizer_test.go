@@ -38,11 +38,8 @@ func TestStepsMatchDefinitions(t *testing.T) {
 		model, state := buildVectorModel(t, 1), []byte(nil)
 		for step, gradientSum := range []float64{20, -10} {
 			previousWeight, previousState := model.GetWeights()[0], slices.Clone(state)
-			nextModel, nextState, err := testCase.optimizer.ApplyUpdate(
-				model,
-				state,
-				quantization.Sum{Gradient: []float64{gradientSum}, NoisedCount: 10},
-			)
+			nextModel, nextState, err := testCase.optimizer.ApplyUpdate(model, state,
+				quantization.Sum{Gradient: []float64{gradientSum}, NoisedCount: 10})
 			testutil.RequireNoError(t, err)
 			if model.GetWeights()[0] != previousWeight || !bytes.Equal(state, previousState) {
 				t.Errorf("%+v: step %d modified its arguments", testCase.optimizer, step)
@@ -61,11 +58,8 @@ func TestDivisorIsPublicOrNoised(t *testing.T) {
 	} {
 		optimizer := plainSGD
 		optimizer.FixedDivisor = testCase.fixedDivisor
-		model, _, err := optimizer.ApplyUpdate(
-			buildVectorModel(t, 0),
-			nil,
-			quantization.Sum{Gradient: []float64{-1}, NoisedCount: testCase.noisedCount, CountStandardDeviation: testCase.countDeviation},
-		)
+		model, _, err := optimizer.ApplyUpdate(buildVectorModel(t, 0), nil,
+			quantization.Sum{Gradient: []float64{-1}, NoisedCount: testCase.noisedCount, CountStandardDeviation: testCase.countDeviation})
 		testutil.RequireNoError(t, err)
 		if weight := model.GetWeights()[0]; weight != float32(1/testCase.expectedDivisor) {
 			t.Errorf("%+v: divisor is %v", testCase, 1/weight)

@@ -89,11 +89,8 @@ func decodeSafetensors(file []byte, mayAlias bool) (*Model, error) {
 	}
 	headerLength, body := binary.LittleEndian.Uint64(file), file[headerLengthSize:]
 	if maxLength := min(len(body), maxHeaderSize); headerLength > uint64(maxLength) {
-		return nil, fmt.Errorf(
-			"header length is %d, expected at most %d: the file is truncated or in another format",
-			headerLength,
-			maxLength,
-		)
+		return nil, fmt.Errorf("header length is %d, expected at most %d: the file is truncated or in another format",
+			headerLength, maxLength)
 	}
 	entries, err := parseHeader(body[:headerLength])
 	if err != nil {
@@ -114,12 +111,8 @@ func decodeSafetensors(file []byte, mayAlias bool) (*Model, error) {
 			return nil, fmt.Errorf("tensor %q has data_offsets %v, expected [%d %d]", entry.name, entry.DataOffsets, offset, end)
 		}
 		if end > len(data) {
-			return nil, fmt.Errorf(
-				"tensor %q ends at offset %d, but the data has %d bytes: the file is truncated",
-				entry.name,
-				end,
-				len(data),
-			)
+			return nil, fmt.Errorf("tensor %q ends at offset %d, but the data has %d bytes: the file is truncated",
+				entry.name, end, len(data))
 		}
 		offsetsByName[entry.name] = offset
 		tensors[index], offset = tensor, end
@@ -175,12 +168,8 @@ func parseHeader(header []byte) ([]headerEntry, error) {
 			return nil, fmt.Errorf("tensor %.64q: %w", name, err)
 		}
 		if entry.DataType != float32Type {
-			return nil, fmt.Errorf(
-				"tensor %.64q has dtype %.16q, expected %q: save only float32 parameters",
-				name,
-				entry.DataType,
-				float32Type,
-			)
+			return nil, fmt.Errorf("tensor %.64q has dtype %.16q, expected %q: save only float32 parameters",
+				name, entry.DataType, float32Type)
 		}
 		if entry.Shape == nil || len(entry.DataOffsets) != 2 {
 			return nil, fmt.Errorf("tensor %.64q needs a shape and 2 data_offsets", name)

@@ -73,8 +73,7 @@ func TestEncodingIsCanonicalAndReversible(t *testing.T) {
 
 func TestWeightsFollowNameOrderNotFileOrder(t *testing.T) {
 	model, err := DecodeSafetensors(
-		buildFile(`{"a":{"dtype":"F32","shape":[1],"data_offsets":[4,8]},"b":{"dtype":"F32","shape":[],"data_offsets":[0,4]}}`, 1, 2),
-	)
+		buildFile(`{"a":{"dtype":"F32","shape":[1],"data_offsets":[4,8]},"b":{"dtype":"F32","shape":[],"data_offsets":[0,4]}}`, 1, 2))
 	testutil.RequireNoError(t, err)
 	if !slices.Equal(model.GetWeights(), []float32{2, 1}) || model.GetParameterCount() != 2 {
 		t.Errorf("weights are %v, expected [2 1]", model.GetWeights())
@@ -111,9 +110,8 @@ func buildMalformedFiles() map[string][]byte {
 
 func TestDecodeNamesDefect(t *testing.T) {
 	files := buildMalformedFiles()
-	files["tensor count exceeds"] = buildFile(
-		"{" + strings.Repeat(`"a":{"dtype":"F32","shape":[],"data_offsets":[0,4]},`, MaxTensorCount) + `"b":{}}`,
-	)
+	files["tensor count exceeds"] = buildFile("{" + strings.Repeat(`"a":{"dtype":"F32","shape":[],"data_offsets":[0,4]},`,
+		MaxTensorCount) + `"b":{}}`)
 	for expected, file := range files {
 		if _, err := DecodeSafetensors(file); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
@@ -127,9 +125,7 @@ func TestNewCopiesAndValidatesValues(t *testing.T) {
 	if clear(values); !slices.Equal(model.GetWeights(), []float32{0, 1, 2}) {
 		t.Errorf("weights are %v, expected [0 1 2]", model.GetWeights())
 	}
-	if _, err := New(
-		[]Tensor{{Name: "a", Shape: []int{3}, Values: values}},
-	); err == nil ||
+	if _, err := New([]Tensor{{Name: "a", Shape: []int{3}, Values: values}}); err == nil ||
 		!strings.Contains(err.Error(), "2 values, expected 3") {
 		t.Errorf("error is %v, expected a length mismatch", err)
 	}

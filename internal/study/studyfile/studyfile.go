@@ -98,11 +98,8 @@ var wordPattern = regexp.MustCompile(`\w+`)
 // addLine prefixes a validation error with the line of the first key that it names and the file sets.
 func (file *File) addLine(err error) error {
 	for _, word := range wordPattern.FindAllString(err.Error(), -1) {
-		if line := cmp.Or(
-			file.linesByKey[word],
-			file.linesByKey[optimizerTable+"."+word],
-			file.linesByKey[evaluationTable+"."+word],
-		); line != 0 && word != optimizerTable &&
+		if line := cmp.Or(file.linesByKey[word], file.linesByKey[optimizerTable+"."+word],
+			file.linesByKey[evaluationTable+"."+word]); line != 0 && word != optimizerTable &&
 			word != evaluationTable {
 			return fmt.Errorf("line %d: %w", line, err)
 		}

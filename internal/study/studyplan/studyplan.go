@@ -62,12 +62,8 @@ func (rounds Rounds) FindNoiseMultiplier(targetEpsilon, delta float64) (float64,
 		return err == nil && epsilon <= targetEpsilon
 	})
 	if !found {
-		return 0, fmt.Errorf(
-			"no noise_multiplier keeps round_count %d at sampling_rate %v within epsilon %v",
-			rounds.Count,
-			rounds.SamplingRate,
-			targetEpsilon,
-		)
+		return 0, fmt.Errorf("no noise_multiplier keeps round_count %d at sampling_rate %v within epsilon %v",
+			rounds.Count, rounds.SamplingRate, targetEpsilon)
 	}
 	return noiseMultiplier, nil
 }

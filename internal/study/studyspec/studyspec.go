@@ -144,13 +144,8 @@ func (spec *Spec) checkTensors(weights *model.Model, err error) (*model.Model, e
 	}
 	for index, expected := range spec.GetTensors() {
 		if tensor := tensors[index]; !proto.Equal(tensor, expected) {
-			return nil, fmt.Errorf(
-				"the file has tensor %q with shape %v, expected %q with shape %v",
-				tensor.GetName(),
-				tensor.GetShape(),
-				expected.GetName(),
-				expected.GetShape(),
-			)
+			return nil, fmt.Errorf("the file has tensor %q with shape %v, expected %q with shape %v",
+				tensor.GetName(), tensor.GetShape(), expected.GetName(), expected.GetShape())
 		}
 	}
 	return weights, nil

@@ -52,12 +52,8 @@ func TestDefaultsAndTensorOrderDoNotChangeTheHash(t *testing.T) {
 	explicit.Optimizer.Algorithm = &pomonav1.OptimizerSpec_Adam{Adam: &pomonav1.AdamSpec{Beta1: new(0.9), Beta2: new(0.999), Epsilon: 1e-8}}
 	spec := newSpec(t, implicit)
 	if spec.Hash != newSpec(t, explicit).Hash || spec.Hash != sha256.Sum256(spec.Encoded) || spec.ParameterCount != 24 {
-		t.Errorf(
-			"specification is %v with %d parameters, expected %v with 24 and the same hash",
-			spec.StudySpec,
-			spec.ParameterCount,
-			explicit,
-		)
+		t.Errorf("specification is %v with %d parameters, expected %v with 24 and the same hash",
+			spec.StudySpec, spec.ParameterCount, explicit)
 	}
 	if !proto.Equal(implicit, newMessage()) {
 		t.Error("New modified its argument")
@@ -139,9 +135,7 @@ func TestDecisionGroupIsStable(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(newSpec(f, newMessage()).Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if spec, err := Parse(
-			encoded,
-		); err == nil &&
+		if spec, err := Parse(encoded); err == nil &&
 			(spec.ParameterCount < 1 || spec.ParameterCount > MaxParameterCount || spec.Hash != sha256.Sum256(encoded)) {
 			t.Errorf("Parse accepted %d parameters with hash %x", spec.ParameterCount, spec.Hash)
 		}

@@ -51,12 +51,8 @@ func countParameters(tensors []*pomonav1.TensorSpec) (int, error) {
 		elementCount := 1
 		for _, dimension := range tensor.GetShape() {
 			if dimension < 1 || dimension > uint64(MaxParameterCount/elementCount) {
-				return 0, fmt.Errorf(
-					"tensors[%d].shape has dimension %d, expected positive dimensions and at most %d elements",
-					index,
-					dimension,
-					MaxParameterCount,
-				)
+				return 0, fmt.Errorf("tensors[%d].shape has dimension %d, expected positive dimensions and at most %d elements",
+					index, dimension, MaxParameterCount)
 			}
 			elementCount *= int(dimension)
 			modelTensors[index].Shape = append(modelTensors[index].Shape, int(dimension))

@@ -205,11 +205,7 @@ func TestSecretSampleUploadsOnSchedule(t *testing.T) {
 			if testCase.isIncluded {
 				expectedCount = float64(len(sampled))
 			}
-			if sum := decodeTrace(
-				t,
-				update,
-				&trace,
-			); math.Abs(sum.Gradient[0]-expectedCount) > 1e-3 ||
+			if sum := decodeTrace(t, update, &trace); math.Abs(sum.Gradient[0]-expectedCount) > 1e-3 ||
 				slices.Equal(trace.Noised, trace.Encoded) {
 				t.Errorf("sum is %v, expected %v plus noise", sum.Gradient[0], expectedCount)
 			}
@@ -384,16 +380,9 @@ func TestEachUpdateHasItsOwnSumAndFullNoise(t *testing.T) {
 		variance += squareSum / (updateCount * vectorLength)
 	}
 	// The noise cannot be seeded. Each bound fails by chance with probability below 1e-12.
-	if minVariance := slices.Min(
-		squareSums[:],
-	) / updateCount; math.Abs(variance-1) > 0.18 || minVariance < 0.05 ||
+	if minVariance := slices.Min(squareSums[:]) / updateCount; math.Abs(variance-1) > 0.18 || minVariance < 0.05 ||
 		len(seenNoise) != updateCount {
-		t.Errorf(
-			"variance is %v sigma² overall and %v at its lowest, in %d distinct vectors; expected 1 and %d",
-			variance,
-			minVariance,
-			len(seenNoise),
-			updateCount,
-		)
+		t.Errorf("variance is %v sigma² overall and %v at its lowest, in %d distinct vectors; expected 1 and %d",
+			variance, minVariance, len(seenNoise), updateCount)
 	}
 }

@@ -88,10 +88,8 @@ func (contextSender) Do(request *http.Request) (*http.Response, error) {
 func (connection *connection) bindService(ctx context.Context, address string) (context.Context, pomonav1connect.AggregatorServiceClient) {
 	service, found := services.Load(address)
 	if !found {
-		service, _ = services.LoadOrStore(
-			address,
-			pomonav1connect.NewAggregatorServiceClient(contextSender{}, transport.FormatURL(address), transport.NewClientOptions()),
-		)
+		service, _ = services.LoadOrStore(address,
+			pomonav1connect.NewAggregatorServiceClient(contextSender{}, transport.FormatURL(address), transport.NewClientOptions()))
 	}
 	return context.WithValue(ctx, connectionKey{}, connection), service.(pomonav1connect.AggregatorServiceClient)
 }

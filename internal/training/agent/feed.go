@@ -173,9 +173,7 @@ func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
 
 // sendPoll makes one long poll, and also returns the relay that answered it, if any.
 func (feed *feed) sendPoll(
-	ctx context.Context,
-	holder *leaseHolder,
-	request *pomonav1.AwaitAttemptRequest,
+	ctx context.Context, holder *leaseHolder, request *pomonav1.AwaitAttemptRequest,
 ) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
 	if holder.failureCount.Load() >= breakerFailureCount {
 		if err := feed.site.getBreaker(holder.address).admitPoll(ctx); err != nil {
@@ -259,12 +257,8 @@ func checkStudyState(state pomonav1.StudyState) error {
 func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder *leaseHolder, relay *relaySession) error {
 	id, version := message.GetAttempt(), message.GetModel()
 	if id.GetStudy() != feed.study.Name || id.GetRound() == 0 {
-		return fmt.Errorf(
-			"announced attempt is round %d of study %q, expected a round of %q",
-			id.GetRound(),
-			id.GetStudy(),
-			feed.study.Name,
-		)
+		return fmt.Errorf("announced attempt is round %d of study %q, expected a round of %q",
+			id.GetRound(), id.GetStudy(), feed.study.Name)
 	}
 	if id.GetRound() > feed.spec.GetRoundCount() {
 		return fmt.Errorf("announced round is %d, expected at most the approved round_count %d", id.GetRound(), feed.spec.GetRoundCount())

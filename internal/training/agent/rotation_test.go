@@ -15,12 +15,8 @@ func TestAgentStopsMaskingWithARevokedNeighbor(t *testing.T) {
 	_, err = attempt.Join(t.Context(), nil)
 	mustSucceed(t, err)
 
-	mustSucceed(
-		t,
-		fixture.deployment.AdoptManifest(
-			identitytest.SignSuccessor(t, fixture.deployment, identitytest.RevokePrincipal("client/hospital-2/other")),
-		),
-	)
+	mustSucceed(t, fixture.deployment.AdoptManifest(identitytest.SignSuccessor(t, fixture.deployment,
+		identitytest.RevokePrincipal("client/hospital-2/other"))))
 	if _, err = attempt.Join(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "client/hospital-2/other is revoked") {
 		t.Errorf("error is %v, expected the neighbor's revocation", err)
 	}

@@ -82,12 +82,8 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 func (update *Update) maskSum(vector []uint32, observe Observer) (sealedShares []byte, err error) {
 	context := &update.assignment.Context
 	encodedLength := context.Parameters.GetVectorLength()
-	if err := update.attempt.announcement.getCodec(
-		context,
-	).Encode(
-		vector[:encodedLength],
-		update.accumulator,
-		len(update.admitted),
+	if err := update.attempt.announcement.getCodec(context).Encode(
+		vector[:encodedLength], update.accumulator, len(update.admitted),
 	); err != nil {
 		return nil, err
 	}

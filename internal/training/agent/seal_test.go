@@ -45,13 +45,8 @@ func TestSealCoversEveryBlock(t *testing.T) {
 			zeroCount := len(slices.DeleteFunc(slices.Clone(addend), func(value uint32) bool { return value != 0 }))
 			repeatedCount := kernel.CountEqual(addend[sealBlockLength:], addend[:encodedLength-sealBlockLength])
 			if zeroCount > 3 || repeatedCount > 3 {
-				t.Errorf(
-					"encodedLength %d, %s: %d zeros and %d repetitions of the previous block, expected at most 3 of each",
-					encodedLength,
-					name,
-					zeroCount,
-					repeatedCount,
-				)
+				t.Errorf("encodedLength %d, %s: %d zeros and %d repetitions of the previous block, expected at most 3 of each",
+					encodedLength, name, zeroCount, repeatedCount)
 			}
 		}
 	}

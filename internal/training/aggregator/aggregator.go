@@ -81,11 +81,8 @@ func Run(ctx context.Context, configuration *config.Config) error {
 
 // newAggregator binds the listen address. The caller must then call runAggregator.
 func newAggregator(configuration *config.Config, ledger pomonav1connect.LedgerServiceClient) (*aggregator, error) {
-	trustees, err := newTrusteeDirectory(
-		configuration.NewDialer(),
-		configuration.Identity.ManifestStore,
-		configuration.Aggregator.TrusteeAddresses,
-	)
+	trustees, err := newTrusteeDirectory(configuration.NewDialer(), configuration.Identity.ManifestStore,
+		configuration.Aggregator.TrusteeAddresses)
 	if err != nil {
 		return nil, err
 	}

@@ -19,12 +19,8 @@ func drawSecretOrder(lists []*patientList) []*patientList {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	lists = slices.Clone(lists)
-	rand.New(
-		rand.NewChaCha8(seed),
-	).Shuffle(
-		len(lists),
-		func(first, second int) { lists[first], lists[second] = lists[second], lists[first] },
-	)
+	rand.New(rand.NewChaCha8(seed)).Shuffle(len(lists),
+		func(first, second int) { lists[first], lists[second] = lists[second], lists[first] })
 	return lists
 }
 

@@ -121,19 +121,11 @@ func (attempt *attempt) findMemberLocked(client identity.Principal, join joinFin
 	case existing != nil && existing.join == join:
 		return existing, nil
 	case existing != nil:
-		return nil, apierror.New(
-			apierror.Conflict,
-			"%s has joined %s with another key_id, join_nonce or patient_list",
-			client,
-			roundwire.FormatAttemptID(attempt.id),
-		)
+		return nil, apierror.New(apierror.Conflict, "%s has joined %s with another key_id, join_nonce or patient_list",
+			client, roundwire.FormatAttemptID(attempt.id))
 	case attempt.excludedClients[client]:
-		return nil, apierror.New(
-			apierror.Stale,
-			"%s is excluded from %s, because its shares in an earlier attempt were invalid",
-			client,
-			roundwire.FormatAttemptID(attempt.id),
-		)
+		return nil, apierror.New(apierror.Stale, "%s is excluded from %s, because its shares in an earlier attempt were invalid",
+			client, roundwire.FormatAttemptID(attempt.id))
 	case attempt.isJoinClosed:
 		return nil, apierror.New(apierror.Stale, "joining has closed for %s", roundwire.FormatAttemptID(attempt.id))
 	}
@@ -149,13 +141,9 @@ func (attempt *attempt) addMember(joining *member) error {
 	}
 	spec, namedCount := attempt.definition.spec, len(joining.patients.indexes)
 	if limit := max(minNamedPatientLimit, namedPatientFactor*int(spec.GetMaxCohortSize())); attempt.namedPatientCount+namedCount > limit {
-		return apierror.New(
-			apierror.InvalidArgument,
+		return apierror.New(apierror.InvalidArgument,
 			"patient_list has %d patients, but the clients of one attempt may name only %d in all when max_cohort_size is %d",
-			namedCount,
-			limit,
-			spec.GetMaxCohortSize(),
-		)
+			namedCount, limit, spec.GetMaxCohortSize())
 	}
 	attempt.namedPatientCount += namedCount
 	if joining.hasSignedKey {
@@ -173,10 +161,8 @@ func (attempt *attempt) addMember(joining *member) error {
 func (attempt *attempt) waitForJoins(ctx context.Context) error {
 	for {
 		attempt.mutex.Lock()
-		isJoinClosed, deadline := attempt.isJoinClosed, attempt.definition.schedule.computeJoinDeadline(
-			attempt.plan,
-			attempt.lastSignedKeyTime,
-		)
+		isJoinClosed, deadline := attempt.isJoinClosed,
+			attempt.definition.schedule.computeJoinDeadline(attempt.plan, attempt.lastSignedKeyTime)
 		attempt.mutex.Unlock()
 		if isJoinClosed || !time.Now().Before(deadline) {
 			return ctx.Err()

@@ -38,11 +38,8 @@ type announcedAttempt struct {
 func newTestClient(study *testStudy, hospitalIndex, index int) *testClient {
 	t, deployment := study.t, study.cluster.Deployment
 	t.Helper()
-	local := identitytest.IssueIdentity(
-		t,
-		deployment,
-		fmt.Sprintf("client/%s/%s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index),
-	)
+	local := identitytest.IssueIdentity(t, deployment,
+		fmt.Sprintf("client/%s/%s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index))
 	dialer, peer := transport.NewDialer(local, nil), transport.Peer{Role: identity.RoleAggregator}
 	client := &testClient{
 		study:   study,
@@ -55,18 +52,10 @@ func newTestClient(study *testStudy, hospitalIndex, index int) *testClient {
 	t.Cleanup(client.vectors.CloseIdleConnections)
 
 	privateKey := identity.GenerateExchangeKey()
-	client.key = requireValue(
-		deployment.GetManifest().VerifyClientKey(
-			local.GetCredential().SignClientKey(identity.GetEpoch(time.Now()), privateKey.GetPublicKey()),
-		),
-	)(
-		t,
-	)
-	client.masker = requireValue(
-		secagg.NewClient(requireValue(secagg.NewCommittee(deployment.GetManifest()))(t), client.key, privateKey),
-	)(
-		t,
-	)
+	client.key = requireValue(deployment.GetManifest().
+		VerifyClientKey(local.GetCredential().SignClientKey(identity.GetEpoch(time.Now()), privateKey.GetPublicKey())))(t)
+	client.masker = requireValue(secagg.NewClient(requireValue(secagg.NewCommittee(deployment.GetManifest()))(t), client.key, privateKey))(
+		t)
 	return client
 }
 
@@ -168,9 +157,7 @@ func (participation *participation) sendUpload() (*pomonav1.UploadResponse, erro
 // sendAlteredUpload uploads header and vector. If continuation is not nil, the second half of the
 // body is replaced by what it reads.
 func (participation *participation) sendAlteredUpload(
-	header *pomonav1.UploadHeader,
-	vector []uint32,
-	continuation io.Reader,
+	header *pomonav1.UploadHeader, vector []uint32, continuation io.Reader,
 ) (*pomonav1.UploadResponse, error) {
 	request, err := roundwire.NewUploadRequest(participation.client.study.t.Context(), participation.address, header, vector)
 	if err != nil {

@@ -28,9 +28,7 @@ type trusteeDirectory struct {
 }
 
 func newTrusteeDirectory(
-	dialer *transport.Dialer,
-	manifests *identity.ManifestStore,
-	configuredAddresses map[string][]string,
+	dialer *transport.Dialer, manifests *identity.ManifestStore, configuredAddresses map[string][]string,
 ) (*trusteeDirectory, error) {
 	directory := &trusteeDirectory{
 		dialer:              dialer,

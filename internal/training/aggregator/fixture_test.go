@@ -85,9 +85,7 @@ func pollUntil(t *testing.T, check func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	if err := transport.Retry(
-		ctx,
-		transport.RetryPolicy{MaxDelay: 50 * time.Millisecond, IsRetryable: func(error) bool { return true }},
-		check,
+		ctx, transport.RetryPolicy{MaxDelay: 50 * time.Millisecond, IsRetryable: func(error) bool { return true }}, check,
 	); err != nil {
 		t.Fatal(err)
 	}
@@ -139,11 +137,7 @@ type testStudy struct {
 // createStudy creates a study with one client at each of hospitalIndexes. Its
 // deadlines are too long to be reached unless modify shortens them.
 func (cluster *testCluster) createStudy(
-	t *testing.T,
-	name string,
-	hospitalIndexes []int,
-	parameterCount int,
-	modify func(*pomonav1.StudySpec),
+	t *testing.T, name string, hospitalIndexes []int, parameterCount int, modify func(*pomonav1.StudySpec),
 ) *testStudy {
 	t.Helper()
 	weights := requireValue(model.New([]model.Tensor{{Name: "weights", Shape: []int{parameterCount}}}))(t)
@@ -170,17 +164,8 @@ func (cluster *testCluster) createStudy(
 	if modify != nil {
 		modify(spec)
 	}
-	created := requireValue(
-		cmp.Or(
-			cluster.owner,
-			cluster.admin,
-		).CreateStudy(
-			t.Context(),
-			&pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true},
-		),
-	)(
-		t,
-	)
+	created := requireValue(cmp.Or(cluster.owner, cluster.admin).CreateStudy(t.Context(),
+		&pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
 	study := &testStudy{t: t, cluster: cluster, spec: requireValue(studyspec.Parse(created.GetStudy().GetSpec()))(t)}
 	for index, hospitalIndex := range hospitalIndexes {
 		client := newTestClient(study, hospitalIndex, index)
@@ -220,11 +205,8 @@ func (study *testStudy) waitForSpend(patientName string, expectedUnits uint64) {
 
 func (study *testStudy) listAttempts() []*pomonav1.Outcome {
 	study.t.Helper()
-	return requireValue(
-		study.cluster.admin.ListAttempts(study.t.Context(), &pomonav1.ListAttemptsRequest{Study: study.spec.GetName()}),
-	)(
-		study.t,
-	).GetAttempts()
+	return requireValue(study.cluster.admin.ListAttempts(study.t.Context(), &pomonav1.ListAttemptsRequest{Study: study.spec.GetName()}))(
+		study.t).GetAttempts()
 }
 
 // waitForOutcome waits until the attempt has reached a final state, and checks that state.
@@ -252,14 +234,8 @@ func (study *testStudy) waitForRelease(survivors []*participation) (costUnits ui
 	t.Helper()
 	id, parameters := survivors[0].request.GetAttempt(), survivors[0].assignment.Context.Parameters
 	outcome := study.waitForOutcome(id, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED)
-	released := requireValue(
-		study.cluster.admin.GetModel(
-			t.Context(),
-			&pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true},
-		),
-	)(
-		t,
-	)
+	released := requireValue(study.cluster.admin.GetModel(t.Context(),
+		&pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true}))(t)
 
 	var names []string
 	countsByHospital, largestCount := map[string]int{}, 0
@@ -291,11 +267,8 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 	var state []byte
 	for _, survivors := range rounds {
 		roundContext := &survivors[0].assignment.Context
-		sum := requireValue(
-			quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sumPlaintexts(survivors)),
-		)(
-			t,
-		)
+		sum := requireValue(quantization.NewCodec(roundContext.Parameters,
+			roundContext.DeriveRotationSeed()).Decode(sumPlaintexts(survivors)))(t)
 		var err error
 		if weights, state, err = study.spec.GetModelOptimizer().ApplyUpdate(weights, state, sum); err != nil {
 			t.Fatal(err)
@@ -325,12 +298,8 @@ func (study *testStudy) waitForAttempt(after *pomonav1.AttemptID) (announced ann
 		if announced.address = record.GetStudy().GetAggregatorAddress(); announced.address == "" {
 			return errors.Join(err, errors.New("the study has no lease holder"))
 		}
-		response, err := study.clients[0].getService(
-			announced.address,
-		).AwaitAttempt(
-			ctx,
-			&pomonav1.AwaitAttemptRequest{Study: study.spec.GetName(), After: after},
-		)
+		response, err := study.clients[0].getService(announced.address).AwaitAttempt(ctx,
+			&pomonav1.AwaitAttemptRequest{Study: study.spec.GetName(), After: after})
 		if announced.AttemptAnnouncement = response.GetAnnouncement(); announced.AttemptAnnouncement == nil {
 			return errors.Join(err, fmt.Errorf("response is %v", response))
 		}

@@ -40,12 +40,8 @@ func (aggregator *aggregator) Join(ctx context.Context, request *pomonav1.JoinRe
 func (aggregator *aggregator) JoinBatch(ctx context.Context, request *pomonav1.JoinBatchRequest) (*pomonav1.JoinBatchResponse, error) {
 	joins := request.GetJoins()
 	if len(joins) > roundwire.MaxJoinBatchLength {
-		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"joins has %d elements, expected at most %d",
-			len(joins),
-			roundwire.MaxJoinBatchLength,
-		)
+		return nil, apierror.New(apierror.InvalidArgument, "joins has %d elements, expected at most %d",
+			len(joins), roundwire.MaxJoinBatchLength)
 	}
 	attempt, err := aggregator.findAttempt(request.GetAttempt())
 	if err != nil {
@@ -83,9 +79,7 @@ func (aggregator *aggregator) JoinBatch(ctx context.Context, request *pomonav1.J
 
 // addRelayedJoin returns an empty result if the client has joined.
 func (aggregator *aggregator) addRelayedJoin(
-	ctx context.Context,
-	attempt *attempt,
-	join *pomonav1.RelayedJoin,
+	ctx context.Context, attempt *attempt, join *pomonav1.RelayedJoin,
 ) *pomonav1.RelayedJoinResult {
 	client := identity.Principal{Role: identity.RoleClient, Hospital: transport.GetPrincipal(ctx).Hospital, Name: join.GetClientName()}
 	if err := client.Validate(); err != nil {
@@ -106,10 +100,7 @@ func (aggregator *aggregator) addRelayedJoin(
 
 // addJoin adds client to the roster, unless an identical join already has, or its signed key is needed.
 func (aggregator *aggregator) addJoin(
-	ctx context.Context,
-	attempt *attempt,
-	client identity.Principal,
-	request *pomonav1.JoinRequest,
+	ctx context.Context, attempt *attempt, client identity.Principal, request *pomonav1.JoinRequest,
 ) (needsSignedKey bool, err error) {
 	if length := len(request.GetJoinNonce()); length != secagg.NonceSize {
 		return false, apierror.New(apierror.InvalidArgument, "join_nonce has %d bytes, expected %d", length, secagg.NonceSize)
@@ -154,10 +145,7 @@ func (admission *admission) answerJoin(request *pomonav1.JoinRequest) *pomonav1.
 // resolveClientKey returns client's verified key for epoch, or nil if the key is not cached and
 // signed is empty.
 func (aggregator *aggregator) resolveClientKey(
-	client identity.Principal,
-	epoch identity.Epoch,
-	id identity.KeyID,
-	signed identity.SignedClientKey,
+	client identity.Principal, epoch identity.Epoch, id identity.KeyID, signed identity.SignedClientKey,
 ) (*identity.ClientKey, error) {
 	key, found := aggregator.clientKeys.FindKey(id)
 	if !found {

@@ -20,8 +20,7 @@ func TestNamedPatientLimitRefusesOnlyTheExcessClient(t *testing.T) {
 	}{{"first", minNamedPatientLimit - 1, true}, {"excess", 2, false}, {"last", 1, true}} {
 		client := identity.Principal{Role: identity.RoleClient, Name: join.name}
 		err := current.addMember(
-			&member{key: &identity.ClientKey{Principal: client}, patients: &patientList{indexes: make([]patient.Index, join.namedCount)}},
-		)
+			&member{key: &identity.ClientKey{Principal: client}, patients: &patientList{indexes: make([]patient.Index, join.namedCount)}})
 		if (err == nil) != join.isAccepted || (current.membersByClient[client] != nil) != join.isAccepted ||
 			(err != nil && !strings.Contains(err.Error(), "only 4194304 in all")) {
 			t.Errorf("%+v: error is %v", join, err)
@@ -30,10 +29,7 @@ func TestNamedPatientLimitRefusesOnlyTheExcessClient(t *testing.T) {
 }
 
 func TestKeyIDLimit(t *testing.T) {
-	if _, err := (&aggregator{}).GetClientKeys(
-		t.Context(),
-		&pomonav1.GetClientKeysRequest{KeyIds: make([][]byte, 1025)},
-	); err == nil ||
+	if _, err := (&aggregator{}).GetClientKeys(t.Context(), &pomonav1.GetClientKeysRequest{KeyIds: make([][]byte, 1025)}); err == nil ||
 		!strings.Contains(err.Error(), "expected at most 1024") {
 		t.Errorf("error is %v, expected the limit on key_ids", err)
 	}

@@ -32,12 +32,10 @@ var resultsByReason = map[string]string{
 
 var (
 	attemptCounter = prometheus.NewCounterVec(
-		prometheus.CounterOpts{Name: "pomona_attempts_total", Help: "Attempts that ended at this aggregator."},
-		[]string{"result"},
+		prometheus.CounterOpts{Name: "pomona_attempts_total", Help: "Attempts that ended at this aggregator."}, []string{"result"},
 	)
 	skippedSlotCounter = prometheus.NewCounter(
-		prometheus.CounterOpts{Name: "pomona_skipped_slots_total", Help: "Slots that studies skipped because of overload."},
-	)
+		prometheus.CounterOpts{Name: "pomona_skipped_slots_total", Help: "Slots that studies skipped because of overload."})
 	stageHistogram = prometheus.NewHistogramVec(
 		prometheus.HistogramOpts{
 			Name:    "pomona_stage_duration_seconds",
@@ -103,9 +101,7 @@ func (log *stageLog) buildTimings() *pomonav1.StageTimings {
 	}
 	getMs := func(stage string) uint32 { return uint32(log.durationsByStage[stage].Milliseconds()) }
 	return &pomonav1.StageTimings{
-		OpenMs: getMs(
-			"open",
-		),
+		OpenMs:    getMs("open"),
 		JoinMs:    getMs("join"),
 		ReserveMs: getMs("reserve"),
 		UploadMs:  getMs("upload"),

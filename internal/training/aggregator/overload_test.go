@@ -86,12 +86,8 @@ func TestBackoffUsesMostOfAnOverloadedCapacity(t *testing.T) {
 			t.Errorf("capacity %v: %.2f of the slots are charged, expected at least 0.75 times the capacity", capacity, fraction)
 		}
 		if fraction := fractions[len(fractions)-1]; fraction < 0.999 {
-			t.Errorf(
-				"capacity %v: %.2f of the slots are charged %d periods after the overload, expected all",
-				capacity,
-				fraction,
-				recoveryPeriodCount,
-			)
+			t.Errorf("capacity %v: %.2f of the slots are charged %d periods after the overload, expected all",
+				capacity, fraction, recoveryPeriodCount)
 		}
 	}
 }
@@ -145,13 +141,8 @@ func TestOverloadedStudySkipsASlotAndResumes(t *testing.T) {
 	// The test's study completes the count of late studies.
 	cluster.startAggregator(t, "only", func(started *aggregator) { started.overload.lateStudyCount.Store(minLateStudyCount - 1) })
 	study := cluster.createStudy(t, "overloaded", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
-		spec.Period, spec.JoinTimeout, spec.UploadTimeout = durationpb.New(
-			2*time.Second,
-		), durationpb.New(
-			time.Second,
-		), durationpb.New(
-			1800*time.Millisecond,
-		)
+		spec.Period, spec.JoinTimeout, spec.UploadTimeout = durationpb.New(2*time.Second), durationpb.New(time.Second),
+			durationpb.New(1800*time.Millisecond)
 	})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(skippedSlotCounter)

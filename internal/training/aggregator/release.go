@@ -74,12 +74,8 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
 	if record.Context.WeightsHash != runner.latestModel.hash {
-		return fmt.Errorf(
-			"round %d trained from weights %x, expected the latest version's %x",
-			id.GetRound(),
-			record.Context.WeightsHash,
-			runner.latestModel.hash,
-		)
+		return fmt.Errorf("round %d trained from weights %x, expected the latest version's %x",
+			id.GetRound(), record.Context.WeightsHash, runner.latestModel.hash)
 	}
 	maskedSum, err := roundwire.DecodeWords(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
 	if err != nil {
@@ -105,10 +101,8 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if errors.Is(err, secagg.ErrCheckFailed) {
 		attemptCounter.WithLabelValues(resultUnmaskFailed).Inc()
 		log.logger.Error("round is charged and cannot be unmasked, so the study pauses", "error", err)
-		_, err = runner.aggregator.ledger.FailRound(
-			ctx,
-			&pomonav1.FailRoundRequest{Attempt: id, Reason: reasonUnmaskFailed, Detail: formatDetail(err)},
-		)
+		_, err = runner.aggregator.ledger.FailRound(ctx,
+			&pomonav1.FailRoundRequest{Attempt: id, Reason: reasonUnmaskFailed, Detail: formatDetail(err)})
 		return err
 	}
 	if err != nil {
@@ -161,11 +155,8 @@ func (runner *studyRunner) computeNextModel(
 	if lastGood != nil {
 		return newModelVersion(roundContext.Round, lastGood.weights, lastGood.file, lastGood.optimizerState), nil
 	}
-	weights, optimizerState, err := runner.definition.spec.GetModelOptimizer().ApplyUpdate(
-		runner.latestModel.weights,
-		runner.latestModel.optimizerState,
-		decoded,
-	)
+	weights, optimizerState, err := runner.definition.spec.GetModelOptimizer().ApplyUpdate(runner.latestModel.weights,
+		runner.latestModel.optimizerState, decoded)
 	if err != nil {
 		return nil, err
 	}

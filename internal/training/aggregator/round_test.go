@@ -200,12 +200,8 @@ func testInvalidJoins(t *testing.T, cluster *testCluster) {
 	}
 
 	joined := study.joinClients(announced, study.clients)
-	_, err := client.getService(
-		announced.address,
-	).GetClientKeys(
-		t.Context(),
-		&pomonav1.GetClientKeysRequest{Attempt: announced.GetAttempt(), KeyIds: [][]byte{make([]byte, 32)}},
-	)
+	_, err := client.getService(announced.address).GetClientKeys(t.Context(),
+		&pomonav1.GetClientKeysRequest{Attempt: announced.GetAttempt(), KeyIds: [][]byte{make([]byte, 32)}})
 	checkError(t, err, apierror.NotFound, "key_ids[0]")
 	study.uploadVectors(joined)
 	study.waitForRelease(joined)
@@ -244,8 +240,7 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 	checkAborted := func(study *testStudy, announced announcedAttempt, expectedReason string) {
 		t.Helper()
 		if outcome := study.waitForOutcome(
-			announced.GetAttempt(),
-			pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
+			announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
 		); outcome.GetReason() != expectedReason {
 			t.Errorf("outcome is %v, expected reason %q", outcome, expectedReason)
 		}
@@ -259,27 +254,11 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 		checkAborted(study, announced, expectedReason)
 	}
 	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonAwaitingApprovals)
-	checkJoinsRefused(
-		cluster.createStudy(
-			t,
-			"large-cohort",
-			threeHospitals,
-			smallParameterCount,
-			func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 },
-		),
-		reasonCohortTooLarge,
-	)
+	checkJoinsRefused(cluster.createStudy(t, "large-cohort", threeHospitals, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 }), reasonCohortTooLarge)
 	// One round at this noise costs more than the whole allowance.
-	checkJoinsRefused(
-		cluster.createStudy(
-			t,
-			"all-denied",
-			threeHospitals,
-			smallParameterCount,
-			func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 },
-		),
-		reasonAllDenied,
-	)
+	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonAllDenied)
 
 	study := cluster.createStudy(t, "too-few-survivors", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.JoinTimeout, spec.UploadTimeout = durationpb.New(3*time.Second), durationpb.New(4*time.Second)
@@ -299,44 +278,23 @@ func testIdleStudy(t *testing.T, cluster *testCluster) {
 	}
 
 	announced = study.waitForAttempt(announced.GetAttempt())
-	requireValue(
-		cluster.admin.SetStudyState(
-			t.Context(),
-			&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_PAUSED},
-		),
-	)(
-		t,
-	)
-	response, err := study.clients[0].getService(
-		announced.address,
-	).AwaitAttempt(
-		t.Context(),
-		&pomonav1.AwaitAttemptRequest{Study: "idle", After: announced.GetAttempt()},
-	)
+	requireValue(cluster.admin.SetStudyState(t.Context(),
+		&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_PAUSED}))(t)
+	response, err := study.clients[0].getService(announced.address).AwaitAttempt(t.Context(),
+		&pomonav1.AwaitAttemptRequest{Study: "idle", After: announced.GetAttempt()})
 	if response.GetStudyState() != pomonav1.StudyState_STUDY_STATE_PAUSED && apierror.GetReason(err) != apierror.NotLeaseHolder {
 		t.Errorf("wait on a paused study returns %v and error %v", response, err)
 	}
-	requireValue(
-		cluster.admin.SetStudyState(
-			t.Context(),
-			&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_RUNNING},
-		),
-	)(
-		t,
-	)
+	requireValue(cluster.admin.SetStudyState(t.Context(),
+		&pomonav1.SetStudyStateRequest{Study: "idle", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))(t)
 	_, resumed := study.runAttempt(announced.GetAttempt())
 	study.waitForRelease(resumed)
 	study.checkWeights(joined, resumed)
 }
 
 func testWrongMask(t *testing.T, cluster *testCluster) {
-	study := cluster.createStudy(
-		t,
-		"wrong-mask",
-		threeHospitals,
-		smallParameterCount,
-		func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 },
-	)
+	study := cluster.createStudy(t, "wrong-mask", threeHospitals, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 })
 	announced := study.waitForAttempt(nil)
 	joined := study.joinClients(announced, study.clients)
 	joined[0].masked[len(joined[0].masked)-1]++

@@ -45,24 +45,13 @@ func TestPlanAttempt(t *testing.T) {
 	} {
 		planned, delay := testSchedule.planAttempt(getScheduleTime(testCase.now), testCase.chargedSlot)
 		if delay != testCase.expectedDelay || planned.slot != testCase.expectedSlot {
-			t.Errorf(
-				"%s: slot %d and delay %s, expected %d and %s",
-				testCase.name,
-				planned.slot,
-				delay,
-				testCase.expectedSlot,
-				testCase.expectedDelay,
-			)
+			t.Errorf("%s: slot %d and delay %s, expected %d and %s",
+				testCase.name, planned.slot, delay, testCase.expectedSlot, testCase.expectedDelay)
 		}
 		if delay == 0 &&
 			(!planned.joinDeadline.Equal(getScheduleTime(testCase.expectedJoin)) || !planned.uploadDeadline.Equal(getScheduleTime(testCase.expectedUpload))) {
-			t.Errorf(
-				"%s: plan is %+v, expected deadlines at %v s and %v s",
-				testCase.name,
-				planned,
-				testCase.expectedJoin,
-				testCase.expectedUpload,
-			)
+			t.Errorf("%s: plan is %+v, expected deadlines at %v s and %v s",
+				testCase.name, planned, testCase.expectedJoin, testCase.expectedUpload)
 		}
 	}
 }
@@ -81,11 +70,8 @@ func TestSlowReservationExtendsUploadsWithinSlot(t *testing.T) {
 	planned, _ := testSchedule.planAttempt(getScheduleTime(0), 0)
 	for admissionTime, expected := range map[float64]float64{3: 18, 10.5: 18, 12: 19.5, 25: 27} {
 		if deadline := testSchedule.computeUploadDeadline(
-			planned,
-			getScheduleTime(admissionTime),
-		); !deadline.Equal(
-			getScheduleTime(expected),
-		) {
+			planned, getScheduleTime(admissionTime),
+		); !deadline.Equal(getScheduleTime(expected)) {
 			t.Errorf("admission at %v s: deadline is %s, expected %v s", admissionTime, deadline.Sub(testSchedule.startTime), expected)
 		}
 	}

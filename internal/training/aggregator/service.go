@@ -28,20 +28,10 @@ var permissions = transport.Permissions{
 
 func (aggregator *aggregator) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(
-		pomonav1connect.NewAggregatorServiceHandler(
-			aggregator,
-			transport.NewHandlerOptions(),
-			connect.WithReadMaxBytes(roundwire.MaxRequestBytes),
-		),
-	)
-	mux.Handle(
-		pomonav1connect.NewJoinBatchServiceHandler(
-			aggregator,
-			transport.NewHandlerOptions(),
-			connect.WithReadMaxBytes(roundwire.MaxRequestBytes),
-		),
-	)
+	mux.Handle(pomonav1connect.NewAggregatorServiceHandler(aggregator, transport.NewHandlerOptions(),
+		connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
+	mux.Handle(pomonav1connect.NewJoinBatchServiceHandler(aggregator, transport.NewHandlerOptions(),
+		connect.WithReadMaxBytes(roundwire.MaxRequestBytes)))
 	mux.Handle(pomonav1connect.NewAggregatorHealthServiceHandler(aggregator, transport.NewHandlerOptions()))
 	mux.HandleFunc(roundwire.ModelPattern, aggregator.serveModel)
 	mux.HandleFunc(roundwire.UploadPattern, aggregator.serveUpload)
@@ -66,8 +56,7 @@ func (aggregator *aggregator) findAttempt(id *pomonav1.AttemptID) (*attempt, err
 
 // AwaitAttempt implements pomonav1connect.AggregatorServiceHandler.
 func (aggregator *aggregator) AwaitAttempt(
-	ctx context.Context,
-	request *pomonav1.AwaitAttemptRequest,
+	ctx context.Context, request *pomonav1.AwaitAttemptRequest,
 ) (*pomonav1.AwaitAttemptResponse, error) {
 	runner, err := aggregator.findRunner(request.GetStudy())
 	if err != nil {
@@ -97,8 +86,7 @@ func (aggregator *aggregator) AwaitAttempt(
 
 // GetClientKeys implements pomonav1connect.AggregatorServiceHandler.
 func (aggregator *aggregator) GetClientKeys(
-	_ context.Context,
-	request *pomonav1.GetClientKeysRequest,
+	_ context.Context, request *pomonav1.GetClientKeysRequest,
 ) (*pomonav1.GetClientKeysResponse, error) {
 	ids, err := roundwire.ParseKeyIDs(request.GetKeyIds())
 	if err != nil {
@@ -116,13 +104,8 @@ func (aggregator *aggregator) GetClientKeys(
 	for position, id := range ids {
 		clientIndex, found := admission.roster.FindIndex(id)
 		if !found {
-			return nil, apierror.New(
-				apierror.NotFound,
-				"key_ids[%d] is %s, which is not in the roster of %s",
-				position,
-				id,
-				roundwire.FormatAttemptID(attempt.id),
-			)
+			return nil, apierror.New(apierror.NotFound, "key_ids[%d] is %s, which is not in the roster of %s",
+				position, id, roundwire.FormatAttemptID(attempt.id))
 		}
 		response.SignedKeys[position] = admission.members[clientIndex].key.Signed
 	}

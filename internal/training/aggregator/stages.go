@@ -80,10 +80,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 	}
 	// The call may have waited for an election, so the deadlines are computed again.
 	var delay time.Duration
-	if attempt.plan, delay = runner.definition.schedule.planAttempt(
-		time.Now(),
-		chargedSlot,
-	); delay > 0 ||
+	if attempt.plan, delay = runner.definition.schedule.planAttempt(time.Now(), chargedSlot); delay > 0 ||
 		attempt.plan.slot != planned.slot {
 		err := refusal{reasonSlotMissed, fmt.Errorf("opening slot %d took %s", planned.slot, time.Since(startTime))}
 		runner.abortAttempt(ctx, attempt, err)
@@ -186,10 +183,8 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 
 	ctx, cancel := context.WithDeadline(ctx, attempt.plan.latestUploadDeadline)
 	defer cancel()
-	reserved, err := runner.aggregator.ledger.ReserveAttempt(
-		ctx,
-		&pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named)},
-	)
+	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx,
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named)})
 	if err != nil {
 		return fmt.Errorf("reserve: %w", err)
 	}
@@ -210,15 +205,8 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	}
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
 	assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
-	attempt.log.logStage(
-		"reserve",
-		"named_count",
-		named.GetCardinality(),
-		"admitted_count",
-		admitted.GetCardinality(),
-		"unavailable_shards",
-		reserved.GetUnavailableShards(),
-	)
+	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(),
+		"unavailable_shards", reserved.GetUnavailableShards())
 	return nil
 }
 
@@ -244,11 +232,7 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 
 // prepareRound gets a quorum of trustees to sign the survivors, and returns what the commit stores.
 func (runner *studyRunner) prepareRound(
-	ctx context.Context,
-	attempt *attempt,
-	trustees *trusteeClients,
-	roster *secagg.Roster,
-	closed *secagg.ClosedRound,
+	ctx context.Context, attempt *attempt, trustees *trusteeClients, roster *secagg.Roster, closed *secagg.ClosedRound,
 ) (*pomonav1.GetCommittedRoundResponse, error) {
 	prepared, err := trustees.collectSignatures(ctx, runner.name, roster, closed)
 	if err != nil {
@@ -276,11 +260,7 @@ func (runner *studyRunner) prepareRound(
 
 // commitRound charges the survivors' patients at the cost of the noise that the survivors added.
 func (runner *studyRunner) commitRound(
-	ctx context.Context,
-	attempt *attempt,
-	members []*member,
-	closed *secagg.ClosedRound,
-	prepared *pomonav1.GetCommittedRoundResponse,
+	ctx context.Context, attempt *attempt, members []*member, closed *secagg.ClosedRound, prepared *pomonav1.GetCommittedRoundResponse,
 ) error {
 	noiseMultiplier, err := closed.Record.Context.Parameters.ComputeEffectiveNoiseMultiplier(closed.HonestSurvivorCount)
 	if err != nil {
@@ -319,17 +299,8 @@ func (runner *studyRunner) commitRound(
 		CostUnits: response.GetOutcome().GetCostUnits(), SurvivorMask: survivorMask,
 	}
 	prepared.ChargedCount = response.GetOutcome().GetChargedCount()
-	attempt.log.logStage(
-		"commit",
-		"survivor_count",
-		len(survivors),
-		"dropout_count",
-		len(droppedLists),
-		"charged_count",
-		response.GetOutcome().GetChargedCount(),
-		"noise_multiplier",
-		noiseMultiplier,
-	)
+	attempt.log.logStage("commit", "survivor_count", len(survivors), "dropout_count", len(droppedLists),
+		"charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)
 	return nil
 }
 
@@ -346,10 +317,8 @@ func (runner *studyRunner) abortAttempt(ctx context.Context, attempt *attempt, c
 	}
 	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 	defer cancel()
-	_, err := runner.aggregator.ledger.AbortAttempt(
-		ctx,
-		&pomonav1.AbortAttemptRequest{Attempt: attempt.id, Reason: refused.reason, Detail: formatDetail(refused.cause)},
-	)
+	_, err := runner.aggregator.ledger.AbortAttempt(ctx,
+		&pomonav1.AbortAttemptRequest{Attempt: attempt.id, Reason: refused.reason, Detail: formatDetail(refused.cause)})
 	if err != nil && apierror.GetReason(err) != apierror.Stale {
 		attempt.log.logger.Warn("abort was not confirmed", "error", err)
 	}

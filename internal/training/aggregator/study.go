@@ -122,10 +122,8 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		return err
 	}
 	if study.GetReleasePending() {
-		committed, err := runner.aggregator.ledger.GetCommittedRound(
-			ctx,
-			&pomonav1.GetCommittedRoundRequest{Study: runner.name, Round: study.GetCurrentRound()},
-		)
+		committed, err := runner.aggregator.ledger.GetCommittedRound(ctx,
+			&pomonav1.GetCommittedRoundRequest{Study: runner.name, Round: study.GetCurrentRound()})
 		if err != nil {
 			return fmt.Errorf("read committed round %d: %w", study.GetCurrentRound(), err)
 		}

@@ -37,8 +37,7 @@ func (ledger *pausingLedger) RenewLease(ctx context.Context, request *pomonav1.R
 }
 
 func (ledger *pausingLedger) CommitAttempt(
-	ctx context.Context,
-	request *pomonav1.CommitAttemptRequest,
+	ctx context.Context, request *pomonav1.CommitAttemptRequest,
 ) (*pomonav1.CommitAttemptResponse, error) {
 	if !ledger.isArmed.Load() {
 		return ledger.LedgerServiceClient.CommitAttempt(ctx, request)
@@ -65,11 +64,8 @@ func TestTakeoverBeforeAndAfterCommit(t *testing.T) {
 		resumed:           make(chan struct{}),
 		lateCommitErrors:  make(chan error, 1),
 	}
-	stopFirst := cluster.startAggregator(
-		t,
-		"first",
-		func(started *aggregator) { ledger.LedgerServiceClient, started.ledger = started.ledger, ledger },
-	)
+	stopFirst := cluster.startAggregator(t,
+		"first", func(started *aggregator) { ledger.LedgerServiceClient, started.ledger = started.ledger, ledger })
 	resumeFirst := sync.OnceFunc(func() { close(ledger.resumed) })
 	defer resumeFirst()
 	before := cluster.createStudy(t, "before", threeHospitals, smallParameterCount, nil)
@@ -106,12 +102,8 @@ func TestTakeoverBeforeAndAfterCommit(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	response, _ := periodic.clients[0].getService(
-		retry.address,
-	).AwaitAttempt(
-		ctx,
-		&pomonav1.AwaitAttemptRequest{Study: "periodic", After: charged.GetAttempt()},
-	)
+	response, _ := periodic.clients[0].getService(retry.address).AwaitAttempt(ctx,
+		&pomonav1.AwaitAttemptRequest{Study: "periodic", After: charged.GetAttempt()})
 	if attempts := periodic.listAttempts(); response.GetAnnouncement() != nil || len(attempts) != 1 {
 		t.Errorf("attempts are %v, expected no second round in the charged slot", attempts)
 	}

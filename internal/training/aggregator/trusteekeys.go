@@ -26,9 +26,7 @@ func (clients *trusteeClients) startKeyTransfer(ctx context.Context, study strin
 
 // prepareWithKeys calls PrepareRound, and sets request.SignedKeys to the keys that the trustee lacks.
 func (process *trusteeProcess) prepareWithKeys(
-	ctx context.Context,
-	request *pomonav1.PrepareRoundRequest,
-	roster *secagg.Roster,
+	ctx context.Context, request *pomonav1.PrepareRoundRequest, roster *secagg.Roster,
 ) (*pomonav1.PrepareRoundResponse, error) {
 	return callWithKeys(ctx, roster, func(ctx context.Context, signedKeys [][]byte) (*pomonav1.PrepareRoundResponse, error) {
 		request.SignedKeys = signedKeys
@@ -41,20 +39,15 @@ type missingKeyReport interface{ GetMissingKeyIndexes() []uint32 }
 
 // callWithKeys makes call without keys, and repeats it with those that its response lists as missing.
 func callWithKeys[Response missingKeyReport](
-	ctx context.Context,
-	roster *secagg.Roster,
-	call func(ctx context.Context, signedKeys [][]byte) (Response, error),
+	ctx context.Context, roster *secagg.Roster, call func(ctx context.Context, signedKeys [][]byte) (Response, error),
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()
 	var signedKeys [][]byte
 	var noResponse Response
 	for transferCount := 0; ; transferCount++ {
-		response, err := transport.RetryValue(
-			ctx,
-			trusteeRetryPolicy,
-			func(ctx context.Context) (Response, error) { return call(ctx, signedKeys) },
-		)
+		response, err := transport.RetryValue(ctx, trusteeRetryPolicy,
+			func(ctx context.Context) (Response, error) { return call(ctx, signedKeys) })
 		missingIndexes := response.GetMissingKeyIndexes()
 		if err != nil || len(missingIndexes) == 0 {
 			return response, err
@@ -63,12 +56,8 @@ func callWithKeys[Response missingKeyReport](
 			return noResponse, fmt.Errorf("%d client keys are still missing after %d transfers", len(missingIndexes), transferCount)
 		}
 		if clientCount := roster.GetClientCount(); len(missingIndexes) > clientCount || int(slices.Max(missingIndexes)) >= clientCount {
-			return noResponse, fmt.Errorf(
-				"missing_key_indexes has %d indexes up to %d, but the roster has %d clients",
-				len(missingIndexes),
-				slices.Max(missingIndexes),
-				clientCount,
-			)
+			return noResponse, fmt.Errorf("missing_key_indexes has %d indexes up to %d, but the roster has %d clients",
+				len(missingIndexes), slices.Max(missingIndexes), clientCount)
 		}
 		signedKeys = make([][]byte, len(missingIndexes))
 		for position, clientIndex := range missingIndexes {

@@ -63,10 +63,7 @@ func (clients *trusteeClients) selectProcess(trusteeIndex int, study string) *tr
 // callTrustees starts call for each of trusteeIndexes, and returns the channel of their replies.
 // The caller need not receive them all.
 func callTrustees[Value any](
-	clients *trusteeClients,
-	study string,
-	trusteeIndexes []int,
-	call func(int, *trusteeProcess) (Value, error),
+	clients *trusteeClients, study string, trusteeIndexes []int, call func(int, *trusteeProcess) (Value, error),
 ) <-chan trusteeReply[Value] {
 	replies := make(chan trusteeReply[Value], len(trusteeIndexes))
 	for _, trusteeIndex := range trusteeIndexes {
@@ -159,12 +156,8 @@ func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, err
 		failures = append(failures, fmt.Errorf("trustee %q: %w", committee.GetName(trusteeIndex), failure))
 	}
 	if nonceCount < committee.GetQuorum() {
-		return nil, fmt.Errorf(
-			"%d trustees gave a nonce, expected at least %d: %w",
-			nonceCount,
-			committee.GetQuorum(),
-			errors.Join(failures...),
-		)
+		return nil, fmt.Errorf("%d trustees gave a nonce, expected at least %d: %w",
+			nonceCount, committee.GetQuorum(), errors.Join(failures...))
 	}
 	return nonces, nil
 }
@@ -195,10 +188,7 @@ type preparation struct {
 // collectSignatures returns a quorum's signatures and packages, or else the clients to exclude and
 // an error. The remaining calls continue, so that a slow trustee still learns the clients' keys.
 func (clients *trusteeClients) collectSignatures(
-	ctx context.Context,
-	study string,
-	roster *secagg.Roster,
-	closed *secagg.ClosedRound,
+	ctx context.Context, study string, roster *secagg.Roster, closed *secagg.ClosedRound,
 ) (preparation, error) {
 	trusteeIndexes := closed.Record.Context.ListTrustees()
 	replies := callTrustees(
@@ -215,11 +205,8 @@ func (clients *trusteeClients) collectSignatures(
 				err = fmt.Errorf("signature does not match digest %x", closed.Digest)
 			case len(response.GetSealedPackage()) != closed.Record.GetPackageSize():
 				// The ledger would refuse an oversized package, and the commit with it.
-				err = fmt.Errorf(
-					"sealed_package has %d bytes, expected %d",
-					len(response.GetSealedPackage()),
-					closed.Record.GetPackageSize(),
-				)
+				err = fmt.Errorf("sealed_package has %d bytes, expected %d",
+					len(response.GetSealedPackage()), closed.Record.GetPackageSize())
 			}
 			return response, err
 		},
@@ -249,22 +236,15 @@ func (clients *trusteeClients) collectSignatures(
 			return prepared, nil
 		}
 	}
-	return prepared, fmt.Errorf(
-		"%d trustees signed, expected at least %d: %w",
-		len(prepared.signatures),
-		clients.committee.GetQuorum(),
-		errors.Join(failures...),
-	)
+	return prepared, fmt.Errorf("%d trustees signed, expected at least %d: %w",
+		len(prepared.signatures), clients.committee.GetQuorum(), errors.Join(failures...))
 }
 
 // unmaskSum asks every trustee with a package in the commit for its shares, and unmasks as soon as
 // some threshold of them passes the check coordinates. It fails with secagg.ErrCheckFailed only if
 // no trustee's answer can change.
 func (clients *trusteeClients) unmaskSum(
-	ctx context.Context,
-	committed *pomonav1.GetCommittedRoundResponse,
-	record *secagg.Record,
-	maskedSum []uint32,
+	ctx context.Context, committed *pomonav1.GetCommittedRoundResponse, record *secagg.Record, maskedSum []uint32,
 ) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()

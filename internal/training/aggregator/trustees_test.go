@@ -51,8 +51,7 @@ func (trustee *faultyTrustee) GetNonce(ctx context.Context, request *pomonav1.Ge
 }
 
 func (trustee *faultyTrustee) AddClientKeys(
-	ctx context.Context,
-	request *pomonav1.AddClientKeysRequest,
+	ctx context.Context, request *pomonav1.AddClientKeysRequest,
 ) (*pomonav1.AddClientKeysResponse, error) {
 	if trustee.hasFault(faultAddKeysRefused) {
 		return nil, apierror.New(apierror.PermissionDenied, "injected by the test")
@@ -62,8 +61,7 @@ func (trustee *faultyTrustee) AddClientKeys(
 }
 
 func (trustee *faultyTrustee) PrepareRound(
-	ctx context.Context,
-	request *pomonav1.PrepareRoundRequest,
+	ctx context.Context, request *pomonav1.PrepareRoundRequest,
 ) (*pomonav1.PrepareRoundResponse, error) {
 	trustee.preparedKeyCount.Add(int32(len(request.GetSignedKeys())))
 	switch {
@@ -78,8 +76,7 @@ func (trustee *faultyTrustee) PrepareRound(
 }
 
 func (trustee *faultyTrustee) RevealShares(
-	ctx context.Context,
-	request *pomonav1.RevealSharesRequest,
+	ctx context.Context, request *pomonav1.RevealSharesRequest,
 ) (*pomonav1.RevealSharesResponse, error) {
 	defer trustee.revealCount.Add(1)
 	if trustee.hasFault(faultRevealUnavailable) {
@@ -137,13 +134,8 @@ func TestTrusteeFaults(t *testing.T) {
 			trustees[index].revealCount.Store(0)
 		}
 	}
-	study := cluster.createStudy(
-		t,
-		"trustees",
-		threeHospitals,
-		smallParameterCount,
-		func(spec *pomonav1.StudySpec) { spec.RoundCount = 100 },
-	)
+	study := cluster.createStudy(t, "trustees", threeHospitals, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.RoundCount = 100 })
 	var announced announcedAttempt
 	var joined []*participation
 	var spentUnits uint64
@@ -152,8 +144,7 @@ func TestTrusteeFaults(t *testing.T) {
 	setFaults([4]trusteeFault{faultAccusing, faultPrepareUnavailable})
 	announced, _ = study.runAttempt(nil)
 	if outcome := study.waitForOutcome(
-		announced.GetAttempt(),
-		pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
+		announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
 	); outcome.GetReason() != reasonNoTrusteeQuorum {
 		t.Errorf("outcome is %v, expected reason %q", outcome, reasonNoTrusteeQuorum)
 	}

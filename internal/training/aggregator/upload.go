@@ -48,8 +48,7 @@ func (aggregator *aggregator) authorizeUpload(sender identity.Principal, header 
 // authorizeContributors checks that a client contributes only for itself, and a relay only for its
 // hospital's clients.
 func (admission *admission) authorizeContributors(
-	sender identity.Principal,
-	contributors []*pomonav1.Contributor,
+	sender identity.Principal, contributors []*pomonav1.Contributor,
 ) ([]secagg.Contribution, error) {
 	isRelay := sender.Role == identity.RoleRelay
 	if !isRelay && len(contributors) != 1 {
@@ -62,20 +61,12 @@ func (admission *admission) authorizeContributors(
 			client = admission.members[contributor.GetClientIndex()].key.Principal
 		}
 		if isRelay && client.Hospital != sender.Hospital {
-			return nil, apierror.New(
-				apierror.PermissionDenied,
-				"client_index is %d, which is not the roster index of a client of %s",
-				contributor.GetClientIndex(),
-				sender.Hospital,
-			)
+			return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of a client of %s",
+				contributor.GetClientIndex(), sender.Hospital)
 		}
 		if !isRelay && client != sender {
-			return nil, apierror.New(
-				apierror.PermissionDenied,
-				"client_index is %d, which is not the roster index of %s",
-				contributor.GetClientIndex(),
-				sender,
-			)
+			return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of %s",
+				contributor.GetClientIndex(), sender)
 		}
 		contributions[position] = secagg.Contribution{
 			ClientIndex:  int(contributor.GetClientIndex()),

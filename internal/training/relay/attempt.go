@@ -57,10 +57,7 @@ func newAttempt(
 // announceAttempt returns the announcement with the time that is left now.
 func (attempt *attempt) announceAttempt() *pomonav1.AttemptAnnouncement {
 	announcement := proto.CloneOf(attempt.announcement)
-	announcement.JoinTimeLeft, announcement.UploadTimeLeft = roundwire.ComputeTimeLeft(
-		attempt.joinDeadline,
-	), roundwire.ComputeTimeLeft(
-		attempt.announcedUploadDeadline,
-	)
+	announcement.JoinTimeLeft, announcement.UploadTimeLeft = roundwire.ComputeTimeLeft(attempt.joinDeadline),
+		roundwire.ComputeTimeLeft(attempt.announcedUploadDeadline)
 	return announcement
 }

@@ -49,12 +49,8 @@ func TestRelayDeadlinesOnCluster(t *testing.T) {
 }
 
 func (cluster *testCluster) newHTTPClient(t *testing.T, principal string, peerRole identity.Role) *http.Client {
-	httpClient := transport.NewDialer(
-		identitytest.IssueIdentity(t, cluster.Deployment, principal),
-		nil,
-	).NewControlClient(
-		transport.Peer{Role: peerRole},
-	)
+	httpClient := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal),
+		nil).NewControlClient(transport.Peer{Role: peerRole})
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return httpClient
 }
@@ -63,13 +59,8 @@ func (cluster *testCluster) newHTTPClient(t *testing.T, principal string, peerRo
 func (cluster *testCluster) countVectors(t *testing.T) (uploadCount, modelCount int) {
 	httpClient := cluster.newHTTPClient(t, "hospital/hospital-0/staff", identity.RoleRelay)
 	for _, relay := range cluster.Relays[:2] {
-		response, err := pomonav1connect.NewRelayServiceClient(
-			httpClient,
-			transport.FormatURL(relay.Address),
-		).ProbeRelay(
-			t.Context(),
-			&pomonav1.ProbeRelayRequest{},
-		)
+		response, err := pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(relay.Address)).ProbeRelay(t.Context(),
+			&pomonav1.ProbeRelayRequest{})
 		mustSucceed(t, err)
 		uploadCount += int(response.GetUploadBytes()) / (parameterCount * roundwire.WordSize)
 		modelCount += int(response.GetModelBytes()) / (parameterCount * roundwire.WordSize)
@@ -241,19 +232,11 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 		return err
 	}
 	sendUpload := func(principal, address string, peerRole identity.Role, contributors ...*pomonav1.Contributor) error {
-		httpClient := transport.NewDialer(
-			identitytest.IssueIdentity(t, cluster.Deployment, principal),
-			nil,
-		).NewVectorClient(
-			transport.Peer{Role: peerRole},
-		)
+		httpClient := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal),
+			nil).NewVectorClient(transport.Peer{Role: peerRole})
 		defer httpClient.CloseIdleConnections()
-		request, err := roundwire.NewUploadRequest(
-			study.ctx,
-			address,
-			&pomonav1.UploadHeader{Attempt: id, Contributors: contributors},
-			study.clients[0].trace.Masked,
-		)
+		request, err := roundwire.NewUploadRequest(study.ctx, address, &pomonav1.UploadHeader{Attempt: id, Contributors: contributors},
+			study.clients[0].trace.Masked)
 		mustSucceed(t, err)
 		_, err = roundwire.SendUpload(httpClient, request)
 		return err
@@ -297,10 +280,8 @@ func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 			Request:    &pomonav1.JoinRequest{JoinNonce: make([]byte, 16), KeyId: keyID[:], SignedKey: signed},
 		}
 	}
-	service := pomonav1connect.NewJoinBatchServiceClient(
-		cluster.newHTTPClient(t, "relay/hospital-0/other", identity.RoleAggregator),
-		transport.FormatURL(cluster.Aggregators[0].Address),
-	)
+	service := pomonav1connect.NewJoinBatchServiceClient(cluster.newHTTPClient(t, "relay/hospital-0/other", identity.RoleAggregator),
+		transport.FormatURL(cluster.Aggregators[0].Address))
 	request := &pomonav1.JoinBatchRequest{Attempt: study.clients[0].attempt.GetID(), Joins: []*pomonav1.RelayedJoin{
 		newJoin("client-3", "client/hospital-1/client-3"),
 		newJoin("client-0", "client/hospital-0/client-1"),
@@ -320,10 +301,7 @@ func (cluster *testCluster) testInvalidJoinBatch(t *testing.T) {
 		apierror.InvalidArgument,
 		apierror.InvalidArgument,
 		apierror.InvalidArgument,
-	}; !slices.Equal(
-		reasons,
-		expected,
-	) {
+	}; !slices.Equal(reasons, expected) {
 		t.Errorf("reasons are %v, expected %v", reasons, expected)
 	}
 	request.Joins = slices.Repeat(request.Joins[4:], roundwire.MaxJoinBatchLength+1)

@@ -83,10 +83,8 @@ func startCluster(t *testing.T) *testCluster {
 	cluster.operator, err = client.NewLedger(config)
 	mustSucceed(t, err)
 	t.Cleanup(cluster.operator.Close)
-	_, err = cluster.operator.CreatePolicy(
-		t.Context(),
-		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
-	)
+	_, err = cluster.operator.CreatePolicy(t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	mustSucceed(t, err)
 	return cluster
 }
@@ -204,9 +202,7 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 			if isDirect {
 				added.directCount.Add(1)
 			}
-			if delay := time.Duration(
-				added.probeDelay.Load(),
-			); delay > 0 &&
+			if delay := time.Duration(added.probeDelay.Load()); delay > 0 &&
 				request.URL.Path == pomonav1connect.RelayServiceProbeRelayProcedure {
 				added.delayedProbeCount.Add(1)
 				time.Sleep(delay)

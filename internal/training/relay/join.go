@@ -108,12 +108,8 @@ func (attempt *attempt) sendJoins(batch *joinBatch) {
 	defer cancel()
 	response, err := attempt.holder.joins.JoinBatch(ctx, &pomonav1.JoinBatchRequest{Attempt: attempt.id, Joins: batch.joins})
 	if err == nil && len(response.GetResults()) != len(batch.joins) {
-		err = apierror.New(
-			apierror.Unavailable,
-			"the aggregator's results has %d elements, expected %d",
-			len(response.GetResults()),
-			len(batch.joins),
-		)
+		err = apierror.New(apierror.Unavailable, "the aggregator's results has %d elements, expected %d",
+			len(response.GetResults()), len(batch.joins))
 	}
 	batch.results, batch.err, batch.replyTime = response.GetResults(), err, time.Now()
 }

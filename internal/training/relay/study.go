@@ -90,10 +90,8 @@ func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*st
 		if err != nil {
 			return nil, nil, err
 		}
-		entry, _ = relay.studiesByName.LoadOrStore(
-			name,
-			&study{relay: relay, name: name, holder: relay.newLeaseHolder(location.GetAggregatorAddress())},
-		)
+		entry, _ = relay.studiesByName.LoadOrStore(name,
+			&study{relay: relay, name: name, holder: relay.newLeaseHolder(location.GetAggregatorAddress())})
 	}
 	study := entry.(*study)
 	study.mutex.Lock()
@@ -106,13 +104,8 @@ func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*st
 		}
 	}
 	if address == "" || holder.address != address {
-		return nil, nil, apierror.New(
-			apierror.NotLeaseHolder,
-			"aggregator_address is %.80q, but the lease holder of study %q is %q",
-			address,
-			name,
-			holder.address,
-		)
+		return nil, nil, apierror.New(apierror.NotLeaseHolder, "aggregator_address is %.80q, but the lease holder of study %q is %q",
+			address, name, holder.address)
 	}
 	return study, holder, nil
 }
@@ -162,13 +155,8 @@ func (study *study) pollHolder(ctx context.Context, holder *leaseHolder, known *
 		return response, err
 	}
 	if id := announcement.GetAttempt(); id.GetStudy() != study.name || roundwire.CompareAttempts(id, request.GetAfter()) <= 0 {
-		return nil, apierror.New(
-			apierror.Unavailable,
-			"the aggregator announced %s, expected an attempt of study %q after %v",
-			roundwire.FormatAttemptID(id),
-			study.name,
-			request.GetAfter(),
-		)
+		return nil, apierror.New(apierror.Unavailable, "the aggregator announced %s, expected an attempt of study %q after %v",
+			roundwire.FormatAttemptID(id), study.name, request.GetAfter())
 	}
 	if superseded := study.addAttempt(holder, announcement); superseded != nil {
 		// Its clients learn that it has ended from the answer to their sum, and can join the new one.

@@ -104,26 +104,14 @@ func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.
 	attempt.mutex.Unlock()
 	switch {
 	case member == nil:
-		return nil, apierror.New(
-			apierror.Unavailable,
-			"%s has not joined %s through this relay",
-			sender,
-			roundwire.FormatAttemptID(attempt.id),
-		)
+		return nil, apierror.New(apierror.Unavailable, "%s has not joined %s through this relay",
+			sender, roundwire.FormatAttemptID(attempt.id))
 	case contributor.GetClientIndex() != member.clientIndex:
-		return nil, apierror.New(
-			apierror.PermissionDenied,
-			"client_index is %d, which is not the roster index of %s",
-			contributor.GetClientIndex(),
-			sender,
-		)
+		return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of %s",
+			contributor.GetClientIndex(), sender)
 	case len(contributor.GetSealedShares()) != member.sealedSharesSize:
-		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"sealed_shares has %d bytes, expected %d",
-			len(contributor.GetSealedShares()),
-			member.sealedSharesSize,
-		)
+		return nil, apierror.New(apierror.InvalidArgument, "sealed_shares has %d bytes, expected %d",
+			len(contributor.GetSealedShares()), member.sealedSharesSize)
 	}
 	return &roundwire.UploadTarget{
 		WordCount: member.wordCount,
@@ -152,19 +140,11 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			open = &sum{id: rand.Uint64(), vector: slices.Clone(vector), done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open
 		case open.shareBytes >= maxShareBytes:
-			return nil, apierror.New(
-				apierror.Overloaded,
-				"the relay's sum has %d bytes of shares, expected less than %d",
-				open.shareBytes,
-				maxShareBytes,
-			)
+			return nil, apierror.New(apierror.Overloaded, "the relay's sum has %d bytes of shares, expected less than %d",
+				open.shareBytes, maxShareBytes)
 		case len(vector) != len(open.vector):
-			return nil, apierror.New(
-				apierror.Unavailable,
-				"the client's assignment has %d words, expected the %d of the other clients",
-				len(vector),
-				len(open.vector),
-			)
+			return nil, apierror.New(apierror.Unavailable, "the client's assignment has %d words, expected the %d of the other clients",
+				len(vector), len(open.vector))
 		default:
 			kernel.AddVector(open.vector, vector)
 		}
@@ -201,12 +181,8 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 	ctx, cancel := context.WithDeadline(relay.lifetime, uploadDeadline.Add(lateReplyTimeout))
 	defer cancel()
 	response, err := transport.RetryValue(ctx, forwardRetryPolicy, func(ctx context.Context) (*pomonav1.UploadResponse, error) {
-		request, err := roundwire.NewUploadRequest(
-			ctx,
-			attempt.holder.address,
-			&pomonav1.UploadHeader{Attempt: attempt.id, Contributors: closed.contributors},
-			closed.vector,
-		)
+		request, err := roundwire.NewUploadRequest(ctx, attempt.holder.address,
+			&pomonav1.UploadHeader{Attempt: attempt.id, Contributors: closed.contributors}, closed.vector)
 		if err != nil {
 			return nil, err
 		}
@@ -257,12 +233,8 @@ func (relay *relay) AwaitSum(ctx context.Context, request *pomonav1.AwaitSumRequ
 	awaited := attempt.sumsByID[request.GetSumId()]
 	attempt.mutex.Unlock()
 	if awaited == nil {
-		return nil, apierror.New(
-			apierror.Unavailable,
-			"sum_id is %d, which the relay does not know in %s",
-			request.GetSumId(),
-			roundwire.FormatAttemptID(attempt.id),
-		)
+		return nil, apierror.New(apierror.Unavailable, "sum_id is %d, which the relay does not know in %s",
+			request.GetSumId(), roundwire.FormatAttemptID(attempt.id))
 	}
 	select {
 	case <-awaited.done:

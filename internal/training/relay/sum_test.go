@@ -23,13 +23,8 @@ func TestMarginFollowsForwardingTime(t *testing.T) {
 			estimator.addSample(sample)
 		}
 		if margin := estimator.computeMargin(testCase.uploadWindow); margin != testCase.expectedMargin {
-			t.Errorf(
-				"samples %v, uploadWindow %v: margin is %v, expected %v",
-				testCase.samples,
-				testCase.uploadWindow,
-				margin,
-				testCase.expectedMargin,
-			)
+			t.Errorf("samples %v, uploadWindow %v: margin is %v, expected %v",
+				testCase.samples, testCase.uploadWindow, margin, testCase.expectedMargin)
 		}
 	}
 }

@@ -46,13 +46,8 @@ func ComputeTimeLeft(deadline time.Time) *durationpb.Duration {
 // ParseKeyID checks the length of the named field of a request.
 func ParseKeyID(field string, encoded []byte) (identity.KeyID, error) {
 	if len(encoded) != len(identity.KeyID{}) {
-		return identity.KeyID{}, apierror.New(
-			apierror.InvalidArgument,
-			"%s has %d bytes, expected %d",
-			field,
-			len(encoded),
-			len(identity.KeyID{}),
-		)
+		return identity.KeyID{}, apierror.New(apierror.InvalidArgument, "%s has %d bytes, expected %d",
+			field, len(encoded), len(identity.KeyID{}))
 	}
 	return identity.KeyID(encoded), nil
 }

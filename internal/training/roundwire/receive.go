@@ -73,10 +73,7 @@ func ServeUpload(writer http.ResponseWriter, request *http.Request, buffers *Buf
 // receiveUpload reads the whole vector into a buffer before it adds any of it, so a sender that
 // fails halfway leaves the sum unchanged.
 func receiveUpload(
-	request *http.Request,
-	body *uploadBody,
-	buffers *BufferPool,
-	authorizeUpload UploadAuthorizer,
+	request *http.Request, body *uploadBody, buffers *BufferPool, authorizeUpload UploadAuthorizer,
 ) (*pomonav1.UploadResponse, error) {
 	ctx := request.Context()
 	sender, maxHeaderBytes := transport.GetPrincipal(ctx), maxClientHeaderBytes
@@ -102,12 +99,8 @@ func receiveUpload(
 	}
 	if expectedLength := int64(headerSize + target.WordCount*WordSize); request.ContentLength != expectedLength {
 		return nil, apierror.New(
-			apierror.InvalidArgument,
-			"Content-Length is %d, expected %d: a header of %d bytes and a vector of %d words",
-			request.ContentLength,
-			expectedLength,
-			headerSize,
-			target.WordCount,
+			apierror.InvalidArgument, "Content-Length is %d, expected %d: a header of %d bytes and a vector of %d words",
+			request.ContentLength, expectedLength, headerSize, target.WordCount,
 		)
 	}
 

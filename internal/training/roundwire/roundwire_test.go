@@ -126,34 +126,18 @@ func TestFetchModelChecksHash(t *testing.T) {
 		Handler:     mux,
 		Permissions: transport.Permissions{ModelPattern: {identity.RoleClient}},
 	})
-	client := transport.NewDialer(
-		identitytest.IssueIdentity(t, deployment, "client/hospital-0/c"),
-		nil,
-	).NewVectorClient(
-		transport.Peer{Role: identity.RoleAggregator},
-	)
+	client := transport.NewDialer(identitytest.IssueIdentity(t, deployment, "client/hospital-0/c"),
+		nil).NewVectorClient(transport.Peer{Role: identity.RoleAggregator})
 	defer client.CloseIdleConnections()
 
 	hash := sha256.Sum256([]byte("sepsis 3"))
-	if file, err := FetchModel(
-		t.Context(),
-		nil,
-		client,
-		server.GetAddress(),
-		"sepsis",
-		&pomonav1.ModelVersion{Version: 3, Sha256: hash[:]},
-	); err != nil ||
+	if file, err := FetchModel(t.Context(), nil, client, server.GetAddress(),
+		"sepsis", &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}); err != nil ||
 		string(file) != "sepsis 3" {
 		t.Errorf("file is %q with error %v", file, err)
 	}
-	if _, err := FetchModel(
-		t.Context(),
-		nil,
-		client,
-		server.GetAddress(),
-		"sepsis",
-		&pomonav1.ModelVersion{Version: 4, Sha256: hash[:]},
-	); err == nil ||
+	if _, err := FetchModel(t.Context(), nil, client, server.GetAddress(),
+		"sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil ||
 		!strings.Contains(err.Error(), "SHA-256") {
 		t.Errorf("error is %v, expected a hash mismatch", err)
 	}

@@ -40,13 +40,7 @@ func (assignment *Assignment) validateFields() error {
 		return err
 	}
 	otherCount := int(assignment.Context.ClientCount) - 1
-	if low, high := min(
-		minDegree,
-		otherCount,
-	), min(
-		maxDegree,
-		otherCount,
-	); len(assignment.Neighbors) < low ||
+	if low, high := min(minDegree, otherCount), min(maxDegree, otherCount); len(assignment.Neighbors) < low ||
 		len(assignment.Neighbors) > high {
 		return fmt.Errorf("assignment has %d Neighbors, expected %d to %d", len(assignment.Neighbors), low, high)
 	}

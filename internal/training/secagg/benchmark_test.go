@@ -28,14 +28,9 @@ func BenchmarkRound(b *testing.B) {
 			commit, revealRequest := fixture.commitRound(b, attempt, closed, []int{0, 1, 2})
 			request, context := closed.BuildPrepareRequest(0), *attempt.GetContext()
 			assignment := attempt.GetAssignment(1)
-			b.Logf(
-				"degree %d, assignment %d B, record %d B, prepare request %d B, %d seeds",
-				len(assignment.Neighbors),
-				len(assignment.EncodeBytes()),
-				len(request.Record),
-				len(request.Record)+len(request.Roster)+len(request.SealedShares),
-				len(shares[0])/secagg.SeedSize,
-			)
+			b.Logf("degree %d, assignment %d B, record %d B, prepare request %d B, %d seeds",
+				len(assignment.Neighbors), len(assignment.EncodeBytes()), len(request.Record),
+				len(request.Record)+len(request.Roster)+len(request.SealedShares), len(shares[0])/secagg.SeedSize)
 			entries := make([]secagg.RosterEntry, clientCount)
 			for index := range entries {
 				entries[index] = attempt.Roster.GetEntry(index * 7 % clientCount)

@@ -117,12 +117,8 @@ func (session *Session) CheckAssignment(assignment *Assignment) error {
 	}
 	leaf := RosterEntry{Key: client.key, JoinNonce: session.nonce}.computeLeafHash()
 	if !verifyMerkleProof(context.RosterHash, leaf, int(assignment.ClientIndex), int(context.ClientCount), assignment.Proof) {
-		return fmt.Errorf(
-			"proof for ClientIndex %d does not match RosterHash %x: %w",
-			assignment.ClientIndex,
-			context.RosterHash,
-			ErrNotInRoster,
-		)
+		return fmt.Errorf("proof for ClientIndex %d does not match RosterHash %x: %w",
+			assignment.ClientIndex, context.RosterHash, ErrNotInRoster)
 	}
 	return nil
 }
@@ -155,13 +151,8 @@ func (session *Session) StartMasking(assignment *Assignment) (masker *Masker, se
 		}
 	}
 	if session.hasMasked.Swap(true) {
-		return nil, nil, fmt.Errorf(
-			"mask for study %q, round %d, attempt %d: %w",
-			context.Study.Name,
-			context.Round,
-			context.Attempt,
-			ErrAlreadyMasked,
-		)
+		return nil, nil, fmt.Errorf("mask for study %q, round %d, attempt %d: %w",
+			context.Study.Name, context.Round, context.Attempt, ErrAlreadyMasked)
 	}
 
 	shares := splitSeeds(seeds, client.committee.GetSize())

@@ -47,12 +47,8 @@ func FindCommittee(manifest *identity.Manifest, context *Context) (*Committee, e
 			return committee, nil
 		}
 	}
-	return nil, fmt.Errorf(
-		"context has CommitteeHash %x, which is in no manifest up to %d: %w",
-		context.CommitteeHash,
-		manifest.Sequence,
-		ErrUnknownCommittee,
-	)
+	return nil, fmt.Errorf("context has CommitteeHash %x, which is in no manifest up to %d: %w",
+		context.CommitteeHash, manifest.Sequence, ErrUnknownCommittee)
 }
 
 // IsNamedBy reports whether context is of an attempt of this committee.
@@ -102,13 +98,8 @@ func (committee *Committee) VerifyCertificate(attempt *pomonav1.AttemptID, certi
 	}
 	digest := deriveDigest(attempt.GetStudy(), attempt.GetRound(), attempt.GetAttempt(), Hash(certificate.RecordHash))
 	if !slices.Equal(certificate.Digest, digest[:]) {
-		return fmt.Errorf(
-			"digest %.32x does not belong to attempt %d of round %d of study %q",
-			certificate.Digest,
-			attempt.GetAttempt(),
-			attempt.GetRound(),
-			attempt.GetStudy(),
-		)
+		return fmt.Errorf("digest %.32x does not belong to attempt %d of round %d of study %q",
+			certificate.Digest, attempt.GetAttempt(), attempt.GetRound(), attempt.GetStudy())
 	}
 	return committee.verifyQuorum(digest, certificate.Signatures)
 }
@@ -117,10 +108,8 @@ func (committee *Committee) VerifyCertificate(attempt *pomonav1.AttemptID, certi
 func (committee *Committee) verifyQuorum(digest Hash, signatures []*pomonav1.TrusteeSignature) error {
 	validCount := 0
 	for trusteeIndex, trustee := range committee.trustees {
-		index := slices.IndexFunc(
-			signatures,
-			func(signature *pomonav1.TrusteeSignature) bool { return signature.GetTrustee() == trustee.Name },
-		)
+		index := slices.IndexFunc(signatures,
+			func(signature *pomonav1.TrusteeSignature) bool { return signature.GetTrustee() == trustee.Name })
 		if index >= 0 && committee.VerifySignature(trusteeIndex, digest, signatures[index].GetSignature()) {
 			if validCount++; validCount == committee.GetQuorum() {
 				return nil

@@ -72,10 +72,7 @@ func TestGraphIsSymmetricWithBoundedDegree(t *testing.T) {
 				t.Fatalf("client %d of %d has degree %d", client, len(neighbors), len(list))
 			}
 			for index, neighbor := range list {
-				if _, isSymmetric := slices.BinarySearch(
-					neighbors[neighbor],
-					int32(client),
-				); !isSymmetric || int(neighbor) == client ||
+				if _, isSymmetric := slices.BinarySearch(neighbors[neighbor], int32(client)); !isSymmetric || int(neighbor) == client ||
 					index > 0 && list[index-1] >= neighbor {
 					t.Fatalf("client %d has neighbors %v, and %d has %v", client, list, neighbor, neighbors[neighbor])
 				}
@@ -110,11 +107,8 @@ func TestNeighborsSurviveRosterChanges(t *testing.T) {
 		oldClient, _ := roster.FindIndex(smaller.entries[client].Key.ID)
 		for _, neighbor := range list {
 			edgeCount++
-			if oldNeighbor, _ := roster.FindIndex(
-				smaller.entries[neighbor].Key.ID,
-			); !slices.Contains(
-				oldGraph[oldClient],
-				int32(oldNeighbor),
+			if oldNeighbor, _ := roster.FindIndex(smaller.entries[neighbor].Key.ID); !slices.Contains(
+				oldGraph[oldClient], int32(oldNeighbor),
 			) {
 				newEdgeCount++
 			}
@@ -226,15 +220,8 @@ func TestMeasureRefusalRates(t *testing.T) {
 						}
 					}
 				}
-				t.Logf(
-					"| %d | %d | %v | %d%% | %.1f | %v",
-					shape[0],
-					shape[1],
-					exponent,
-					100*slices.Max(sizes)/shape[0],
-					float64(degreeSum)/float64(*refusalTrialCount),
-					counts,
-				)
+				t.Logf("| %d | %d | %v | %d%% | %.1f | %v",
+					shape[0], shape[1], exponent, 100*slices.Max(sizes)/shape[0], float64(degreeSum)/float64(*refusalTrialCount), counts)
 			})
 		}
 	}

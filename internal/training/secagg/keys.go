@@ -84,10 +84,7 @@ func (parent secret) appendPadded(output []byte, pad byte) []byte {
 // binding keeps a hospital that certifies a copy of another client's public key
 // from getting that client's seeds revealed through the copy's dropout.
 func exchangeSecret(
-	privateKey identity.ExchangePrivateKey,
-	publicKey identity.ExchangePublicKey,
-	domain label,
-	firstName, secondName []byte,
+	privateKey identity.ExchangePrivateKey, publicKey identity.ExchangePublicKey, domain label, firstName, secondName []byte,
 ) (secret, error) {
 	shared, err := privateKey.ToECDH().ECDH(publicKey.ToECDH())
 	if err != nil {

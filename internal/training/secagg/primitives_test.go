@@ -18,15 +18,8 @@ func TestDeriveSecretMatchesHMAC(t *testing.T) {
 		mac := hmac.New(sha256.New, parent[:])
 		mac.Write(append([]byte(labelPairSeed), input...))
 		if derived, expected := parent.deriveSecret(
-			labelPairSeed,
-			input[:len(input)/2],
-			input[len(input)/2:],
-		), mac.Sum(
-			nil,
-		); !bytes.Equal(
-			derived[:],
-			expected,
-		) {
+			labelPairSeed, input[:len(input)/2], input[len(input)/2:],
+		), mac.Sum(nil); !bytes.Equal(derived[:], expected) {
 			t.Fatalf("derived secret is %x, expected %x", derived, expected)
 		}
 	})

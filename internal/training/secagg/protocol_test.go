@@ -66,10 +66,7 @@ func (fixture *fixture) startAttempt(t testutil.T, vectorLength int) *secaggtest
 
 // sendPrepare repeats request once, after adding the keys that the trustee lacks.
 func (fixture *fixture) sendPrepare(
-	t testutil.T,
-	attempt *secaggtest.Attempt,
-	trusteeIndex int,
-	request *pomonav1.PrepareRoundRequest,
+	t testutil.T, attempt *secaggtest.Attempt, trusteeIndex int, request *pomonav1.PrepareRoundRequest,
 ) (*pomonav1.PrepareRoundResponse, error) {
 	trustee, study := fixture.trustees[trusteeIndex], attempt.GetContext().Study
 	response, err := trustee.Prepare(request, study)
@@ -84,10 +81,7 @@ func (fixture *fixture) sendPrepare(
 
 // commitRound prepares closed at the given trustees.
 func (fixture *fixture) commitRound(
-	t testutil.T,
-	attempt *secaggtest.Attempt,
-	closed *secagg.ClosedRound,
-	signers []int,
+	t testutil.T, attempt *secaggtest.Attempt, closed *secagg.ClosedRound, signers []int,
 ) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
 	t.Helper()
 	responses := map[int]*pomonav1.PrepareRoundResponse{}
@@ -138,13 +132,8 @@ func TestSumIsExactWithDropoutAtEveryStage(t *testing.T) {
 		uploadsThroughRelay
 		uploadsDirectly
 	)
-	stages := rapid.SampledFrom(
-		slices.Concat(
-			[]int{uploadsThroughRelay, uploadsThroughRelay},
-			slices.Repeat([]int{uploadsDirectly}, 12),
-			[]int{absent, dropsAfterJoin, dropsAfterMask, uploadsLate},
-		),
-	)
+	stages := rapid.SampledFrom(slices.Concat([]int{uploadsThroughRelay, uploadsThroughRelay}, slices.Repeat([]int{uploadsDirectly}, 12),
+		[]int{absent, dropsAfterJoin, dropsAfterMask, uploadsLate}))
 	for _, fixture := range []*fixture{newFixture(t, 4, 16, 12, 8, 6, 4), newFixture(t, 7, 4, 3, 3, 2)} {
 		unmaskedCount := 0
 		rapid.Check(t, func(t *rapid.T) {
@@ -325,13 +314,8 @@ func TestUnmaskDetectsVectorAddedTwice(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	closed := attempt.FinishUploads(t, 0)
 	if _, err := secagg.Unmask(
-		closed.Record,
-		closed.MaskedSum,
-		fixture.revealShares(t, attempt, closed),
-	); !errors.Is(
-		err,
-		secagg.ErrCheckFailed,
-	) {
+		closed.Record, closed.MaskedSum, fixture.revealShares(t, attempt, closed),
+	); !errors.Is(err, secagg.ErrCheckFailed) {
 		t.Errorf("error %v, expected ErrCheckFailed", err)
 	}
 }
@@ -362,10 +346,7 @@ func TestUploadIsAddedWholeOrNotAtAll(t *testing.T) {
 
 	closed := attempt.FinishUploads(t, 0, 1)
 	var overlap *secagg.OverlapError
-	if _, err := attempt.AddUpload(
-		[]secagg.Contribution{first},
-		firstMasked,
-	); !errors.As(err, &overlap) ||
+	if _, err := attempt.AddUpload([]secagg.Contribution{first}, firstMasked); !errors.As(err, &overlap) ||
 		!slices.Equal(overlap.AcceptedIndexes, []int{0}) {
 		t.Errorf("resend after Close: error %v, expected an overlap with client 0", err)
 	}

@@ -69,12 +69,8 @@ func NewRoster(entries []RosterEntry) (*Roster, error) {
 		leaves[index] = entry.computeLeafHash()
 	}
 	if len(roster.hospitalSizes) < MinHospitalCount {
-		return nil, fmt.Errorf(
-			"roster has clients of %d hospitals, expected at least %d: %w",
-			len(roster.hospitalSizes),
-			MinHospitalCount,
-			ErrTooFewHospitals,
-		)
+		return nil, fmt.Errorf("roster has clients of %d hospitals, expected at least %d: %w",
+			len(roster.hospitalSizes), MinHospitalCount, ErrTooFewHospitals)
 	}
 	roster.tree = buildMerkleTree(leaves)
 	return roster, nil

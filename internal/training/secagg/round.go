@@ -56,7 +56,7 @@ type Round struct {
 
 // NewRound starts an attempt, and completes context from committee and roster.
 // It fails with ErrNoQuorum if too few trustees gave a nonce, and with the
-// errors of encoding.DeriveParameters.
+// errors of quantization.DeriveParameters.
 func NewRound(committee *Committee, context Context, roster *Roster) (*Round, error) {
 	context.TrusteeNonces = slices.Clone(context.TrusteeNonces)
 	context.Deployment, context.CommitteeHash, context.RosterHash = committee.deployment, committee.hash, roster.GetHash()
@@ -153,13 +153,8 @@ func (round *Round) validateUpload(contributions []Contribution, vector []uint32
 			return fmt.Errorf("upload has ClientIndex %d, expected distinct values from 0 to %d", index, len(round.neighbors)-1)
 		}
 		seenIndexes[index] = true
-		if expectedSize := len(
-			round.trustees,
-		) * getSealedSize(
-			len(round.neighbors[index]),
-		); len(
-			contribution.SealedShares,
-		) != expectedSize {
+		expectedSize := len(round.trustees) * getSealedSize(len(round.neighbors[index]))
+		if len(contribution.SealedShares) != expectedSize {
 			return fmt.Errorf("SealedShares of client %d has %d bytes, expected %d", index, len(contribution.SealedShares), expectedSize)
 		}
 	}

@@ -30,9 +30,8 @@ func TestLateUploadStaysMasked(t *testing.T) {
 	vector, assignment := attempt.GenerateVector(lateIndex), attempt.GetAssignment(lateIndex)
 	_, masked := attempt.MaskVector(t, lateIndex, assignment, vector)
 	closed := attempt.FinishUploads(t, lateIndex)
-	revealedSeeds := slices.Collect(
-		slices.Chunk(secagg.ReconstructSeeds(fixture.revealShares(t, attempt, closed), []int{0, 1}), secagg.SeedSize),
-	)
+	revealedSeeds := slices.Collect(slices.Chunk(secagg.ReconstructSeeds(fixture.revealShares(t, attempt, closed), []int{0, 1}),
+		secagg.SeedSize))
 	if len(revealedSeeds) != 8+8 {
 		t.Fatalf("%d seeds were revealed, expected 8 self seeds and 8 pairwise seeds", len(revealedSeeds))
 	}
@@ -267,10 +266,7 @@ func TestOnlyOneSurvivorSetReachesQuorum(t *testing.T) {
 			firstSet := split >> (trusteeIndex - 1) & 1
 			for _, set := range []int{firstSet, 1 - firstSet} {
 				if response, _ := fixture.sendPrepare(
-					t,
-					attempt,
-					trusteeIndex,
-					sets[set].BuildPrepareRequest(trusteeIndex),
+					t, attempt, trusteeIndex, sets[set].BuildPrepareRequest(trusteeIndex),
 				); response.GetSignature() != nil {
 					signatureCounts[set]++
 				}
@@ -304,10 +300,8 @@ func TestTwoSessionsInOneContextUseDifferentKeys(t *testing.T) {
 	attempt := fixture.startAttempt(t, 4)
 	member := attempt.Members[0]
 	sessions := [2]*secagg.Session{attempt.Sessions[0], member.Client.Join(attempt.GetContext().Study)}
-	assignments := attempt.BuildAssignmentPair(
-		0,
-		[2]secagg.RosterEntry{{Key: member.Key, JoinNonce: sessions[0].GetNonce()}, {Key: member.Key, JoinNonce: sessions[1].GetNonce()}},
-	)
+	assignments := attempt.BuildAssignmentPair(0,
+		[2]secagg.RosterEntry{{Key: member.Key, JoinNonce: sessions[0].GetNonce()}, {Key: member.Key, JoinNonce: sessions[1].GetNonce()}})
 	var sealed [2]secagg.Contribution
 	for index, session := range sessions {
 		attempt.Sessions[0] = session

@@ -28,21 +28,13 @@ func checkSurvivors(roster *Roster, neighbors graph, survived []bool, minHonestS
 		}
 	}
 	if hospitalCount < MinHospitalCount {
-		return 0, fmt.Errorf(
-			"survivors come from %d hospitals, expected at least %d: %w",
-			hospitalCount,
-			MinHospitalCount,
-			ErrUnsafeSurvivors,
-		)
+		return 0, fmt.Errorf("survivors come from %d hospitals, expected at least %d: %w",
+			hospitalCount, MinHospitalCount, ErrUnsafeSurvivors)
 	}
 	honestCount := search.survivorCount - slices.Max(search.survivorCounts)
 	if honestCount < minHonestSurvivors {
-		return 0, fmt.Errorf(
-			"%d survivors are outside the largest hospital, expected at least %d: %w",
-			honestCount,
-			minHonestSurvivors,
-			ErrUnsafeSurvivors,
-		)
+		return 0, fmt.Errorf("%d survivors are outside the largest hospital, expected at least %d: %w",
+			honestCount, minHonestSurvivors, ErrUnsafeSurvivors)
 	}
 
 	var edges []edge

@@ -71,13 +71,8 @@ func (trustee *Trustee) HasClientKey(id KeyID) bool {
 // AddClientKey caches the secret shared with a client, whose key the caller has
 // verified.
 func (trustee *Trustee) AddClientKey(key *identity.ClientKey) error {
-	shareSecret, err := exchangeSecret(
-		trustee.keys.ExchangeKey,
-		key.PublicKey,
-		labelShareSecret,
-		key.ID[:],
-		trustee.committee.trustees[trustee.index].SigningKey[:],
-	)
+	shareSecret, err := exchangeSecret(trustee.keys.ExchangeKey, key.PublicKey, labelShareSecret, key.ID[:],
+		trustee.committee.trustees[trustee.index].SigningKey[:])
 	if err != nil {
 		return fmt.Errorf("key of %s: %w", key.Principal, err)
 	}
@@ -117,12 +112,8 @@ func (trustee *Trustee) Prepare(request *pomonav1.PrepareRoundRequest, study Stu
 		return nil, err
 	}
 	if expectedSize := int(context.ClientCount) * compactEntrySize; len(request.GetRoster()) != expectedSize {
-		return nil, fmt.Errorf(
-			"roster has %d bytes, expected %d for ClientCount %d",
-			len(request.GetRoster()),
-			expectedSize,
-			context.ClientCount,
-		)
+		return nil, fmt.Errorf("roster has %d bytes, expected %d for ClientCount %d",
+			len(request.GetRoster()), expectedSize, context.ClientCount)
 	}
 	entries, shareSecrets, missingIndexes := trustee.resolveRoster(request.GetRoster())
 	if missingIndexes != nil {
@@ -200,11 +191,7 @@ func checkRecord(record *Record, entries []RosterEntry) (*Roster, graph, error) 
 // selectShares opens every survivor's sealed shares and returns those of the
 // residual seeds: first the added masks, then the subtracted ones.
 func (trustee *Trustee) selectShares(
-	record *Record,
-	roster *Roster,
-	neighbors graph,
-	shareSecrets []secret,
-	sealedShares []byte,
+	record *Record, roster *Roster, neighbors graph, shareSecrets []secret, sealedShares []byte,
 ) (shares []byte, badIndexes []uint32, err error) {
 	expectedSize := 0
 	for client, survived := range record.Survived {
@@ -213,13 +200,8 @@ func (trustee *Trustee) selectShares(
 		}
 	}
 	if hash := sha256.Sum256(sealedShares); len(sealedShares) != expectedSize || hash != record.shareHashes[trustee.index] {
-		return nil, nil, fmt.Errorf(
-			"sealed_shares has %d bytes with hash %x, expected %d with %x",
-			len(sealedShares),
-			hash,
-			expectedSize,
-			record.shareHashes[trustee.index],
-		)
+		return nil, nil, fmt.Errorf("sealed_shares has %d bytes with hash %x, expected %d with %x",
+			len(sealedShares), hash, expectedSize, record.shareHashes[trustee.index])
 	}
 
 	contextHash := record.Context.computeHash()
@@ -275,16 +257,8 @@ func (trustee *Trustee) Reveal(request *pomonav1.RevealSharesRequest, commit *po
 	// carry the record of another, whose patients were never charged.
 	for _, attempt := range []*pomonav1.AttemptID{commit.GetAttempt(), request.GetAttempt()} {
 		if attempt.GetStudy() != context.Study.Name || attempt.GetRound() != context.Round || attempt.GetAttempt() != context.Attempt {
-			return nil, fmt.Errorf(
-				"committed record is of study %q, round %d, attempt %d, expected %q, %d, %d: %w",
-				context.Study.Name,
-				context.Round,
-				context.Attempt,
-				attempt.GetStudy(),
-				attempt.GetRound(),
-				attempt.GetAttempt(),
-				ErrNotCommitted,
-			)
+			return nil, fmt.Errorf("committed record is of study %q, round %d, attempt %d, expected %q, %d, %d: %w", context.Study.Name,
+				context.Round, context.Attempt, attempt.GetStudy(), attempt.GetRound(), attempt.GetAttempt(), ErrNotCommitted)
 		}
 	}
 	for _, expectedDigest := range [][]byte{commit.GetCertificate().GetDigest(), request.GetDigest()} {

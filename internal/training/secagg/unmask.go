@@ -37,13 +37,8 @@ func Unmask(record *Record, maskedSum []uint32, shares map[int][]byte) ([]uint32
 	candidates := slices.DeleteFunc(context.ListTrustees(), func(trusteeIndex int) bool { return len(shares[trusteeIndex]) != shareSize })
 	threshold := computeThreshold(len(context.TrusteeNonces))
 	if len(candidates) < threshold {
-		return nil, fmt.Errorf(
-			"trustees %v revealed %d bytes, expected %d such trustees: %w",
-			candidates,
-			shareSize,
-			threshold,
-			ErrTooFewShares,
-		)
+		return nil, fmt.Errorf("trustees %v revealed %d bytes, expected %d such trustees: %w",
+			candidates, shareSize, threshold, ErrTooFewShares)
 	}
 
 	vectorLength := context.Parameters.GetVectorLength()

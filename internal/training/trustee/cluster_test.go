@@ -45,8 +45,7 @@ func (ledger *mockLedger) GetStudy(_ context.Context, request *pomonav1.GetStudy
 }
 
 func (ledger *mockLedger) GetCommittedRound(
-	_ context.Context,
-	request *pomonav1.GetCommittedRoundRequest,
+	_ context.Context, request *pomonav1.GetCommittedRoundRequest,
 ) (*pomonav1.GetCommittedRoundResponse, error) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
@@ -90,11 +89,8 @@ func startCluster(t *testing.T) *cluster {
 }
 
 func (cluster *cluster) issueTrusteeIdentity(trusteeIndex int) *identity.Identity {
-	return identitytest.IssueIdentity(
-		cluster.t,
-		cluster.Deployment,
-		cluster.Deployment.GetManifest().Trustees[trusteeIndex].GetPrincipal().String(),
-	)
+	return identitytest.IssueIdentity(cluster.t, cluster.Deployment,
+		cluster.Deployment.GetManifest().Trustees[trusteeIndex].GetPrincipal().String())
 }
 
 func (cluster *cluster) restartTrustee(trusteeIndex int) {
@@ -133,9 +129,7 @@ func (cluster *cluster) startAttempt(round uint64, attempt uint32) *secaggtest.A
 
 // sendPrepare repeats the request once, with the keys that the trustee lacks.
 func (cluster *cluster) sendPrepare(
-	trusteeIndex int,
-	attempt *secaggtest.Attempt,
-	closed *secagg.ClosedRound,
+	trusteeIndex int, attempt *secaggtest.Attempt, closed *secagg.ClosedRound,
 ) (*pomonav1.PrepareRoundResponse, error) {
 	request := closed.BuildPrepareRequest(trusteeIndex)
 	response, err := cluster.trustees[trusteeIndex].PrepareRound(cluster.t.Context(), request)
@@ -149,10 +143,9 @@ func (cluster *cluster) sendPrepare(
 }
 
 // prepareQuorum prepares closed at trustees 0 to 2, and commits nothing.
-func (cluster *cluster) prepareQuorum(
-	attempt *secaggtest.Attempt,
-	closed *secagg.ClosedRound,
-) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
+func (cluster *cluster) prepareQuorum(attempt *secaggtest.Attempt, closed *secagg.ClosedRound) (
+	*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest,
+) {
 	cluster.t.Helper()
 	responses := map[int]*pomonav1.PrepareRoundResponse{}
 	for trusteeIndex := range cluster.Committee.GetQuorum() {

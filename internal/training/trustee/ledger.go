@@ -69,10 +69,8 @@ func (reader *ledgerReader) checkConnection(ctx context.Context) error {
 func (reader *ledgerReader) getCommit(ctx context.Context, attempt *pomonav1.AttemptID) (*pomonav1.GetCommittedRoundResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	commit, err := reader.client.GetCommittedRound(
-		ctx,
-		&pomonav1.GetCommittedRoundRequest{Study: attempt.GetStudy(), Round: attempt.GetRound()},
-	)
+	commit, err := reader.client.GetCommittedRound(ctx,
+		&pomonav1.GetCommittedRoundRequest{Study: attempt.GetStudy(), Round: attempt.GetRound()})
 	if err != nil {
 		return nil, convertLedgerError("GetCommittedRound", err)
 	}

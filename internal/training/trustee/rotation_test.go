@@ -16,12 +16,8 @@ func TestOldCommitteeRevealsButNoLongerPrepares(t *testing.T) {
 	closed := committed.FinishUploads(t, 4)
 	commit, request := cluster.prepareQuorum(committed, closed)
 	cluster.ledger.setCommit(commit)
-	testutil.RequireNoError(
-		t,
-		cluster.Deployment.AdoptManifest(
-			identitytest.SignSuccessor(t, cluster.Deployment, identitytest.ReplaceTrustee(0, "spare.example:7402")),
-		),
-	)
+	testutil.RequireNoError(t, cluster.Deployment.AdoptManifest(identitytest.SignSuccessor(t, cluster.Deployment,
+		identitytest.ReplaceTrustee(0, "spare.example:7402"))))
 
 	_, err := cluster.sendPrepare(1, open, open.FinishUploads(t))
 	requireRefusal(t, err, apierror.InvalidArgument, "CommitteeHash")
@@ -43,19 +39,13 @@ func TestNewManifestClearsTheKeyCacheButNotTheSigningLog(t *testing.T) {
 	contributions := attempt.MaskAllVectors(t)
 	cluster.prepareQuorum(attempt, attempt.ReplayUploads(t, contributions))
 
-	testutil.RequireNoError(
-		t,
-		cluster.Deployment.AdoptManifest(identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))),
-	)
+	testutil.RequireNoError(t,
+		cluster.Deployment.AdoptManifest(identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))))
 	_, err := cluster.sendPrepare(0, attempt, attempt.ReplayUploads(t, contributions[1:]))
 	requireRefusal(t, err, apierror.Conflict, "already has a signed survivor set")
 
-	testutil.RequireNoError(
-		t,
-		cluster.Deployment.AdoptManifest(
-			identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("client/hospital-1/agent-0")),
-		),
-	)
+	testutil.RequireNoError(t, cluster.Deployment.AdoptManifest(identitytest.SignSuccessor(t, cluster.Deployment,
+		identitytest.RevokePrincipal("client/hospital-1/agent-0"))))
 	next := cluster.startAttempt(2, 1)
 	_, err = cluster.sendPrepare(0, next, next.FinishUploads(t))
 	requireRefusal(t, err, apierror.InvalidArgument, "is revoked in manifest 3")

@@ -84,8 +84,7 @@ func (service *service) GetNonce(
 }
 
 func (service *service) AddClientKeys(
-	ctx context.Context,
-	request *pomonav1.AddClientKeysRequest,
+	ctx context.Context, request *pomonav1.AddClientKeysRequest,
 ) (*pomonav1.AddClientKeysResponse, error) {
 	if !service.keyAdditions.TryAcquire(1) {
 		return nil, service.refuseCall(ctx, "AddClientKeys", pomonav1.Resource_RESOURCE_CPU)
@@ -120,10 +119,8 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 		return nil, reportRefusal(ctx, err)
 	}
 	if keyCount := len(request.GetSignedKeys()); keyCount > int(record.Context.ClientCount) {
-		return nil, reportRefusal(
-			ctx,
-			fmt.Errorf("signed_keys has %d keys, expected at most ClientCount %d", keyCount, record.Context.ClientCount),
-		)
+		return nil, reportRefusal(ctx,
+			fmt.Errorf("signed_keys has %d keys, expected at most ClientCount %d", keyCount, record.Context.ClientCount))
 	}
 	study, err := service.ledger.getStudy(ctx, record.Context.Study.Name, record.Context.Study.SpecificationHash)
 	if err != nil {
@@ -142,24 +139,12 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 		return nil, waitErr
 	}
 	if err != nil {
-		return nil, reportRefusal(
-			ctx,
-			fmt.Errorf("prepare study %q, round %d, attempt %d: %w", study.Name, record.Context.Round, record.Context.Attempt, err),
-		)
+		return nil, reportRefusal(ctx,
+			fmt.Errorf("prepare study %q, round %d, attempt %d: %w", study.Name, record.Context.Round, record.Context.Attempt, err))
 	}
 	if badCount := len(response.GetBadShareIndexes()); badCount > 0 {
-		slog.WarnContext(
-			ctx,
-			"sealed shares do not authenticate",
-			"study",
-			study.Name,
-			"round",
-			record.Context.Round,
-			"attempt",
-			record.Context.Attempt,
-			"client_count",
-			badCount,
-		)
+		slog.WarnContext(ctx, "sealed shares do not authenticate",
+			"study", study.Name, "round", record.Context.Round, "attempt", record.Context.Attempt, "client_count", badCount)
 	}
 	return response, nil
 }

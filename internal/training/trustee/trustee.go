@@ -29,12 +29,8 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	}
 	ledger := ledgerclient.New(configuration.NewDialer(), configuration.LedgerAddresses)
 	defer ledger.Close()
-	options, err := NewServerOptions(
-		configuration.Identity,
-		configuration.TrusteeKeys,
-		ledger,
-		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx)),
-	)
+	options, err := NewServerOptions(configuration.Identity, configuration.TrusteeKeys, ledger,
+		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx)))
 	if err != nil {
 		return err
 	}
@@ -51,9 +47,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 // NewServerOptions returns the handler and permissions of a newly started
 // trustee, which has a fresh nonce.
 func NewServerOptions(
-	local *identity.Identity,
-	keys *identity.TrusteeKeys,
-	ledger pomonav1connect.LedgerServiceClient,
+	local *identity.Identity, keys *identity.TrusteeKeys, ledger pomonav1connect.LedgerServiceClient,
 	handlerOptions ...connect.HandlerOption,
 ) (transport.ServerOptions, error) {
 	manifest := local.GetManifest()
@@ -73,11 +67,8 @@ func NewServerOptions(
 		keyAdditions: semaphore.NewWeighted(maxConcurrentPrepares),
 	}
 	service.membership.Store(&membership{trustee, manifest})
-	_, handler := pomonav1connect.NewTrusteeServiceHandler(
-		service,
-		transport.NewHandlerOptions(),
-		connect.WithHandlerOptions(handlerOptions...),
-	)
+	_, handler := pomonav1connect.NewTrusteeServiceHandler(service, transport.NewHandlerOptions(),
+		connect.WithHandlerOptions(handlerOptions...))
 	return transport.ServerOptions{
 		Identity:     local,
 		Handler:      handler,

@@ -131,11 +131,7 @@ func TestTrusteeRefusesSecondSurvivorSet(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, err = cluster.sendPrepare(0, attempt, secondSet)
 	requireRefusal(t, err, apierror.Conflict, "already has a signed survivor set")
-	if retried, err := cluster.sendPrepare(
-		0,
-		attempt,
-		firstSet,
-	); err != nil || retried.GetSignature() == nil ||
+	if retried, err := cluster.sendPrepare(0, attempt, firstSet); err != nil || retried.GetSignature() == nil ||
 		!proto.Equal(retried, response) {
 		t.Errorf("identical retry: response %v, error %v; expected the first response", retried, err)
 	}
@@ -171,10 +167,8 @@ func TestConcurrentSurvivorSetsGetOneSignature(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	if others := slices.DeleteFunc(
-		slices.Clone(reasons),
-		func(reason pomonav1.ErrorReason) bool { return reason == apierror.Conflict },
-	); len(others) != 1 ||
+	if others := slices.DeleteFunc(slices.Clone(reasons),
+		func(reason pomonav1.ErrorReason) bool { return reason == apierror.Conflict }); len(others) != 1 ||
 		others[0] != 0 {
 		t.Errorf("reasons are %v, expected one success and otherwise conflicts", reasons)
 	}
@@ -204,10 +198,7 @@ func TestAddedKeysAreNotMissingAtPrepare(t *testing.T) {
 			request.SignedKeys = append(request.SignedKeys, attempt.Roster.GetEntry(int(clientIndex)).Key.Signed)
 		}
 	}
-	if response, err := cluster.trustees[0].PrepareRound(
-		t.Context(),
-		attempt.FinishUploads(t).BuildPrepareRequest(0),
-	); err != nil ||
+	if response, err := cluster.trustees[0].PrepareRound(t.Context(), attempt.FinishUploads(t).BuildPrepareRequest(0)); err != nil ||
 		response.GetSignature() == nil {
 		t.Errorf("response %v, error %v; expected a signature", response, err)
 	}
@@ -260,10 +251,8 @@ func TestTrusteeRefusesSubstitutedKey(t *testing.T) {
 			closed := attempt.FinishUploads(t)
 			_, err = cluster.sendPrepare(0, attempt, closed)
 			requireRefusal(t, err, apierror.InvalidArgument, "signed_keys[")
-			_, err = cluster.trustees[0].AddClientKeys(
-				t.Context(),
-				&pomonav1.AddClientKeysRequest{Roster: attempt.Roster.EncodeCompact(), SignedKeys: [][]byte{signed}},
-			)
+			_, err = cluster.trustees[0].AddClientKeys(t.Context(),
+				&pomonav1.AddClientKeysRequest{Roster: attempt.Roster.EncodeCompact(), SignedKeys: [][]byte{signed}})
 			requireRefusal(t, err, apierror.InvalidArgument, "signed_keys[")
 
 			// The genuine key does not stand in for the substitute's ID.
@@ -272,9 +261,7 @@ func TestTrusteeRefusesSubstitutedKey(t *testing.T) {
 				request.SignedKeys = append(request.SignedKeys, member.Key.Signed)
 			}
 			response, err := cluster.trustees[0].PrepareRound(t.Context(), request)
-			if clientIndex, _ := attempt.Roster.FindIndex(
-				key.ID,
-			); err != nil ||
+			if clientIndex, _ := attempt.Roster.FindIndex(key.ID); err != nil ||
 				!proto.Equal(response, &pomonav1.PrepareRoundResponse{MissingKeyIndexes: []uint32{uint32(clientIndex)}}) {
 				t.Errorf("response %v, error %v; expected only missing_key_indexes [%d]", response, err, clientIndex)
 			}
@@ -296,11 +283,8 @@ func TestTrusteeNamesClientsWithBadShares(t *testing.T) {
 			t.Errorf("trustee %d: response %v, error %v; expected only bad_share_indexes %v", trusteeIndex, response, err, expectedIndexes)
 		}
 	}
-	retry := cluster.StartAttempt(
-		t,
-		cluster.newContext(1, 2),
-		slices.Concat(attempt.Members[:2], attempt.Members[3:5], attempt.Members[6:]),
-	)
+	retry := cluster.StartAttempt(t, cluster.newContext(1, 2),
+		slices.Concat(attempt.Members[:2], attempt.Members[3:5], attempt.Members[6:]))
 	cluster.prepareQuorum(retry, retry.FinishUploads(t))
 }
 

@@ -125,19 +125,8 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 		return nil, err
 	}
 	options.Logger.Info(
-		"cluster started",
-		"directory",
-		cluster.Directory,
-		"ledger_nodes",
-		len(cluster.LedgerNodes),
-		"shards",
-		cluster.Topology.ShardCount,
-		"decision_groups",
-		cluster.Topology.DecisionGroupCount,
-		"aggregators",
-		len(cluster.Aggregators),
-		"trustees",
-		len(cluster.Trustees),
+		"cluster started", "directory", cluster.Directory, "ledger_nodes", len(cluster.LedgerNodes), "shards", cluster.Topology.ShardCount,
+		"decision_groups", cluster.Topology.DecisionGroupCount, "aggregators", len(cluster.Aggregators), "trustees", len(cluster.Trustees),
 	)
 	if competing := options.CompetingLoad; competing != nil {
 		load.Hooks.EnrollOtherPatients = func(ctx context.Context) error { return competing.PrepareLoad(ctx, cluster) }
@@ -160,11 +149,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 }
 
 func measureWorkload(
-	ctx context.Context,
-	options Options,
-	cluster *localcluster.Cluster,
-	load *generator.Generator,
-	injector *fault.Injector,
+	ctx context.Context, options Options, cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector,
 ) (*history.History, error) {
 	// The first rounds' patient lists are built before time zero.
 	finished := make(chan error, 1)

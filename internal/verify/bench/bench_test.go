@@ -90,10 +90,8 @@ func TestRunReplaysTransactionsInFlightAtFault(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	definition.Duration = 6
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	record, err := Run(
-		t.Context(),
-		Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger},
-	)
+	record, err := Run(t.Context(),
+		Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger})
 	testutil.RequireNoError(t, err)
 
 	plans, replayedCount := slices.Collect(population.PlanTransactions(definition)), 0

@@ -40,12 +40,8 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 	topology.HospitalCount = max(topology.HospitalCount, definition.HospitalCount)
 	for index, fault := range definition.Faults {
 		if fault.Target.Kind == workload.TargetTrustee && fault.Target.Index >= topology.TrusteeCount {
-			return topology, fmt.Errorf(
-				"faults[%d] has target %s, but the cluster has %d trustees",
-				index,
-				fault.Target,
-				topology.TrusteeCount,
-			)
+			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has %d trustees",
+				index, fault.Target, topology.TrusteeCount)
 		}
 		if fault.Target.Kind == workload.TargetRelay && topology.RelaysPerHospital == 0 {
 			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has no relays; set --relays", index, fault.Target)
@@ -61,8 +57,7 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 	if topology.LedgerNodeCount != 0 && topology.LedgerNodeCount < nodeCount {
 		return topology, fmt.Errorf(
 			"ledger node count is %d, expected at least %d, so that the fault of a whole group leaves every other group its quorum",
-			topology.LedgerNodeCount,
-			nodeCount,
+			topology.LedgerNodeCount, nodeCount,
 		)
 	}
 	topology.LedgerNodeCount = max(topology.LedgerNodeCount, nodeCount)
@@ -110,10 +105,8 @@ func limitCPUs(topology localcluster.Topology, ledgerCPUs []int, configure confi
 			options.CPUs = ledgerCPUs
 		}
 		if process.Principal.Role == identity.RoleRelay {
-			options.Environment = append(
-				options.Environment,
-				localcluster.FormatRelayThreadLimit(topology.HospitalCount*topology.RelaysPerHospital),
-			)
+			options.Environment = append(options.Environment,
+				localcluster.FormatRelayThreadLimit(topology.HospitalCount*topology.RelaysPerHospital))
 		}
 		return options
 	}

@@ -95,13 +95,8 @@ func TestImportsFollowLayers(t *testing.T) {
 		for _, imported := range fields[1:] {
 			switch {
 			case strings.HasPrefix(imported, modulePrefix) && table.findLayer(imported) < layer:
-				t.Errorf(
-					"%s, in %q, imports %s from the higher layer %q",
-					importer,
-					table.names[layer],
-					imported,
-					table.names[table.findLayer(imported)],
-				)
+				t.Errorf("%s, in %q, imports %s from the higher layer %q",
+					importer, table.names[layer], imported, table.names[table.findLayer(imported)])
 			case layer >= pureLayer && entry != "api" && slices.Contains(ioPackages, imported),
 				layer == pureLayer && slices.Contains(nondeterministicPackages, imported):
 				t.Errorf("%s, in %q, may not import %s", importer, table.names[layer], imported)

@@ -86,12 +86,8 @@ func TestInputPastEachLimitIsRefused(t *testing.T) {
 	)
 	ledger := ledgerclient.New(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses())
 	defer ledger.Close()
-	testutil.Must(
-		ledger.CreatePolicy(
-			t.Context(),
-			&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8},
-		),
-	)
+	testutil.Must(ledger.CreatePolicy(t.Context(),
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}))
 	testutil.Must(ledger.EnrollPatients(t.Context(), &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: token}))
 	createRequest := &pomonav1.CreateStudyRequest{}
 	if err := proto.Unmarshal(encodeStudy(func(spec *pomonav1.StudySpec) { spec.Name = "existing" }), createRequest); err != nil {
@@ -161,24 +157,12 @@ func checkCalls(t *testing.T, cluster *localcluster.Cluster) {
 	} {
 		statusCode, answer := postMessage(t, cluster, trial.principal, trial.method, trial.body, "")
 		if statusCode/100 != 4 || !strings.Contains(answer, trial.expectedText) || len(answer) > 2048 {
-			t.Errorf(
-				"%s of %d bytes: status is %d with %d bytes %.300q, expected a short refusal with %q",
-				trial.method,
-				len(trial.body),
-				statusCode,
-				len(answer),
-				answer,
-				trial.expectedText,
-			)
+			t.Errorf("%s of %d bytes: status is %d with %d bytes %.300q, expected a short refusal with %q",
+				trial.method, len(trial.body), statusCode, len(answer), answer, trial.expectedText)
 		}
 	}
 	if statusCode, _ := postMessage(
-		t,
-		cluster,
-		operator,
-		"GetLayout",
-		nil,
-		strings.Repeat("x", 40<<10),
+		t, cluster, operator, "GetLayout", nil, strings.Repeat("x", 40<<10),
 	); statusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("status for a header of 40 KiB is %d, expected %d", statusCode, http.StatusRequestHeaderFieldsTooLarge)
 	}
@@ -186,29 +170,15 @@ func checkCalls(t *testing.T, cluster *localcluster.Cluster) {
 
 // postMessage sends body, which is JSON if it starts with a brace, without a client's own checks.
 func postMessage(
-	t *testing.T,
-	cluster *localcluster.Cluster,
-	principal, method string,
-	body []byte,
-	userAgent string,
+	t *testing.T, cluster *localcluster.Cluster, principal, method string, body []byte, userAgent string,
 ) (statusCode int, answer string) {
-	httpClient := transport.NewDialer(
-		identitytest.IssueIdentity(t, cluster.Deployment, principal),
-		nil,
-	).NewVectorClient(
-		transport.Peer{Role: identity.RoleLedger},
-	)
+	httpClient := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal),
+		nil).NewVectorClient(transport.Peer{Role: identity.RoleLedger})
 	defer httpClient.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
 	defer cancel()
-	request := testutil.Must(
-		http.NewRequestWithContext(
-			ctx,
-			http.MethodPost,
-			transport.FormatURL(cluster.LedgerNodes[0].Address)+"/pomona.v1.LedgerService/"+method,
-			bytes.NewReader(body),
-		),
-	)
+	request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodPost,
+		transport.FormatURL(cluster.LedgerNodes[0].Address)+"/pomona.v1.LedgerService/"+method, bytes.NewReader(body)))
 	request.Header.Set("User-Agent", userAgent)
 	if request.Header.Set("Content-Type", "application/proto"); bytes.HasPrefix(body, []byte("{")) {
 		request.Header.Set("Content-Type", "application/json")
@@ -244,21 +214,13 @@ func checkFiles(t *testing.T, cluster *localcluster.Cluster) {
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
 		command := exec.CommandContext(ctx, clustertest.BuildBinary(t), strings.Fields(trial.commandLine)...)
-		command.Dir, command.Env = directory, append(
-			os.Environ(),
-			clustertest.RaceEnvironment,
-			"POMONA_CONFIG="+cluster.GetAdminConfigPath(),
-		)
+		command.Dir, command.Env = directory,
+			append(os.Environ(), clustertest.RaceEnvironment, "POMONA_CONFIG="+cluster.GetAdminConfigPath())
 		output, err := command.CombinedOutput()
 		cancel()
 		if command.ProcessState.ExitCode() != 1 || !bytes.Contains(output, []byte(trial.expectedText)) || len(output) > 2048 {
-			t.Errorf(
-				"pomona %s: ended with %v and output %.300q, expected exit code 1 and %q",
-				trial.commandLine,
-				err,
-				output,
-				trial.expectedText,
-			)
+			t.Errorf("pomona %s: ended with %v and output %.300q, expected exit code 1 and %q",
+				trial.commandLine, err, output, trial.expectedText)
 		}
 	}
 	if entries := testutil.Must(os.ReadDir(directory)); len(entries) != 1 {

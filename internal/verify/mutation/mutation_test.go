@@ -41,13 +41,8 @@ func newTestCheck(name, packagePath, violation string, arguments ...string) chec
 // Below 100 seeds, a simulation does not also fail for a path that the defect has removed.
 var (
 	ledgerSimulation      = newTestCheck("the ledger simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestLedger", "-seeds=99")
-	replicationSimulation = newTestCheck(
-		"the replication simulation",
-		"../simulation",
-		`seed \d+ at .*`,
-		"-test.run=^TestReplication",
-		"-seeds=99",
-	)
+	replicationSimulation = newTestCheck("the replication simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestReplication",
+		"-seeds=99")
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")

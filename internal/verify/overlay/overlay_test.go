@@ -16,21 +16,12 @@ func TestGoRunsTheSubstitutedProgram(t *testing.T) {
 	moduleRoot := t.TempDir()
 	sourcePath := filepath.Join(moduleRoot, "main.go")
 	testutil.RequireNoError(t, writeFile(sourcePath, []byte(program)))
-	overlayPath, err := WriteFiles(
-		moduleRoot,
-		t.TempDir(),
-		[]Substitution{{"main.go", "import (", `import ("strconv";`}, {"main.go", "`original`", "strconv.Itoa(7)"}},
-	)
+	overlayPath, err := WriteFiles(moduleRoot, t.TempDir(),
+		[]Substitution{{"main.go", "import (", `import ("strconv";`}, {"main.go", "`original`", "strconv.Itoa(7)"}})
 	testutil.RequireNoError(t, err)
 	if output, err := exec.CommandContext(
-		t.Context(),
-		"go",
-		"run",
-		"-overlay="+overlayPath,
-		sourcePath,
-	).CombinedOutput(); string(
-		output,
-	) != "7" {
+		t.Context(), "go", "run", "-overlay="+overlayPath, sourcePath,
+	).CombinedOutput(); string(output) != "7" {
 		t.Errorf("the output is %q, %v; expected 7", output, err)
 	}
 	if source, err := os.ReadFile(sourcePath); string(source) != program {

@@ -74,14 +74,8 @@ func writeService(page *strings.Builder, service protoreflect.ServiceDescriptor)
 	}
 	for index := range service.Methods().Len() {
 		method := service.Methods().Get(index)
-		fmt.Fprintf(
-			page,
-			"| `%s` | %s, %s | %s |\n",
-			method.Name(),
-			formatMessage("request", method.Input()),
-			formatMessage("response", method.Output()),
-			formatCell(getComment(method)),
-		)
+		fmt.Fprintf(page, "| `%s` | %s, %s | %s |\n", method.Name(), formatMessage("request", method.Input()),
+			formatMessage("response", method.Output()), formatCell(getComment(method)))
 	}
 }
 

@@ -17,17 +17,11 @@ func GenerateCommands(root *cobra.Command) string {
 	var page strings.Builder
 	page.WriteString(generatedNotice + "# Commands\n\n| Command | Purpose |\n| --- | --- |\n")
 	for _, command := range root.Commands() {
-		fmt.Fprintf(
-			&page,
-			"| [`%s`](#%s) | %s |\n",
-			command.CommandPath(),
-			strings.ReplaceAll(command.CommandPath(), " ", "-"),
-			formatCell(command.Short),
-		)
+		fmt.Fprintf(&page, "| [`%s`](#%s) | %s |\n",
+			command.CommandPath(), strings.ReplaceAll(command.CommandPath(), " ", "-"), formatCell(command.Short))
 	}
 	page.WriteString(
-		"\nEvery command takes these flags. [Configuration](configuration.md#global-flags-and-exit-codes) has the exit codes.\n",
-	)
+		"\nEvery command takes these flags. [Configuration](configuration.md#global-flags-and-exit-codes) has the exit codes.\n")
 	writeFlags(&page, root.PersistentFlags())
 	for _, command := range root.Commands() {
 		writeCommand(&page, command, "##")

@@ -27,12 +27,8 @@ func TestReferenceIsCurrent(t *testing.T) {
 		}
 		actual, err := os.ReadFile(path)
 		if difference := cmp.Diff(expected, string(actual)); err != nil || difference != "" {
-			t.Errorf(
-				"docs/reference/%s is out of date; run 'make generate'. Read error: %v. Difference (-expected +actual):\n%s",
-				name,
-				err,
-				difference,
-			)
+			t.Errorf("docs/reference/%s is out of date; run 'make generate'. Read error: %v. Difference (-expected +actual):\n%s",
+				name, err, difference)
 		}
 	}
 }

@@ -75,10 +75,7 @@ func (checker *checker) appendHistory(committed *proposal) {
 	checker.history = append(checker.history, committed)
 	checker.simulation.IncrementCounter("command/committed")
 	if err := checker.simulation.config.Workload.CheckCommand(
-		checker.groupID,
-		committed.command,
-		committed.result,
-		checker.reference,
+		checker.groupID, committed.command, committed.result, checker.reference,
 	); err != nil {
 		checker.fail("command %d: %w", len(checker.history), err)
 	}

@@ -86,10 +86,8 @@ func (simulation *Simulation) repeatDuringFaults(meanInterval time.Duration, fun
 
 func (simulation *Simulation) injectFault(target *node) bool {
 	fault := drawElement(simulation, simulation.faultPlan.faults)
-	duration := simulation.DrawDuration(
-		0,
-		drawElement(simulation, []time.Duration{100 * time.Millisecond, 2 * time.Second, 6 * time.Second}),
-	)
+	duration := simulation.DrawDuration(0,
+		drawElement(simulation, []time.Duration{100 * time.Millisecond, 2 * time.Second, 6 * time.Second}))
 	if !simulation.HasFaults() || target.isDestroyed || !fault.inject(target, duration) {
 		return false
 	}

@@ -146,9 +146,8 @@ func (group *group) checkConvergence() bool {
 		members = append(members, member)
 		hash := member.GetStateHash()
 		if hash.Index == leaderHash.Index && hash != leaderHash {
-			group.simulation.Fail(
-				fmt.Errorf("group %d: node %d and the leader have different hashes at index %d", group.id, nodeID, hash.Index),
-			)
+			group.simulation.Fail(fmt.Errorf(
+				"group %d: node %d and the leader have different hashes at index %d", group.id, nodeID, hash.Index))
 		}
 		isConverged = isConverged && hash.Index >= group.hashIndex
 	}

@@ -40,11 +40,8 @@ func (simulation *Simulation) sendMessage(message *wire.Message) {
 	data := wire.AppendMessage(nil, message)
 	var header [32]byte
 	checksum := crc32.Update(simulation.report.TraceChecksum, crc32.IEEETable, data)
-	simulation.report.TraceChecksum = crc32.Update(
-		checksum,
-		crc32.IEEETable,
-		wire.AppendIntegers(header[:0], uint64(simulation.now), message.From, message.To),
-	)
+	simulation.report.TraceChecksum = crc32.Update(checksum, crc32.IEEETable,
+		wire.AppendIntegers(header[:0], uint64(simulation.now), message.From, message.To))
 	simulation.injectTargetedFault(message)
 
 	network := &simulation.network

@@ -91,11 +91,8 @@ type Simulation struct {
 // safety, a lack of progress, or a panic.
 func Run(config Config) (report Report, err error) {
 	if len(config.Groups) == 0 || config.Workload == nil {
-		return Report{}, fmt.Errorf(
-			"config has %d Groups and Workload %v, expected at least one group and a workload",
-			len(config.Groups),
-			config.Workload,
-		)
+		return Report{}, fmt.Errorf("config has %d Groups and Workload %v, expected at least one group and a workload",
+			len(config.Groups), config.Workload)
 	}
 	simulation := &Simulation{
 		Random: rand.New(rand.NewPCG(config.Seed, 0)),

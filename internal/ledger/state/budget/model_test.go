@@ -49,10 +49,8 @@ func (model *shardModel) enrollPatients() {
 		priorSpendUnits := make([]uint64, len(numbers))
 		for position := range numbers {
 			priorSpendUnits[position] = model.random.Uint64N(policy.CapacityUnits + 1)
-			model.patients = append(
-				model.patients,
-				modelPatient{policyID: policyID, remainingUnits: policy.CapacityUnits - priorSpendUnits[position]},
-			)
+			model.patients = append(model.patients,
+				modelPatient{policyID: policyID, remainingUnits: policy.CapacityUnits - priorSpendUnits[position]})
 		}
 		model.shard.mustApply(makeEnroll("", policy, numbers, priorSpendUnits))
 	}
@@ -124,12 +122,8 @@ func (model *shardModel) reserveBudget() {
 		model.shard.t.Fatal(err)
 	}
 	if !admitted.Equals(convertSlots(held.slots)) {
-		model.shard.t.Fatalf(
-			"sequence %d: the %d admitted patients differ from the %d expected",
-			held.sequence,
-			admitted.GetCardinality(),
-			len(held.slots),
-		)
+		model.shard.t.Fatalf("sequence %d: the %d admitted patients differ from the %d expected",
+			held.sequence, admitted.GetCardinality(), len(held.slots))
 	}
 }
 

@@ -39,10 +39,8 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 		ConsentWithdrawn: shard.withdrawn.Contains(index),
 	}
 	for _, held := range shard.holdIndex.listHolds(index) {
-		balance.Holds = append(
-			balance.Holds,
-			&statev1.PatientHold{Id: held.record.Id, HeldUnits: held.record.CostUnits[policyID], Study: held.record.Study},
-		)
+		balance.Holds = append(balance.Holds,
+			&statev1.PatientHold{Id: held.record.Id, HeldUnits: held.record.CostUnits[policyID], Study: held.record.Study})
 	}
 	balance.ExcessPriorSpendUnits, balance.PriorSpendUnbounded = shard.readExcess(index)
 	if query.IncludeStatement {

@@ -51,13 +51,8 @@ func (shard *Shard) settle(command *statev1.Settle) *statev1.ShardResult {
 	for offset, decision := range decisions {
 		var err error
 		if unchargedSets[offset], err = shard.validateDecision(command.DecisionGroup, decision); err != nil {
-			return reject(
-				apierror.InvalidArgument,
-				"decision on transaction %d of decision group %d: %v",
-				decision.Sequence,
-				command.DecisionGroup,
-				err,
-			)
+			return reject(apierror.InvalidArgument, "decision on transaction %d of decision group %d: %v",
+				decision.Sequence, command.DecisionGroup, err)
 		}
 	}
 

@@ -74,8 +74,7 @@ func (shard *testShard) mustApply(command *statev1.ShardCommand) *statev1.ShardR
 func (shard *testShard) queryBalance(hospital string, number int) *statev1.ShardResult {
 	query := &statev1.GetBalance{Hospital: hospital, TokenDigest: makeDigests([]int{number})}
 	return shard.decodeResult(
-		shard.Query(statestore.Marshal(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}})),
-	)
+		shard.Query(statestore.Marshal(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}})))
 }
 
 func (shard *testShard) expectRemaining(expectedUnits ...uint64) {
@@ -153,9 +152,7 @@ func TestRepeatedReserveReturnsFirstAnswer(t *testing.T) {
 	shard.mustApply(makeSettle(0, 1, &statev1.ShardDecision{Sequence: 0}))
 	shard.restart()
 	// Patient 0 has enough budget by now.
-	if repeated := shard.mustApply(
-		makeReserve(1, 60, makeSet(0, 1)),
-	); !proto.Equal(repeated, first) ||
+	if repeated := shard.mustApply(makeReserve(1, 60, makeSet(0, 1))); !proto.Equal(repeated, first) ||
 		!slices.Equal(first.AdmittedPatientSet, makeSet(1)) {
 		t.Errorf("the answers are %v and %v, expected slot 1 in both", first, repeated)
 	}
@@ -278,9 +275,7 @@ func TestLaterEnrollmentAddsOnlyTheHospital(t *testing.T) {
 		{makeEnroll("south", testPolicy, []int{0, 1}, nil), nil},
 		{makeEnroll("south", generous, []int{1}, nil), []uint32{0}},
 	} {
-		if response := shard.mustApply(
-			testCase.command,
-		).Enrollment; response.EnrolledCount != 0 ||
+		if response := shard.mustApply(testCase.command).Enrollment; response.EnrolledCount != 0 ||
 			!slices.Equal(response.ConflictPositions, testCase.expectedConflicts) {
 			t.Errorf("response is %v, expected no new patients and conflicts %v", response, testCase.expectedConflicts)
 		}
@@ -289,13 +284,8 @@ func TestLaterEnrollmentAddsOnlyTheHospital(t *testing.T) {
 	if own := shard.queryBalance("south", 1); own.Balance.GetRemainingUnits() != 80 || own.Balance.Policy.Name != "standard" {
 		t.Errorf("the hospital's own patient reads %v", own)
 	}
-	if foreign, unknown := shard.queryBalance(
-		"south",
-		2,
-	), shard.queryBalance(
-		"south",
-		9,
-	); foreign.Error.GetReason() != apierror.UnknownPatient ||
+	if foreign, unknown := shard.queryBalance("south", 2), shard.queryBalance(
+		"south", 9); foreign.Error.GetReason() != apierror.UnknownPatient ||
 		!proto.Equal(foreign, unknown) {
 		t.Errorf("another hospital's patient reads %v and an unknown one %v, expected the same error", foreign, unknown)
 	}

@@ -57,10 +57,8 @@ func (shard *Shard) recordStudyCharge(studyName string, admitted patient.PackedS
 	shard.studies.Set(studyName, study)
 
 	for firstIndex, members := range admitted.Subtract(uncharged).SplitByBlock() {
-		key := statestore.AppendIntegerKey(
-			makeStudyKey(recentChargePrefix, study, patient.GetSlot(firstIndex)/blockSlotCount),
-			study.RoundCount,
-		)
+		key := statestore.AppendIntegerKey(makeStudyKey(recentChargePrefix, study, patient.GetSlot(firstIndex)/blockSlotCount),
+			study.RoundCount)
 		shard.store.Set(key, statestore.Marshal(&statev1.RecentChargeRecord{CostUnits: decision.CostUnits, PatientSet: members.Encode()}))
 	}
 	for block := uint32(0); int(block)*blockSlotCount < len(shard.remainingUnits); block++ {
@@ -130,9 +128,7 @@ func addCharge(totals *[segmentSlotCount]studyTotal, bitmap []byte, policyIDs []
 }
 
 func (shard *Shard) visitRecentCharges(
-	study *statev1.ChargingStudyRecord,
-	block uint32,
-	visit func(key []byte, charged patient.PackedSet, costUnits []uint64),
+	study *statev1.ChargingStudyRecord, block uint32, visit func(key []byte, charged patient.PackedSet, costUnits []uint64),
 ) {
 	prefix := makeStudyKey(recentChargePrefix, study, block)
 	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, encoded []byte) bool {

@@ -159,13 +159,8 @@ func (shard *Shard) loadColumns(patientCount int) error {
 		patientPage, _ := shard.store.Get(makePageKey(patientPagePrefix, firstSlot))
 		balancePage, _ := shard.store.Get(makePageKey(balancePagePrefix, firstSlot))
 		if len(patientPage) != slotCount*patientRecordSize || len(balancePage) != slotCount*balanceRecordSize {
-			return fmt.Errorf(
-				"the pages at slot %d have %d and %d bytes, which does not match %d slots",
-				firstSlot,
-				len(patientPage),
-				len(balancePage),
-				slotCount,
-			)
+			return fmt.Errorf("the pages at slot %d have %d and %d bytes, which does not match %d slots",
+				firstSlot, len(patientPage), len(balancePage), slotCount)
 		}
 		for offset := range slotCount {
 			slot, record := firstSlot+offset, patientPage[offset*patientRecordSize:]

@@ -147,13 +147,8 @@ func (catalog *Catalog) recordManifest(digests [][]byte) []byte {
 	recorded := catalog.record.ManifestDigests
 	for index := range min(len(recorded), len(digests)) {
 		if !bytes.Equal(recorded[index], digests[index]) {
-			return reject(
-				apierror.Conflict,
-				"manifest %d is already published with digest %x, not %.32x: draft the change again",
-				index+1,
-				recorded[index],
-				digests[index],
-			)
+			return reject(apierror.Conflict, "manifest %d is already published with digest %x, not %.32x: draft the change again",
+				index+1, recorded[index], digests[index])
 		}
 	}
 	if len(digests) > len(recorded) {

@@ -15,8 +15,7 @@ import (
 )
 
 var listQuery = statestore.Marshal(
-	&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}},
-)
+	&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}})
 
 func encodeCreation(name string, delta float64, capacityUnits uint64) []byte {
 	return statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_CreatePolicy{CreatePolicy: &statev1.CreatePolicy{
@@ -47,10 +46,7 @@ func TestCreatePolicyAppendsEachNameOnce(t *testing.T) {
 	store := statestore.MemoryStore{}
 	catalog := openCatalog(t, store)
 	for id := range budget.MaxPolicyCount {
-		if policies := decodeResult(
-			t,
-			catalog.Apply(encodeCreation(fmt.Sprint(id), 0.1, 100)),
-		).Policies; len(policies) != id+1 ||
+		if policies := decodeResult(t, catalog.Apply(encodeCreation(fmt.Sprint(id), 0.1, 100))).Policies; len(policies) != id+1 ||
 			policies[id].Id != uint32(id) {
 			t.Fatalf("creating policy %d returned %v", id, policies)
 		}
@@ -115,10 +111,7 @@ func TestOnlyOneChainOfManifestsIsRecorded(t *testing.T) {
 			},
 		}
 		var result statev1.CatalogResult
-		if err := proto.Unmarshal(
-			reopened.Apply(statestore.Marshal(command)),
-			&result,
-		); err != nil ||
+		if err := proto.Unmarshal(reopened.Apply(statestore.Marshal(command)), &result); err != nil ||
 			(result.Error.GetReason() == apierror.Conflict) != step.isConflict {
 			t.Errorf("chain %q: result is %v with error %v, expected a conflict: %t", step.chain, &result, err, step.isConflict)
 		}

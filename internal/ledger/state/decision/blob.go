@@ -51,13 +51,8 @@ func makeChunkKey(blob *statev1.Blob, chunkIndex uint32) []byte {
 func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionResult {
 	blob := command.Blob
 	if blob.GetSizeBytes() > MaxBlobSize || command.ChunkIndex >= countChunks(blob) {
-		return reject(
-			apierror.InvalidArgument,
-			"chunk_index %d of a blob of %d bytes is out of range; the limit is %d bytes",
-			command.ChunkIndex,
-			blob.GetSizeBytes(),
-			MaxBlobSize,
-		)
+		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range; the limit is %d bytes",
+			command.ChunkIndex, blob.GetSizeBytes(), MaxBlobSize)
 	}
 	if expectedLength := min(blob.SizeBytes-uint64(command.ChunkIndex)*ChunkSize, ChunkSize); uint64(len(command.Data)) != expectedLength {
 		return reject(apierror.InvalidArgument, "chunk %d has %d bytes, expected %d", command.ChunkIndex, len(command.Data), expectedLength)
@@ -70,13 +65,8 @@ func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionRes
 		}
 		if stagedBytes := group.countStagedBytes(); stagedBytes+blob.SizeBytes > maxStagedBytes ||
 			group.stagedBlobs.Len() >= maxStagedCount {
-			return reject(
-				apierror.Overloaded,
-				"decision group %d has %d bytes staged in %d blobs",
-				group.id,
-				stagedBytes,
-				group.stagedBlobs.Len(),
-			)
+			return reject(apierror.Overloaded, "decision group %d has %d bytes staged in %d blobs",
+				group.id, stagedBytes, group.stagedBlobs.Len())
 		}
 		staged = &statev1.StagedBlobRecord{
 			Blob:       blob,
@@ -111,9 +101,7 @@ func (group *Group) checkStaged(blobs ...*statev1.Blob) *statev1.DecisionResult 
 			return reject(apierror.InvalidArgument, "blob %#x is used twice", blob.Id)
 		}
 		checkedIDs = append(checkedIDs, blob.Id)
-		if staged := group.stagedBlobs.Get(
-			blob.Id,
-		); staged.GetBlob().GetSizeBytes() != blob.SizeBytes ||
+		if staged := group.stagedBlobs.Get(blob.Id); staged.GetBlob().GetSizeBytes() != blob.SizeBytes ||
 			slices.Contains(staged.Received, false) {
 			return reject(apierror.Unavailable, "blob %#x of %d bytes is not staged, or has expired", blob.Id, blob.SizeBytes)
 		}

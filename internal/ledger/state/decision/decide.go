@@ -157,13 +157,8 @@ func getActualCosts(requestedUnits, reservedUnits []uint64) ([]uint64, *statev1.
 			continue
 		}
 		if requested > reserved {
-			return nil, reject(
-				apierror.InvalidArgument,
-				"mechanism costs %d units under policy %d, above the reserved %d",
-				requested,
-				policyID,
-				reserved,
-			)
+			return nil, reject(apierror.InvalidArgument, "mechanism costs %d units under policy %d, above the reserved %d",
+				requested, policyID, reserved)
 		}
 		actualUnits[policyID] = requested
 	}

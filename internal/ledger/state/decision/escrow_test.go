@@ -45,10 +45,8 @@ func newEscrowSystem(t *rapid.T) *escrowSystem {
 		system.shards[shard] = system.openShard(shard, system.stores[shard])
 		system.steadyShards[shard] = system.openShard(shard, system.steadyStores[shard])
 		for slot := range byte(escrowSlotCount) {
-			system.applyToShard(
-				shard,
-				&statev1.Enroll{Policy: &pomonav1.Policy{CapacityUnits: escrowCapacityUnits}, TokenDigests: makeDigest(slot)},
-			)
+			system.applyToShard(shard,
+				&statev1.Enroll{Policy: &pomonav1.Policy{CapacityUnits: escrowCapacityUnits}, TokenDigests: makeDigest(slot)})
 		}
 	}
 	return system
@@ -90,19 +88,11 @@ func (system *escrowSystem) startTransaction(t *rapid.T) {
 	sequence := system.group.mustApply(open).Reservation.Sequence
 
 	for shard := range uint32(escrowShardCount) {
-		indexes := rapid.SliceOfN(
-			rapid.Uint32Range(patient.MakeIndex(shard, 0), patient.MakeIndex(shard, escrowSlotCount-1)),
-			1,
-			3,
-		).Draw(
-			t,
-			"indexes",
-		)
+		indexes := rapid.SliceOfN(rapid.Uint32Range(patient.MakeIndex(shard, 0), patient.MakeIndex(shard, escrowSlotCount-1)), 1, 3).Draw(t,
+			"indexes")
 		system.send(func() {
-			answer := system.applyToShard(
-				shard,
-				&statev1.Reserve{Id: &statev1.HoldID{Sequence: sequence}, CostUnits: open.CostUnits, PatientSet: makeSet(indexes...)},
-			)
+			answer := system.applyToShard(shard,
+				&statev1.Reserve{Id: &statev1.HoldID{Sequence: sequence}, CostUnits: open.CostUnits, PatientSet: makeSet(indexes...)})
 			if answer.Error == nil {
 				system.send(func() {
 					system.group.apply(
@@ -178,14 +168,8 @@ func (system *escrowSystem) checkBalances() (holdCount int) {
 			chargedUnits := system.chargedUnits[balance.PatientIndex]
 			if chargedUnits > escrowCapacityUnits || balance.RemainingUnits > escrowCapacityUnits-chargedUnits ||
 				committedUnits != chargedUnits {
-				system.t.Fatalf(
-					"patient %#x was charged %d of %d units, and reads %d committed in %v",
-					balance.PatientIndex,
-					chargedUnits,
-					escrowCapacityUnits,
-					committedUnits,
-					balance,
-				)
+				system.t.Fatalf("patient %#x was charged %d of %d units, and reads %d committed in %v",
+					balance.PatientIndex, chargedUnits, escrowCapacityUnits, committedUnits, balance)
 			}
 		}
 	}
@@ -214,8 +198,7 @@ func TestEscrowInvariantHoldsUnderAnyDeliveryOrder(t *testing.T) {
 			},
 			"advance clock": func(t *rapid.T) {
 				system.group.mustApply(
-					&statev1.AdvanceClock{NowMs: system.group.GetNowMs() + rapid.Uint64Range(0, 1000).Draw(t, "elapsedMs")},
-				)
+					&statev1.AdvanceClock{NowMs: system.group.GetNowMs() + rapid.Uint64Range(0, 1000).Draw(t, "elapsedMs")})
 			},
 			"restart shard": func(t *rapid.T) {
 				shard := shards.Draw(t, "shard")

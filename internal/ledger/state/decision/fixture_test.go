@@ -53,19 +53,13 @@ func (group *testGroup) restart() {
 
 func (group *testGroup) apply(operation proto.Message) *statev1.DecisionResult {
 	group.restart()
-	return mustUnmarshal(
-		group.t,
-		group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
-		&statev1.DecisionResult{},
-	)
+	return mustUnmarshal(group.t, group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
+		&statev1.DecisionResult{})
 }
 
 func (group *testGroup) query(operation proto.Message) *statev1.DecisionResult {
-	return mustUnmarshal(
-		group.t,
-		group.Query(statestoretest.MarshalOperation(&statev1.DecisionQuery{}, operation)),
-		&statev1.DecisionResult{},
-	)
+	return mustUnmarshal(group.t, group.Query(statestoretest.MarshalOperation(&statev1.DecisionQuery{}, operation)),
+		&statev1.DecisionResult{})
 }
 
 func (group *testGroup) mustApply(operation proto.Message) *statev1.DecisionResult {
@@ -82,9 +76,7 @@ func (group *testGroup) expectRejection(operation proto.Message, expectedReason 
 	group.t.Helper()
 	group.Flush()
 	before := group.store.Clone()
-	if rejection := group.apply(
-		operation,
-	).Error; rejection.GetReason() != expectedReason ||
+	if rejection := group.apply(operation).Error; rejection.GetReason() != expectedReason ||
 		!strings.Contains(rejection.GetMessage(), expectedText) {
 		group.t.Fatalf("%T: error is %v, expected %v with %q", operation, rejection, expectedReason, expectedText)
 	}
@@ -122,14 +114,12 @@ func makeSet(indexes ...patient.Index) []byte { return patient.EncodeSet(patient
 func makeOpenTransaction(key string) (*statev1.OpenTransaction, *statev1.Subject) {
 	id := &pomonav1.TransactionID{Key: key}
 	return &statev1.OpenTransaction{
-			Id:            id,
-			RequestDigest: []byte("request"),
-			CostUnits:     []uint64{10, 0},
-			Shards:        []uint32{0, 1},
-			TimeoutMs:     1000,
-		}, MakeTransactionSubject(
-			id,
-		)
+		Id:            id,
+		RequestDigest: []byte("request"),
+		CostUnits:     []uint64{10, 0},
+		Shards:        []uint32{0, 1},
+		TimeoutMs:     1000,
+	}, MakeTransactionSubject(id)
 }
 
 // makeAdmit admits patients 1 and 2 of shard 0, and leaves shard 1 out.

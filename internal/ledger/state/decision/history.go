@@ -107,9 +107,7 @@ func (group *Group) listAttempts(query *pomonav1.ListAttemptsRequest) *statev1.D
 	for _, historyKey := range historyKeys {
 		response.Attempts = append(response.Attempts, group.readHistory(historyKey).Outcome)
 	}
-	if latest := group.findUndecidedAttempt(
-		study,
-	); latest != nil && len(historyKeys) < limit &&
+	if latest := group.findUndecidedAttempt(study); latest != nil && len(historyKeys) < limit &&
 		makeSubjectKey(latest.Outcome) >= makeSubjectKey(first) {
 		response.Attempts = append(response.Attempts, latest.Outcome)
 	}

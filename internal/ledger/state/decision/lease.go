@@ -149,15 +149,8 @@ func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 	if len(candidates) == 0 {
 		return
 	}
-	if lease := findLeastLoaded(
-		candidates,
-		loads,
-	); getTotalLoad(
-		lease,
-		loads,
-	)+study.Definition.Load < getTotalLoad(
-		group.leases.Get(study.Incarnation),
-		loads,
+	if lease := findLeastLoaded(candidates, loads); getTotalLoad(lease, loads)+study.Definition.Load < getTotalLoad(
+		group.leases.Get(study.Incarnation), loads,
 	) {
 		group.moveStudy(study, lease.Incarnation)
 	}

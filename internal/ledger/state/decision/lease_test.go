@@ -104,10 +104,7 @@ func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
 		for maxLoads[len(maxLoads)-1] > expectedMaxLoad {
 			model.renewLeases()
 			model.releaseRounds()
-			if maxLoads = append(
-				maxLoads,
-				model.getMaxLoad(),
-			); len(maxLoads) > 60 ||
+			if maxLoads = append(maxLoads, model.getMaxLoad()); len(maxLoads) > 60 ||
 				maxLoads[len(maxLoads)-1] > maxLoads[len(maxLoads)-2] {
 				t.Fatalf("%s: the highest load by round is %v, expected it to fall to %d and never rise", event, maxLoads, expectedMaxLoad)
 			}

@@ -19,11 +19,8 @@ import (
 // would not survive. An empty expectedText expects success.
 func checkInMemory(t *testing.T, group *testGroup, operation proto.Message, expectedText string) {
 	t.Helper()
-	result := mustUnmarshal(
-		t,
-		group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
-		&statev1.DecisionResult{},
-	)
+	result := mustUnmarshal(t, group.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, operation)),
+		&statev1.DecisionResult{})
 	if message := result.Error.GetMessage(); !strings.HasSuffix(message, expectedText) || (message == "") != (expectedText == "") {
 		t.Errorf("%T: error is %q, expected %q", operation, message, expectedText)
 	}
@@ -48,12 +45,8 @@ func TestStudyLimit(t *testing.T) {
 		group.studies.Set(fmt.Sprint(index), &statev1.StudyRecord{Definition: &statev1.CreateStudy{}})
 	}
 	checkInMemory(t, group, &statev1.CreateStudy{Name: "last", RoundCount: 1, RetainedVersionCount: 1, InitialWeights: lastWeights}, "")
-	checkInMemory(
-		t,
-		group,
-		&statev1.CreateStudy{Name: "excess", RoundCount: 1, RetainedVersionCount: 1, InitialWeights: excessWeights},
-		"limit of 10000 studies",
-	)
+	checkInMemory(t, group, &statev1.CreateStudy{Name: "excess", RoundCount: 1, RetainedVersionCount: 1, InitialWeights: excessWeights},
+		"limit of 10000 studies")
 }
 
 func TestPinnedVersionLimit(t *testing.T) {

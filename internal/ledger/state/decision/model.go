@@ -28,13 +28,8 @@ func (group *Group) findModel(studyName string, version *uint64) (*statev1.Study
 	}
 	position := slices.IndexFunc(study.Models, func(model *statev1.ModelRecord) bool { return model.Metadata.Version == *version })
 	if position < 0 {
-		return nil, nil, reject(
-			apierror.NotFound,
-			"version %d of study %q was not released or is no longer retained; the latest is %d",
-			*version,
-			studyName,
-			latest.Metadata.Version,
-		)
+		return nil, nil, reject(apierror.NotFound, "version %d of study %q was not released or is no longer retained; the latest is %d",
+			*version, studyName, latest.Metadata.Version)
 	}
 	return study, study.Models[position], nil
 }
@@ -89,12 +84,8 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 	result := &statev1.DecisionResult{Model: response}
 	if query.IncludeOptimizerState {
 		if model != getLatestModel(study) {
-			return reject(
-				apierror.Stale,
-				"version %d of study %q is not the latest, so its optimizer state is deleted",
-				model.Metadata.Version,
-				query.Study,
-			)
+			return reject(apierror.Stale, "version %d of study %q is not the latest, so its optimizer state is deleted",
+				model.Metadata.Version, query.Study)
 		}
 		response.OptimizerState, result.OptimizerState = group.readSmallBlob(study.OptimizerState)
 	}

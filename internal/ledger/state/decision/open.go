@@ -81,12 +81,8 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 	case study.State != studyRunning:
 		return rejectNotRunning(study)
 	case study.Incarnation == 0 || study.Incarnation != request.GetIncarnation():
-		return reject(
-			apierror.NotLeaseHolder,
-			"incarnation %#x does not hold the lease of study %q",
-			request.GetIncarnation(),
-			request.GetStudy(),
-		)
+		return reject(apierror.NotLeaseHolder, "incarnation %#x does not hold the lease of study %q",
+			request.GetIncarnation(), request.GetStudy())
 	case study.CommittedRound != nil:
 		return reject(apierror.Stale, "round %d of study %q is charged and must be released first", study.CurrentRound, request.Study)
 	case request.Slot != 0 && request.Slot == study.ChargedSlot:
@@ -153,13 +149,8 @@ func getUnits(unitsByPolicy []uint64, policyID int) uint64 {
 func validateShards(shards []uint32) *statev1.DecisionResult {
 	for position, shard := range shards {
 		if shard >= patient.MaxShardCount || position > 0 && shard <= shards[position-1] {
-			return reject(
-				apierror.InvalidArgument,
-				"shards[%d] is %d, expected ascending values below %d",
-				position,
-				shard,
-				patient.MaxShardCount,
-			)
+			return reject(apierror.InvalidArgument, "shards[%d] is %d, expected ascending values below %d",
+				position, shard, patient.MaxShardCount)
 		}
 	}
 	return nil

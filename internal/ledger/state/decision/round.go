@@ -41,12 +41,8 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 	}
 	round := study.CommittedRound
 	if round == nil || study.CurrentRound != query.Request.GetRound() {
-		return reject(
-			apierror.Stale,
-			"round %d of study %q is not between its commit and its release",
-			query.Request.GetRound(),
-			study.Definition.Name,
-		)
+		return reject(apierror.Stale, "round %d of study %q is not between its commit and its release",
+			query.Request.GetRound(), study.Definition.Name)
 	}
 	sealedSum := &pomonav1.SealedSum{UnmaskingRecord: group.readBlob(round.UnmaskingRecord)}
 	var unreadSum *statev1.Blob
@@ -55,10 +51,8 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 	}
 	for _, staged := range round.Packages {
 		if query.Trustee == "" || query.Trustee == staged.Trustee {
-			sealedSum.Packages = append(
-				sealedSum.Packages,
-				&pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)},
-			)
+			sealedSum.Packages = append(sealedSum.Packages,
+				&pomonav1.TrusteePackage{Trustee: staged.Trustee, Package: group.readBlob(staged.Package)})
 		}
 	}
 	return &statev1.DecisionResult{MaskedSum: unreadSum, CommittedRound: &pomonav1.GetCommittedRoundResponse{
@@ -128,8 +122,7 @@ func (group *Group) failRound(command *statev1.FailRound) *statev1.DecisionResul
 // Otherwise it returns the command's result, which is a success if the attempt
 // has already reached finalState.
 func (group *Group) findPendingRound(
-	attempt *pomonav1.AttemptID,
-	finalState pomonav1.OutcomeState,
+	attempt *pomonav1.AttemptID, finalState pomonav1.OutcomeState,
 ) (*statev1.StudyRecord, *statev1.DecisionResult) {
 	study, rejection := group.findStudy(attempt.GetStudy())
 	if rejection != nil {

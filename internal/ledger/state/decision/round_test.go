@@ -83,8 +83,7 @@ func (group *testGroup) getTestStudy() *pomonav1.Study {
 
 func (group *testGroup) queryCommittedRound(round uint64, trustee string) *statev1.DecisionResult {
 	return group.query(
-		&statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: testStudy, Round: round}, Trustee: trustee},
-	)
+		&statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: testStudy, Round: round}, Trustee: trustee})
 }
 
 func TestGateOpensOnlyBetweenCommitAndRelease(t *testing.T) {
@@ -166,9 +165,8 @@ func TestDelayedRetryDoesNotUndoLaterCall(t *testing.T) {
 	for _, command := range []proto.Message{pause, pin, resume, unpin, pause, pin} {
 		group.mustApply(command)
 	}
-	if state, model := group.getTestStudy().State, group.query(
-		&pomonav1.GetModelRequest{Study: testStudy},
-	).Model.Model; state != studyRunning ||
+	if state, model := group.getTestStudy().State, group.query(&pomonav1.GetModelRequest{Study: testStudy}).
+		Model.Model; state != studyRunning ||
 		model.Pinned {
 		t.Errorf("the study is %v and its model is %v, expected running and not pinned", state, model)
 	}
@@ -224,11 +222,8 @@ func TestFailedRoundStaysChargedAndPausesTheStudy(t *testing.T) {
 	group.expectState(MakeAttemptSubject(attempt), stateFailed)
 	if study := group.getTestStudy(); study.State != studyPaused || study.LatestVersion != 0 || study.SpentUnits[0] != 10 ||
 		group.countStoredChunks() != 1 {
-		t.Errorf(
-			"the study is %v with %d chunks, expected it paused and charged with only its initial weights",
-			study,
-			group.countStoredChunks(),
-		)
+		t.Errorf("the study is %v with %d chunks, expected it paused and charged with only its initial weights",
+			study, group.countStoredChunks())
 	}
 	group.expectRejection(group.makeRelease(attempt), apierror.Stale, "failed, because bad shares")
 	group.mustApply(&statev1.SetStudyState{Study: testStudy, State: studyRunning})
@@ -248,9 +243,7 @@ func TestSpendLimitDeniesPolicyAndThenPausesTheStudy(t *testing.T) {
 		}
 		group.mustApply(group.makeRelease(outcome.GetAttempt()))
 	}
-	if rejection := group.apply(
-		open,
-	).Error; !strings.Contains(rejection.GetMessage(), "max_allowance_share") ||
+	if rejection := group.apply(open).Error; !strings.Contains(rejection.GetMessage(), "max_allowance_share") ||
 		group.getTestStudy().State != studyPaused {
 		t.Errorf("error is %v and the study is %v, expected a pause for max_allowance_share", rejection, group.getTestStudy().State)
 	}
@@ -300,12 +293,8 @@ func TestBlobNeedsEveryChunkAndExpiresUnlessClaimed(t *testing.T) {
 		weights = append(weights, group.query(&statev1.ReadChunk{Blob: named, ChunkIndex: chunkIndex}).Chunk...)
 	}
 	if !slices.Equal(weights, value) || group.countStoredChunks() != 3 {
-		t.Errorf(
-			"read %d of %d bytes with %d chunks stored, expected the whole value in 3",
-			len(weights),
-			len(value),
-			group.countStoredChunks(),
-		)
+		t.Errorf("read %d of %d bytes with %d chunks stored, expected the whole value in 3",
+			len(weights), len(value), group.countStoredChunks())
 	}
 }
 

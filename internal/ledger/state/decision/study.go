@@ -28,25 +28,15 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 		return group.describeStudies(existing)
 	}
 	if command.Name == "" || command.RoundCount == 0 || command.RetainedVersionCount == 0 {
-		return reject(
-			apierror.InvalidArgument,
-			"name %q, round_count %d and retained_version_count %d must all be set",
-			command.Name,
-			command.RoundCount,
-			command.RetainedVersionCount,
-		)
+		return reject(apierror.InvalidArgument, "name %q, round_count %d and retained_version_count %d must all be set",
+			command.Name, command.RoundCount, command.RetainedVersionCount)
 	}
 	if group.hasAttemptHistory(command.Name) {
 		return reject(apierror.Conflict, "name %q belongs to a study that a restore lost: choose another", command.Name)
 	}
 	if group.studies.Len() >= MaxStudyCount {
-		return reject(
-			apierror.InvalidArgument,
-			"name %q maps to decision group %d, which has its limit of %d studies",
-			command.Name,
-			group.id,
-			MaxStudyCount,
-		)
+		return reject(apierror.InvalidArgument, "name %q maps to decision group %d, which has its limit of %d studies",
+			command.Name, group.id, MaxStudyCount)
 	}
 	if rejection := group.checkStaged(command.InitialWeights); rejection != nil {
 		return rejection

@@ -50,34 +50,21 @@ func TestCommitMustLieWithinTheReservation(t *testing.T) {
 	group.expectRejection(&statev1.Commit{Subject: named}, apierror.NotFound, `transaction "key"`)
 	group.mustApply(open)
 	group.expectRejection(&statev1.Commit{Subject: named}, apierror.Stale, "no reservation")
-	group.expectRejection(
-		&statev1.Admit{Subject: named, Admitted: []*statev1.ShardPatients{{Shard: 2}}},
-		apierror.InvalidArgument,
-		"shard 2",
-	)
+	group.expectRejection(&statev1.Admit{Subject: named, Admitted: []*statev1.ShardPatients{{Shard: 2}}}, apierror.InvalidArgument,
+		"shard 2")
 	group.mustApply(makeAdmit(named))
-	group.expectRejection(
-		&statev1.Commit{Subject: named, CostUnits: []uint64{11}},
-		apierror.InvalidArgument,
-		"11 units under policy 0, above the reserved 10",
-	)
+	group.expectRejection(&statev1.Commit{Subject: named, CostUnits: []uint64{11}}, apierror.InvalidArgument,
+		"11 units under policy 0, above the reserved 10")
 	group.expectRejection(&statev1.Commit{Subject: named, UnchargedPatientSet: makeSet(2, 3)}, apierror.InvalidArgument, "index 3")
-	group.expectRejection(
-		&statev1.Commit{Subject: named, UnchargedPatientSet: makeSet(patient.MakeIndex(1, 0))},
-		apierror.InvalidArgument,
-		"index 16777216",
-	)
+	group.expectRejection(&statev1.Commit{Subject: named, UnchargedPatientSet: makeSet(patient.MakeIndex(1, 0))}, apierror.InvalidArgument,
+		"index 16777216")
 
 	// Policy 1 was denied and policy 2 is newer than the reservation, so neither is charged.
 	outcome := group.mustApply(
-		&statev1.Commit{Subject: named, CostUnits: []uint64{7, 5, 5}, StagedUnchargedPatientSet: group.stage(string(makeSet(2)))},
-	).Outcome
+		&statev1.Commit{Subject: named, CostUnits: []uint64{7, 5, 5}, StagedUnchargedPatientSet: group.stage(string(makeSet(2)))}).Outcome
 	if outcome.NamedCount != 3 || outcome.AdmittedCount != 2 || outcome.ChargedCount != 1 || group.countStoredChunks() != 0 {
-		t.Errorf(
-			"outcome is %v with %d stored chunks, expected 3 named, 2 admitted, 1 charged and no chunks",
-			outcome,
-			group.countStoredChunks(),
-		)
+		t.Errorf("outcome is %v with %d stored chunks, expected 3 named, 2 admitted, 1 charged and no chunks",
+			outcome, group.countStoredChunks())
 	}
 	for shard, expected := range []*statev1.ShardDecision{{CostUnits: []uint64{7, 0}, UnchargedPatientSet: makeSet(2)}, {}} {
 		if decisions := group.GetSettlement(uint32(shard), 0).GetDecisions(); len(decisions) != 1 || !proto.Equal(decisions[0], expected) {
@@ -94,9 +81,7 @@ func TestFinalAdmitFixesTheAdmittedSet(t *testing.T) {
 		Admitted: []*statev1.ShardPatients{{Shard: 1, PatientSet: makeSet(patient.MakeIndex(1, 0))}},
 		Final:    true,
 	}
-	if result := group.mustApply(
-		late,
-	); len(result.Reservation.Admitted) != 1 || result.Outcome.AdmittedCount != 2 ||
+	if result := group.mustApply(late); len(result.Reservation.Admitted) != 1 || result.Outcome.AdmittedCount != 2 ||
 		result.Outcome.NamedCount != 3 {
 		t.Errorf("the second Admit returned %v, expected the first answer", result)
 	}
@@ -156,11 +141,7 @@ func TestHistoryIsChainedByHash(t *testing.T) {
 	for position, key := range []string{"a", "b", "c"} {
 		group.mustApply(&statev1.Commit{Subject: group.reserveTransaction(key)})
 		encoded := group.mustGet(statestore.AppendIntegerKey([]byte{historyPrefix}, uint64(position)))
-		if record := mustUnmarshal(
-			t,
-			encoded,
-			&pomonav1.AuditRecord{},
-		); !bytes.Equal(record.PreviousSha256, previousHash) ||
+		if record := mustUnmarshal(t, encoded, &pomonav1.AuditRecord{}); !bytes.Equal(record.PreviousSha256, previousHash) ||
 			record.Outcome.GetTransaction().Key != key {
 			t.Errorf("record %d is %v, expected key %q after hash %x", position, record, key, previousHash)
 		}
@@ -201,8 +182,7 @@ func TestCommandWithInvalidUTF8IsMalformed(t *testing.T) {
 		open, _ := makeOpenTransaction("key")
 		open.Id = id
 		encoded := protocodec.MustMarshal(
-			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: open}},
-		)
+			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: open}})
 		if result := newTestGroup(t).Apply(encoded); !bytes.Contains(result, []byte("malformed")) {
 			t.Errorf("result is %q, expected a rejection as malformed", result)
 		}

@@ -16,12 +16,8 @@ func TestUnstartedStudiesSpreadWithoutARelease(t *testing.T) {
 	}
 	t.Logf("the highest load went from %d to %d", initialMaxLoad, model.getMaxLoad())
 	if initialMaxLoad <= expectedMaxLoad || model.getMaxLoad() > expectedMaxLoad {
-		t.Errorf(
-			"the highest load went from %d to %d, expected it to fall to at most %d",
-			initialMaxLoad,
-			model.getMaxLoad(),
-			expectedMaxLoad,
-		)
+		t.Errorf("the highest load went from %d to %d, expected it to fall to at most %d",
+			initialMaxLoad, model.getMaxLoad(), expectedMaxLoad)
 	}
 }
 

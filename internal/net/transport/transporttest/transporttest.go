@@ -43,12 +43,8 @@ func NewRequestContext(t testing.TB, principalText string) context.Context {
 		Handler:     http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { contexts <- request.Context() }),
 		Permissions: transport.Permissions{"/": {principal.Role}},
 	})
-	client := transport.NewDialer(
-		identitytest.IssueIdentity(t, deployment, principalText),
-		nil,
-	).NewVectorClient(
-		transport.Peer{Role: identity.RoleLedger},
-	)
+	client := transport.NewDialer(identitytest.IssueIdentity(t, deployment, principalText),
+		nil).NewVectorClient(transport.Peer{Role: identity.RoleLedger})
 	defer client.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+server.GetAddress()+"/", nil)
 	testutil.RequireNoError(t, err)

@@ -79,16 +79,10 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 	}
 	manifest := loaded.Identity.GetManifest()
 	findings = append(
-		findings,
-		newFinding(
-			"manifest",
-			fmt.Sprintf("sequence %d, %d hospitals, digest %s", manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()),
-			nil,
-		),
-		checkCertificate(loaded),
+		findings, newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s",
+			manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil), checkCertificate(loaded),
 		newFinding("private key", "only this user can read it", config.CheckPrivatePath(loaded.PrivateKeyPath)),
-		checkDataDirectory(loaded.Agent.DataDirectory),
-		checkDaemon(ctx, loaded.Agent.SocketPath),
+		checkDataDirectory(loaded.Agent.DataDirectory), checkDaemon(ctx, loaded.Agent.SocketPath),
 	)
 
 	dialer := loaded.NewDialer()
@@ -148,11 +142,8 @@ func checkCertificate(loaded *config.Config) Finding {
 	if err != nil {
 		return newFinding("certificate", "", err)
 	}
-	finding := newFinding(
-		"certificate",
-		fmt.Sprintf("%s, valid until %s", certificate.Principal, certificate.NotAfter.Format(time.DateOnly)),
-		nil,
-	)
+	finding := newFinding("certificate", fmt.Sprintf("%s, valid until %s",
+		certificate.Principal, certificate.NotAfter.Format(time.DateOnly)), nil)
 	if time.Until(certificate.NotAfter) < expiryWarningPeriod {
 		finding.Severity, finding.Remedy = SeverityWarning, "renew it with 'pomona agent init', and restart the agent"
 	}

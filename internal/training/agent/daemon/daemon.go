@@ -103,12 +103,8 @@ func Run(ctx context.Context, loaded *config.Config) error {
 // bound, and keeps another user from putting their own at its path.
 func checkSocketPath(path string) error {
 	if len(path) > maxSocketPathBytes {
-		return fmt.Errorf(
-			"agent.socket is %s, which has %d bytes, expected at most %d: set a shorter one",
-			path,
-			len(path),
-			maxSocketPathBytes,
-		)
+		return fmt.Errorf("agent.socket is %s, which has %d bytes, expected at most %d: set a shorter one",
+			path, len(path), maxSocketPathBytes)
 	}
 	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("directory of agent.socket: %w", err)

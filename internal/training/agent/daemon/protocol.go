@@ -50,13 +50,8 @@ func readRequest(reader io.Reader) (*request, error) {
 		return nil, err
 	}
 	if lengths.Header > maxRequestHeaderBytes || lengths.Payload > maxPayloadBytes {
-		return nil, fmt.Errorf(
-			"request has a header of %d bytes and a payload of %d, expected at most %d and %d",
-			lengths.Header,
-			lengths.Payload,
-			maxRequestHeaderBytes,
-			maxPayloadBytes,
-		)
+		return nil, fmt.Errorf("request has a header of %d bytes and a payload of %d, expected at most %d and %d",
+			lengths.Header, lengths.Payload, maxRequestHeaderBytes, maxPayloadBytes)
 	}
 	var frame bytes.Buffer
 	if _, err := io.CopyN(&frame, reader, int64(lengths.Header)+int64(lengths.Payload)); err != nil {

@@ -9,11 +9,8 @@ import (
 
 func FuzzReadRequest(f *testing.F) {
 	var frame bytes.Buffer
-	_ = writeFrame(
-		&frame,
-		request{Operation: "add_evaluation", Study: "heart", Patient: 7},
-		appendValues(nil, []evaluatedRow{{Patient: 7}}),
-	)
+	_ = writeFrame(&frame, request{Operation: "add_evaluation", Study: "heart", Patient: 7},
+		appendValues(nil, []evaluatedRow{{Patient: 7}}))
 	f.Add(frame.Bytes())
 	f.Add([]byte{2, 0, 0, 0, 0, 0, 0, 0x40, '{', '}'})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -29,9 +26,7 @@ func FuzzReadRequest(f *testing.F) {
 			(again.Operation != parsed.Operation || again.Patient != parsed.Patient || !bytes.Equal(again.payload, parsed.payload)) {
 			t.Errorf("request %+v reads back as %+v", parsed, again)
 		}
-		if rows, err := decodeValues[evaluatedRow](
-			parsed.payload,
-		); (err == nil) != (len(parsed.payload)%16 == 0) ||
+		if rows, err := decodeValues[evaluatedRow](parsed.payload); (err == nil) != (len(parsed.payload)%16 == 0) ||
 			err == nil && 16*len(rows) != len(parsed.payload) {
 			t.Errorf("a payload of %d bytes gives %d rows and error %v", len(parsed.payload), len(rows), err)
 		}

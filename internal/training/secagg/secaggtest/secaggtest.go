@@ -37,10 +37,8 @@ type Consortium struct {
 // NewConsortium returns a consortium with hospitalSizes[i] clients at hospital i.
 func NewConsortium(t testing.TB, trusteeCount int, hospitalSizes ...int) *Consortium {
 	t.Helper()
-	deployment := identitytest.NewDeployment(
-		t,
-		identity.DeploymentOptions{TrusteeCount: trusteeCount, HospitalCount: max(trusteeCount, len(hospitalSizes))},
-	)
+	deployment := identitytest.NewDeployment(t,
+		identity.DeploymentOptions{TrusteeCount: trusteeCount, HospitalCount: max(trusteeCount, len(hospitalSizes))})
 	committee, err := secagg.NewCommittee(deployment.GetManifest())
 	testutil.RequireNoError(t, err)
 	consortium := &Consortium{Deployment: deployment, Committee: committee, Epoch: identity.GetEpoch(time.Now())}
@@ -117,10 +115,7 @@ func (consortium *Consortium) StartAttempt(t testutil.T, context secagg.Context,
 // MaskVector masks a copy of vector as the client at clientIndex, under assignment
 // after a round trip through its encoding.
 func (attempt *Attempt) MaskVector(
-	t testutil.T,
-	clientIndex int,
-	assignment *secagg.Assignment,
-	vector []uint32,
+	t testutil.T, clientIndex int, assignment *secagg.Assignment, vector []uint32,
 ) (secagg.Contribution, []uint32) {
 	t.Helper()
 	assignment, err := secagg.ParseAssignment(assignment.EncodeBytes())
@@ -175,8 +170,7 @@ func (attempt *Attempt) FinishUploads(t testutil.T, skippedIndexes ...int) *seca
 // BuildCommit returns what the ledger serves after a commit of closed with the
 // given responses, keyed by trustee index, and the request that reveals it.
 func (attempt *Attempt) BuildCommit(
-	closed *secagg.ClosedRound,
-	responses map[int]*pomonav1.PrepareRoundResponse,
+	closed *secagg.ClosedRound, responses map[int]*pomonav1.PrepareRoundResponse,
 ) (*pomonav1.GetCommittedRoundResponse, *pomonav1.RevealSharesRequest) {
 	context := closed.Record.Context
 	commit := &pomonav1.GetCommittedRoundResponse{
@@ -187,14 +181,10 @@ func (attempt *Attempt) BuildCommit(
 	for trusteeIndex := range attempt.committee.GetSize() {
 		if response, found := responses[trusteeIndex]; found {
 			name := attempt.committee.GetName(trusteeIndex)
-			commit.Certificate.Signatures = append(
-				commit.Certificate.Signatures,
-				&pomonav1.TrusteeSignature{Trustee: name, Signature: response.GetSignature()},
-			)
-			commit.SealedSum.Packages = append(
-				commit.SealedSum.Packages,
-				&pomonav1.TrusteePackage{Trustee: name, Package: response.GetSealedPackage()},
-			)
+			commit.Certificate.Signatures = append(commit.Certificate.Signatures,
+				&pomonav1.TrusteeSignature{Trustee: name, Signature: response.GetSignature()})
+			commit.SealedSum.Packages = append(commit.SealedSum.Packages,
+				&pomonav1.TrusteePackage{Trustee: name, Package: response.GetSealedPackage()})
 		}
 	}
 	return commit, &pomonav1.RevealSharesRequest{Attempt: proto.CloneOf(commit.Attempt), Digest: slices.Clone(closed.Digest[:])}
@@ -218,12 +208,8 @@ func (attempt *Attempt) MaskAllVectors(t testutil.T) []secagg.Contribution {
 	t.Helper()
 	contributions := make([]secagg.Contribution, len(attempt.Members))
 	for clientIndex := range contributions {
-		contributions[clientIndex], _ = attempt.MaskVector(
-			t,
-			clientIndex,
-			attempt.GetAssignment(clientIndex),
-			attempt.GenerateVector(clientIndex),
-		)
+		contributions[clientIndex], _ = attempt.MaskVector(t, clientIndex, attempt.GetAssignment(clientIndex),
+			attempt.GenerateVector(clientIndex))
 	}
 	return contributions
 }

@@ -117,24 +117,12 @@ func getCharge(attempt *history.Attempt) history.Outcome {
 func (accounts *accounts) checkRead(read history.BudgetRead) {
 	position := read.Position
 	if remainingUnits := accounts.getRemainingUnits(position); read.RemainingUnits > remainingUnits {
-		accounts.addPatientViolation(
-			CheckRead,
-			position,
-			"the read at %v shows %d units remaining, expected at most %d",
-			read.BeginTime,
-			read.RemainingUnits,
-			remainingUnits,
-		)
+		accounts.addPatientViolation(CheckRead, position, "the read at %v shows %d units remaining, expected at most %d",
+			read.BeginTime, read.RemainingUnits, remainingUnits)
 	}
 	if capacityUnits := accounts.getCapacityUnits(position); read.CommittedUnits > capacityUnits {
-		accounts.addPatientViolation(
-			CheckAllowance,
-			position,
-			"the read at %v shows %d units committed, above the allowance of %d",
-			read.BeginTime,
-			read.CommittedUnits,
-			capacityUnits,
-		)
+		accounts.addPatientViolation(CheckAllowance, position, "the read at %v shows %d units committed, above the allowance of %d",
+			read.BeginTime, read.CommittedUnits, capacityUnits)
 	}
 	committedUnits := read.CommittedUnits
 	if read.IsProvisional {
@@ -142,12 +130,8 @@ func (accounts *accounts) checkRead(read history.BudgetRead) {
 	}
 	if committedUnits < accounts.getSpentUnits(position) {
 		accounts.addPatientViolation(
-			CheckRelease,
-			position,
-			"the read at %v shows %d units committed, expected at least the %d already acknowledged or released",
-			read.BeginTime,
-			committedUnits,
-			accounts.getSpentUnits(position),
+			CheckRelease, position, "the read at %v shows %d units committed, expected at least the %d already acknowledged or released",
+			read.BeginTime, committedUnits, accounts.getSpentUnits(position),
 		)
 	}
 }
@@ -160,29 +144,14 @@ func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
 		spentUnits, capacityUnits := accounts.getSpentUnits(position), accounts.getCapacityUnits(position)
 		switch remainingUnits := accounts.finalUnits[position-accounts.finalOffset]; {
 		case spentUnits > capacityUnits:
-			accounts.addPatientViolation(
-				CheckAllowance,
-				position,
-				"prior spend plus charges is %d units, above the allowance of %d",
-				spentUnits,
-				capacityUnits,
-			)
+			accounts.addPatientViolation(CheckAllowance, position, "prior spend plus charges is %d units, above the allowance of %d",
+				spentUnits, capacityUnits)
 		case remainingUnits > capacityUnits-spentUnits:
-			accounts.addPatientViolation(
-				CheckAllowance,
-				position,
-				"%d units remain at the end, expected %d: a charge was lost",
-				remainingUnits,
-				capacityUnits-spentUnits,
-			)
+			accounts.addPatientViolation(CheckAllowance, position, "%d units remain at the end, expected %d: a charge was lost",
+				remainingUnits, capacityUnits-spentUnits)
 		case remainingUnits < capacityUnits-spentUnits && !accounts.possiblyCharged.Contains(position):
-			accounts.addPatientViolation(
-				CheckReservation,
-				position,
-				"%d units remain at the end, expected %d: a charge or hold has no cause",
-				remainingUnits,
-				capacityUnits-spentUnits,
-			)
+			accounts.addPatientViolation(CheckReservation, position,
+				"%d units remain at the end, expected %d: a charge or hold has no cause", remainingUnits, capacityUnits-spentUnits)
 		}
 	}
 	// A shard that once showed more than was ever charged has since undone a commit.
@@ -190,12 +159,8 @@ func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
 		spentUnits := accounts.getSpentUnits(read.Position)
 		if read.CommittedUnits > spentUnits && !accounts.possiblyCharged.Contains(read.Position) {
 			accounts.addPatientViolation(
-				CheckCharge,
-				read.Position,
-				"the read at %v shows %d units committed, but prior spend plus all charges is %d",
-				read.BeginTime,
-				read.CommittedUnits,
-				spentUnits,
+				CheckCharge, read.Position, "the read at %v shows %d units committed, but prior spend plus all charges is %d",
+				read.BeginTime, read.CommittedUnits, spentUnits,
 			)
 		}
 	}

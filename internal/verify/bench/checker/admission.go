@@ -60,10 +60,7 @@ func (accounts *accounts) countEligibleDenials(positions []uint32, begin, end ti
 // countRoundAdmission judges one round at admissionTime. attempt is nil if no client was admitted;
 // such a round counts as late, not as a denial of each patient.
 func (accounts *accounts) countRoundAdmission(
-	model *population.Model,
-	roundIndex int,
-	attempt *history.Attempt,
-	admissionTime time.Duration,
+	model *population.Model, roundIndex int, attempt *history.Attempt, admissionTime time.Duration,
 ) {
 	var own *attemptHold
 	if attempt != nil {

@@ -70,13 +70,8 @@ func (checker *checker) checkTransactions() {
 		orphanTime, isViolation := checker.measureOrphanTime(
 			transaction.FinishTime, transaction.DecisionTime, transaction.PollFailureTime)
 		if isViolation {
-			checker.addViolation(
-				CheckReservation,
-				"transaction %d ended %v after its owner stopped, expected at most %v",
-				index,
-				orphanTime,
-				maxOrphanTime,
-			)
+			checker.addViolation(CheckReservation, "transaction %d ended %v after its owner stopped, expected at most %v",
+				index, orphanTime, maxOrphanTime)
 		}
 		if replay := transaction.Replay; replay != nil && (replay.IsDecided() || decision.IsCharged()) && !isSameCharge(*replay, decision) {
 			checker.addViolation(CheckCharge, "transaction %d has outcome %+v, but its replay returned %+v", index, decision, *replay)
@@ -88,13 +83,8 @@ func (checker *checker) checkTransactions() {
 			checker.addViolation(CheckCharge, "transaction %d was charged without a commit", index)
 		}
 		if decision.ChargedCount != uint64(len(transaction.Admitted)) {
-			checker.addViolation(
-				CheckCharge,
-				"transaction %d charged %d patients, expected the %d admitted",
-				index,
-				decision.ChargedCount,
-				len(transaction.Admitted),
-			)
+			checker.addViolation(CheckCharge, "transaction %d charged %d patients, expected the %d admitted",
+				index, decision.ChargedCount, len(transaction.Admitted))
 		}
 		if class, rho, found := checker.findCostOutside(decision, cost, maxOvercharge*cost); found {
 			checker.addViolation(CheckCharge, "transaction %d charged class %d rho %v, expected %v", index, class, rho, cost)
@@ -149,13 +139,8 @@ func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
 	}
 	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.DecisionTime, attempt.PollFailureTime)
 	if isViolation {
-		checker.addAttemptViolation(
-			CheckReservation,
-			attempt.ID,
-			"the reservation ended %v after its owner stopped, expected at most %v",
-			orphanTime,
-			maxOrphanTime,
-		)
+		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation ended %v after its owner stopped, expected at most %v",
+			orphanTime, maxOrphanTime)
 	}
 }
 
@@ -166,13 +151,8 @@ func (checker modelChecker) checkAssignment(attempt *history.Attempt) {
 		listedCount += uint64(attempt.Clients[index].AdmittedCount)
 	}
 	if distinctCount := attempt.Contributed.GetCardinality() + attempt.Unused.GetCardinality(); listedCount != distinctCount {
-		checker.addAttemptViolation(
-			CheckCharge,
-			attempt.ID,
-			"the clients were given %d patients, of which %d are distinct",
-			listedCount,
-			distinctCount,
-		)
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "the clients were given %d patients, of which %d are distinct",
+			listedCount, distinctCount)
 	}
 	if attempt.ReplayAddedCount > 0 {
 		checker.addAttemptViolation(CheckCharge, attempt.ID, "%d accepted uploads were added again when replayed", attempt.ReplayAddedCount)
@@ -182,13 +162,8 @@ func (checker modelChecker) checkAssignment(attempt *history.Attempt) {
 func (checker modelChecker) checkCharge(attempt *history.Attempt) {
 	charge := getCharge(attempt)
 	if contributedCount := attempt.Contributed.GetCardinality(); charge.ChargedCount != contributedCount {
-		checker.addAttemptViolation(
-			CheckCharge,
-			attempt.ID,
-			"%d patients were charged, expected the %d that contributed",
-			charge.ChargedCount,
-			contributedCount,
-		)
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "%d patients were charged, expected the %d that contributed",
+			charge.ChargedCount, contributedCount)
 	}
 	honestVariance := computeHonestVariance(attempt)
 	if honestVariance == 0 {

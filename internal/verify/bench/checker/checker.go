@@ -143,12 +143,8 @@ func CheckScope(definition *workload.Workload, record *history.History, scope Sc
 	}
 	_ = group.Wait() // No check returns an error.
 	if noise := checker.pooledNoise; !noise.hasUnitVariance() {
-		checker.addViolation(
-			CheckCharge,
-			"the pooled noise has %.4f times the assigned variance, over %.0f samples",
-			noise.getVariance(),
-			noise.sampleCount,
-		)
+		checker.addViolation(CheckCharge, "the pooled noise has %.4f times the assigned variance, over %.0f samples",
+			noise.getVariance(), noise.sampleCount)
 	}
 	checker.result.AddResult(checker.accountsResult)
 	return checker.result
@@ -241,12 +237,6 @@ type modelChecker struct {
 }
 
 func (checker modelChecker) addAttemptViolation(check CheckID, id history.AttemptID, format string, arguments ...any) {
-	checker.addViolation(
-		check,
-		"model %d, round %d, attempt %d: %s",
-		checker.model.Index,
-		id.Round,
-		id.Attempt,
-		fmt.Sprintf(format, arguments...),
-	)
+	checker.addViolation(check, "model %d, round %d, attempt %d: %s",
+		checker.model.Index, id.Round, id.Attempt, fmt.Sprintf(format, arguments...))
 }

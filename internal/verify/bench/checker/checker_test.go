@@ -202,10 +202,8 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 // revealLateUpload adds the reveal of a second survivor set, which includes the dropped client.
 func revealLateUpload(f fixture) {
 	digest := history.Hash{1}
-	f.model.Prepares = append(
-		f.model.Prepares,
-		history.Prepare{Attempt: f.attempt.ID, Digest: digest, Survived: slices.Repeat([]bool{true}, 16)},
-	)
+	f.model.Prepares = append(f.model.Prepares,
+		history.Prepare{Attempt: f.attempt.ID, Digest: digest, Survived: slices.Repeat([]bool{true}, 16)})
 	f.model.Reveals = append(f.model.Reveals, history.Reveal{Attempt: f.attempt.ID, Digest: digest, ShareCount: 16})
 }
 
@@ -237,10 +235,8 @@ func TestDenialCountsOnlyIfPatientWasEligible(t *testing.T) {
 
 	// A concurrent transaction holds all of one patient's allowance.
 	f.workload.DirectTransactions.Cost = 2
-	f.Transactions = append(
-		f.Transactions,
-		history.Transaction{ScheduledTime: 9 * time.Second, DecisionTime: 11 * time.Second, Named: []uint32{denied.Maximum()}},
-	)
+	f.Transactions = append(f.Transactions,
+		history.Transaction{ScheduledTime: 9 * time.Second, DecisionTime: 11 * time.Second, Named: []uint32{denied.Maximum()}})
 	if count := countDenials(f); count != secondShardCount-1 {
 		t.Errorf("with a concurrent hold, %d denials count, expected %d", count, secondShardCount-1)
 	}

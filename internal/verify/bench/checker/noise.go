@@ -49,51 +49,28 @@ func (checker modelChecker) checkVectors(attempt *history.Attempt) {
 		noise := squareSum{client.NoiseSquaredNorm / (float64(client.Sigma) * float64(client.Sigma)), length}
 		pooled.addSum(noise)
 		if !noise.hasUnitVariance() {
-			checker.addAttemptViolation(
-				CheckCharge,
-				attempt.ID,
-				"client %d/%d added %.4f times the variance of sigma %d",
-				client.Hospital,
-				client.Index,
-				noise.getVariance(),
-				client.Sigma,
-			)
+			checker.addAttemptViolation(CheckCharge, attempt.ID, "client %d/%d added %.4f times the variance of sigma %d",
+				client.Hospital, client.Index, noise.getVariance(), client.Sigma)
 		}
 		// The sensitivity rests on the scale G, so a client must not have used a larger one.
 		maxNorm := math.Sqrt(client.InputSquaredNorm)*float64(attempt.Parameters.Scale)/maxPatientNorm*(1+1e-9) + math.Sqrt(length)/2
 		if norm := math.Sqrt(client.EncodedSquaredNorm); norm > maxNorm {
 			checker.addAttemptViolation(
-				CheckCharge,
-				attempt.ID,
-				"client %d/%d encoded a vector of norm %.1f, expected at most %.1f at scale %d",
-				client.Hospital,
-				client.Index,
-				norm,
-				maxNorm,
-				attempt.Parameters.Scale,
+				CheckCharge, attempt.ID, "client %d/%d encoded a vector of norm %.1f, expected at most %.1f at scale %d",
+				client.Hospital, client.Index, norm, maxNorm, attempt.Parameters.Scale,
 			)
 		}
 		// A uniform mask leaves a coordinate unchanged with probability 2^-32.
 		if maxUnmaskedCount := 3 + length/1e6; float64(client.UnmaskedCount) > maxUnmaskedCount {
 			checker.addAttemptViolation(
-				CheckSecrecy,
-				attempt.ID,
-				"the upload of client %d/%d equals its plaintext in %d of %.0f coordinates",
-				client.Hospital,
-				client.Index,
-				client.UnmaskedCount,
-				length,
+				CheckSecrecy, attempt.ID, "the upload of client %d/%d equals its plaintext in %d of %.0f coordinates",
+				client.Hospital, client.Index, client.UnmaskedCount, length,
 			)
 		}
 	}
 	if !pooled.hasUnitVariance() {
-		checker.addAttemptViolation(
-			CheckCharge,
-			attempt.ID,
-			"the clients added %.4f times the assigned variance, over %.0f samples",
-			pooled.getVariance(),
-			pooled.sampleCount,
-		)
+		checker.addAttemptViolation(CheckCharge, attempt.ID, "the clients added %.4f times the assigned variance, over %.0f samples",
+			pooled.getVariance(), pooled.sampleCount)
 	}
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
@@ -140,17 +117,9 @@ func (checker *checker) checkNoiseIndependence() {
 				pooled.equalCount += agreement.equalCount
 				pooled.signCount += agreement.signCount
 				if !agreement.isIndependent() {
-					modelChecker.addAttemptViolation(
-						CheckCharge,
-						attempt.ID,
+					modelChecker.addAttemptViolation(CheckCharge, attempt.ID,
 						"the noise of client %d/%d agrees with an earlier vector of client %d/%d in %.0f of %d signs",
-						client.Hospital,
-						client.Index,
-						previous.Hospital,
-						previous.Index,
-						agreement.equalCount,
-						signCount,
-					)
+						client.Hospital, client.Index, previous.Hospital, previous.Index, agreement.equalCount, signCount)
 				}
 			}
 			var previous *history.Client
@@ -160,13 +129,8 @@ func (checker *checker) checkNoiseIndependence() {
 					continue
 				}
 				if seenSigns[client.NoiseSigns] {
-					modelChecker.addAttemptViolation(
-						CheckCharge,
-						attempt.ID,
-						"client %d/%d repeated the noise of another vector",
-						client.Hospital,
-						client.Index,
-					)
+					modelChecker.addAttemptViolation(CheckCharge, attempt.ID, "client %d/%d repeated the noise of another vector",
+						client.Hospital, client.Index)
 				}
 				id := [2]uint16{client.Hospital, client.Index}
 				compareClients(&acrossClients, client, previous)
@@ -177,13 +141,8 @@ func (checker *checker) checkNoiseIndependence() {
 	}
 	for name, agreement := range map[string]signAgreement{"clients": acrossClients, "rounds and attempts": acrossAttempts} {
 		if !agreement.isIndependent() {
-			checker.addViolation(
-				CheckCharge,
-				"noise is correlated across %s: %.0f of %.0f signs agree",
-				name,
-				agreement.equalCount,
-				agreement.signCount,
-			)
+			checker.addViolation(CheckCharge, "noise is correlated across %s: %.0f of %.0f signs agree",
+				name, agreement.equalCount, agreement.signCount)
 		}
 	}
 }

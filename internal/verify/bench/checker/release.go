@@ -24,11 +24,8 @@ func (checker modelChecker) checkVersions() {
 		}
 		if hasFinalState && attempt.IsCharged() && checker.record.FindFirstRead(attempt.ID.Round) == nil {
 			checker.addAttemptViolation(
-				CheckRelease,
-				attempt.ID,
-				"the round was charged, and its version never became readable; the final state is %v %s",
-				attempt.Final.State,
-				attempt.Final.Reason,
+				CheckRelease, attempt.ID, "the round was charged, and its version never became readable; the final state is %v %s",
+				attempt.Final.State, attempt.Final.Reason,
 			)
 		}
 	}
@@ -37,13 +34,8 @@ func (checker modelChecker) checkVersions() {
 		if version.IsFinalRead {
 			finalNumber = max(finalNumber, version.Number)
 		} else if version.Number < latestNumber {
-			addViolation(
-				CheckRelease,
-				version.Number,
-				"it was the latest at %v, after version %d had been read",
-				version.Time,
-				latestNumber,
-			)
+			addViolation(CheckRelease, version.Number, "it was the latest at %v, after version %d had been read",
+				version.Time, latestNumber)
 		}
 		latestNumber = max(latestNumber, version.Number)
 		first := checker.record.FindFirstRead(version.Number)
@@ -63,12 +55,8 @@ func (checker modelChecker) checkVersions() {
 			addViolation(CheckRelease, version.Number, "it was readable at %v, before its round was charged", version.Time)
 		case !hasFinalState:
 		case attempt == nil:
-			addViolation(
-				CheckRelease,
-				version.Number,
-				"it was readable at %v, but the ledger ends with no released attempt of its round",
-				version.Time,
-			)
+			addViolation(CheckRelease, version.Number, "it was readable at %v, but the ledger ends with no released attempt of its round",
+				version.Time)
 		case hasStatedHashes(&version) && attempt.Final.ModelHash != version.FileHash:
 			addViolation(CheckSum, version.Number, "the file read at %v is not the one in the round's outcome", version.Time)
 		}
@@ -111,13 +99,8 @@ func (checker modelChecker) checkSums() {
 			checker.addAttemptViolation(CheckSum, attempt.ID, "sum_sha256 is not the hash of the sum of the survivors' vectors")
 		}
 		if parameters := attempt.Parameters; parameters.ParameterCount != len(weights) || parameters.ClipNorm != 1 {
-			checker.addAttemptViolation(
-				CheckSum,
-				attempt.ID,
-				"the clients' parameters are %+v, expected parameter_count %d and clip_norm 1",
-				parameters,
-				len(weights),
-			)
+			checker.addAttemptViolation(CheckSum, attempt.ID,
+				"the clients' parameters are %+v, expected parameter_count %d and clip_norm 1", parameters, len(weights))
 			return
 		}
 		decoded, err := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed).Decode(attempt.Sum)
@@ -144,15 +127,8 @@ func (checker modelChecker) checkSurvivors(attempt *history.Attempt) {
 	}
 	for index := range attempt.Clients {
 		if client := &attempt.Clients[index]; client.IsSurvivor != client.IsInSum {
-			checker.addAttemptViolation(
-				CheckSum,
-				attempt.ID,
-				"client %d/%d has upload state %v, but its listing as a survivor is %t",
-				client.Hospital,
-				client.Index,
-				client.Upload,
-				client.IsSurvivor,
-			)
+			checker.addAttemptViolation(CheckSum, attempt.ID, "client %d/%d has upload state %v, but its listing as a survivor is %t",
+				client.Hospital, client.Index, client.Upload, client.IsSurvivor)
 		}
 	}
 }
@@ -186,16 +162,11 @@ func (checker modelChecker) checkDistance(attempt *history.Attempt, decoded []fl
 			residual.sum += value * value * deviationsPerClipNorm * deviationsPerClipNorm
 		}
 		low, high := residual.getBounds()
-		if distance := math.Sqrt(
-			residual.sum,
-		); !(math.Sqrt(low)-maxRoundingDistance <= distance && distance <= math.Sqrt(high)+maxRoundingDistance) {
-			checker.addAttemptViolation(
-				CheckSum,
-				attempt.ID,
+		if distance := math.Sqrt(residual.sum); !(math.Sqrt(low)-maxRoundingDistance <= distance &&
+			distance <= math.Sqrt(high)+maxRoundingDistance) {
+			checker.addAttemptViolation(CheckSum, attempt.ID,
 				"over the first %d coordinates, the squared distance from the noiseless sum is %.4f times the survivors' noise",
-				len(coordinates),
-				residual.getVariance(),
-			)
+				len(coordinates), residual.getVariance())
 		}
 	}
 }

@@ -119,10 +119,8 @@ func (checker *checker) listTransactionEvents(transactions []history.Transaction
 		held := transaction.Named
 		if transaction.ReserveTime != 0 {
 			held = transaction.Admitted
-			events = append(
-				events,
-				event{transaction.ReserveTime, func(accounts *accounts) { accounts.countTransactionAdmission(transaction, costUnits) }},
-			)
+			events = append(events,
+				event{transaction.ReserveTime, func(accounts *accounts) { accounts.countTransactionAdmission(transaction, costUnits) }})
 		}
 		events = append(events, event{transaction.ScheduledTime, func(accounts *accounts) {
 			for _, position := range held {
@@ -154,10 +152,8 @@ func (checker *checker) listRoundEvents() (events []event) {
 			if attempt != nil {
 				admissionTime, _ = attempt.GetTimeRange((*history.Client).GetAdmissionTime)
 			}
-			events = append(
-				events,
-				event{admissionTime, func(accounts *accounts) { accounts.countRoundAdmission(model, roundIndex, attempt, admissionTime) }},
-			)
+			events = append(events,
+				event{admissionTime, func(accounts *accounts) { accounts.countRoundAdmission(model, roundIndex, attempt, admissionTime) }})
 		}
 		for index := range record.Attempts {
 			attempt := &record.Attempts[index]

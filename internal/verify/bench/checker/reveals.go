@@ -18,34 +18,19 @@ func (checker modelChecker) checkReveals() {
 	for _, reveal := range checker.record.Reveals {
 		attempt := checker.record.FindAttempt(reveal.Attempt)
 		if attempt == nil || reveal.IsUncommitted || !attempt.IsCharged() {
-			checker.addAttemptViolation(
-				CheckSecrecy,
-				reveal.Attempt,
-				"trustee %d revealed shares at %v, without a commit",
-				reveal.Trustee,
-				reveal.Time,
-			)
+			checker.addAttemptViolation(CheckSecrecy, reveal.Attempt, "trustee %d revealed shares at %v, without a commit",
+				reveal.Trustee, reveal.Time)
 		}
 		checker.countCase(RuleRevealAfterCommit, !reveal.IsCommitUnread)
 		survived, found := survivorSets[reveal.Digest]
 		if attempt == nil || !found {
-			checker.addAttemptViolation(
-				CheckSecrecy,
-				reveal.Attempt,
-				"trustee %d revealed shares of a survivor set that was never prepared",
-				reveal.Trustee,
-			)
+			checker.addAttemptViolation(CheckSecrecy, reveal.Attempt,
+				"trustee %d revealed shares of a survivor set that was never prepared", reveal.Trustee)
 			continue
 		}
 		if expectedCount := countResidualMasks(attempt, survived); reveal.ShareCount != expectedCount {
-			checker.addAttemptViolation(
-				CheckSecrecy,
-				reveal.Attempt,
-				"trustee %d revealed %d shares, expected %d",
-				reveal.Trustee,
-				reveal.ShareCount,
-				expectedCount,
-			)
+			checker.addAttemptViolation(CheckSecrecy, reveal.Attempt, "trustee %d revealed %d shares, expected %d",
+				reveal.Trustee, reveal.ShareCount, expectedCount)
 		}
 		if !slices.Contains(revealedDigests[reveal.Attempt], reveal.Digest) {
 			revealedDigests[reveal.Attempt] = append(revealedDigests[reveal.Attempt], reveal.Digest)
@@ -93,34 +78,22 @@ func (checker modelChecker) checkMaskCoverage(attempt *history.Attempt, revealed
 		if client.AdmissionTime == 0 {
 			continue
 		}
-		isSelfMaskRevealed := slices.ContainsFunc(
-			revealedSets,
-			func(survived []bool) bool { return hasSurvived(survived, client.RosterIndex) },
-		)
+		isSelfMaskRevealed := slices.ContainsFunc(revealedSets,
+			func(survived []bool) bool { return hasSurvived(survived, client.RosterIndex) })
 		hasSecretEdge := slices.ContainsFunc(client.Neighbors, func(neighbor uint16) bool {
 			return !slices.ContainsFunc(revealedSets, func(survived []bool) bool {
 				return hasSurvived(survived, client.RosterIndex) != hasSurvived(survived, neighbor)
 			})
 		})
 		if isSelfMaskRevealed && !hasSecretEdge {
-			checker.addAttemptViolation(
-				CheckSecrecy,
-				attempt.ID,
-				"the revealed shares cover every mask of client %d/%d",
-				client.Hospital,
-				client.Index,
-			)
+			checker.addAttemptViolation(CheckSecrecy, attempt.ID, "the revealed shares cover every mask of client %d/%d",
+				client.Hospital, client.Index)
 		}
 		// A client outside the sum has had its edges to survivors revealed, so its self mask must stay secret.
 		if isReleased && !attempt.AreSurvivorsUnread && len(revealedSets) > 0 && isSelfMaskRevealed != client.IsSurvivor {
 			checker.addAttemptViolation(
-				CheckSecrecy,
-				attempt.ID,
-				"client %d/%d: its listing as a survivor is %t, but the reveal of its self mask is %t",
-				client.Hospital,
-				client.Index,
-				client.IsSurvivor,
-				isSelfMaskRevealed,
+				CheckSecrecy, attempt.ID, "client %d/%d: its listing as a survivor is %t, but the reveal of its self mask is %t",
+				client.Hospital, client.Index, client.IsSurvivor, isSelfMaskRevealed,
 			)
 		}
 	}

@@ -34,8 +34,7 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 	switch injection.Action {
 	case workload.ActionPartition:
 		return injector.proxy.AddRule(
-			proxy.Rule{IsHeld: true, Matches: func(sender, receiver string) bool { return isInside(sender) != isInside(receiver) }},
-		)
+			proxy.Rule{IsHeld: true, Matches: func(sender, receiver string) bool { return isInside(sender) != isInside(receiver) }})
 	case workload.ActionSlow:
 		removeDelay := injector.proxy.AddRule(proxy.Rule{Delay: slowDelay, Matches: isSentByTarget})
 		applyToNodes((*node).beginSlowSync)
@@ -93,10 +92,8 @@ func (injector *Injector) replaceDisk(injection *injection, node *node) error {
 	case injection.Action == workload.ActionEmptyDisk:
 		return errors.Join(os.RemoveAll(node.DataDirectory), os.MkdirAll(node.DataDirectory, directoryMode))
 	case injection.Action == workload.ActionOldDisk && isLedgerTarget(injection.Target):
-		return errors.Join(
-			os.RemoveAll(node.DataDirectory),
-			os.Rename(filepath.Join(injector.getCopyDirectory(injection), node.Name), node.DataDirectory),
-		)
+		return errors.Join(os.RemoveAll(node.DataDirectory),
+			os.Rename(filepath.Join(injector.getCopyDirectory(injection), node.Name), node.DataDirectory))
 	default:
 		return nil
 	}

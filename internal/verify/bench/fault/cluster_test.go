@@ -76,20 +76,15 @@ func (fixture *fixture) testDecisionGroupLoss(t *testing.T) {
 // Every replica's copy predates the round, so the restored leader has lost an acknowledged charge.
 func (fixture *fixture) testSlowNodeAndOldDisk(t *testing.T) {
 	study := fixture.createStudy(t, diskModel)
-	testutil.RequireNoError(
-		t,
-		fixture.copyDisks(
-			&injection{Fault: workload.Fault{Target: workload.Target{Kind: workload.TargetLedgerLeader, Index: replicatedGroup}}},
-		),
-	)
+	testutil.RequireNoError(t, fixture.copyDisks(
+		&injection{Fault: workload.Fault{Target: workload.Target{Kind: workload.TargetLedgerLeader, Index: replicatedGroup}}}))
 	updates := study.joinRound()
 	endFault := fixture.beginFault(t, workload.TargetLedgerFollower, replicatedGroup, workload.ActionSlow)
 	study.sendUploads(updates)
 	costUnits := study.waitForRelease(1, 1)
 	fixture.waitUntil(t, func() error {
 		if !slices.ContainsFunc(
-			fixture.nodes,
-			func(node *node) bool { return node.syncSupervisor != nil && node.syncSupervisor.GetDelayedCount() > 0 },
+			fixture.nodes, func(node *node) bool { return node.syncSupervisor != nil && node.syncSupervisor.GetDelayedCount() > 0 },
 		) {
 			return errors.New("no fsync was delayed")
 		}

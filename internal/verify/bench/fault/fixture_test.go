@@ -67,9 +67,7 @@ func (*fixture) ObservePrepare(context.Context, *pomonav1.PrepareRoundRequest) {
 
 // ObserveReveal implements tap.Observer.
 func (fixture *fixture) ObserveReveal(
-	_ context.Context,
-	_ int,
-	request *pomonav1.RevealSharesRequest,
+	_ context.Context, _ int, request *pomonav1.RevealSharesRequest,
 ) func(*pomonav1.RevealSharesResponse) {
 	modelIndex, _ := strconv.Atoi(strings.Split(request.GetAttempt().GetStudy(), "-")[1])
 	fixture.ReachPoint(modelIndex, 0, workload.TriggerAfterCommit)
@@ -127,16 +125,13 @@ func startFixture(t *testing.T, faults []workload.Fault) *fixture {
 	t.Cleanup(fixture.operator.Close)
 	for index := range hospitalCount {
 		agent, err := client.NewAgent(
-			loadConfig(identity.Principal{Role: identity.RoleClient, Hospital: identity.FormatHospitalName(index), Name: "agent"}),
-		)
+			loadConfig(identity.Principal{Role: identity.RoleClient, Hospital: identity.FormatHospitalName(index), Name: "agent"}))
 		testutil.RequireNoError(t, err)
 		t.Cleanup(agent.Close)
 		fixture.agents = append(fixture.agents, agent)
 	}
-	_, err = fixture.operator.CreatePolicy(
-		ctx,
-		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
-	)
+	_, err = fixture.operator.CreatePolicy(ctx,
+		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	testutil.RequireNoError(t, err)
 	return fixture
 }
@@ -176,10 +171,8 @@ func (fixture *fixture) createStudy(t *testing.T, modelIndex int) *testStudy {
 		for index := range tokens {
 			tokens[index] = sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", name, hospital, index))
 		}
-		enrolled, err := fixture.operator.EnrollTokens(
-			fixture.ctx,
-			client.Enrollment{Hospital: identity.FormatHospitalName(hospital), Policy: "standard", Tokens: tokens},
-		)
+		enrolled, err := fixture.operator.EnrollTokens(fixture.ctx,
+			client.Enrollment{Hospital: identity.FormatHospitalName(hospital), Policy: "standard", Tokens: tokens})
 		testutil.RequireNoError(t, err)
 		study.tokens, study.patients = append(study.tokens, tokens), append(study.patients, enrolled.Patients)
 	}
@@ -233,10 +226,8 @@ func (study *testStudy) sendUploads(updates []*client.Update) {
 func (study *testStudy) waitForState(round uint64, attempt uint32, expected pomonav1.OutcomeState) (outcome *pomonav1.Outcome) {
 	study.t.Helper()
 	study.waitUntil(study.t, func() error {
-		response, err := study.operator.ListAttempts(
-			study.ctx,
-			&pomonav1.ListAttemptsRequest{Study: study.approval.Study, FirstRound: round, FirstAttempt: attempt},
-		)
+		response, err := study.operator.ListAttempts(study.ctx,
+			&pomonav1.ListAttemptsRequest{Study: study.approval.Study, FirstRound: round, FirstAttempt: attempt})
 		if err != nil || len(response.GetAttempts()) == 0 {
 			return errors.Join(fmt.Errorf("round %d has no attempt %d", round, attempt), err)
 		}
@@ -263,12 +254,8 @@ func (study *testStudy) waitForSpend(expectedUnitsByShard ...uint64) {
 			study.waitUntil(study.t, func() error {
 				budget, err := study.operator.GetBudget(study.ctx, &pomonav1.GetBudgetRequest{Token: token[:]})
 				if err == nil && (budget.GetReservedUnits() != 0 || budget.GetCommittedUnits() != expectedUnitsByShard[shard]) {
-					err = fmt.Errorf(
-						"a budget on shard %d is %v, expected %d committed units and none reserved",
-						shard,
-						budget,
-						expectedUnitsByShard[shard],
-					)
+					err = fmt.Errorf("a budget on shard %d is %v, expected %d committed units and none reserved",
+						shard, budget, expectedUnitsByShard[shard])
 				}
 				return err
 			})

@@ -133,20 +133,10 @@ func (injector *Injector) fireAfterUnmask(injection *injection) error {
 		ctx, cancel := context.WithTimeout(injector.ctx, unmaskTimeout)
 		defer cancel()
 		if err := waitForLogLine(
-			ctx,
-			logFile,
-			"stage=unmask",
-			"study="+injector.environment.GetStudyName(injection.GetTriggerModel()),
+			ctx, logFile, "stage=unmask", "study="+injector.environment.GetStudyName(injection.GetTriggerModel()),
 		); err != nil {
-			injector.logger.Warn(
-				"fault waits for another reveal, because the aggregator did not unmask",
-				"index",
-				injection.index,
-				"aggregator",
-				aggregator.Name,
-				"error",
-				err,
-			)
+			injector.logger.Warn("fault waits for another reveal, because the aggregator did not unmask",
+				"index", injection.index, "aggregator", aggregator.Name, "error", err)
 			removeHold()
 			injection.rearm()
 			return
@@ -193,21 +183,8 @@ func (injector *Injector) fireFault(injection *injection, onEnd func()) {
 	onset, duration := injector.getElapsed(), injection.Duration.ToDuration()
 	injector.environment.Log.RecordFault(injection.index, onset, onset+duration)
 	endAction := injector.beginAction(injection, target)
-	injector.logger.Info(
-		"fault began",
-		"index",
-		injection.index,
-		"action",
-		injection.Action,
-		"target",
-		injection.Target,
-		"trigger",
-		injection.Trigger,
-		"endpoints",
-		target.endpoints,
-		"time",
-		onset.Round(time.Millisecond),
-	)
+	injector.logger.Info("fault began", "index", injection.index, "action", injection.Action, "target", injection.Target,
+		"trigger", injection.Trigger, "endpoints", target.endpoints, "time", onset.Round(time.Millisecond))
 	injector.tasks.Go(func() {
 		_ = transport.Sleep(injector.ctx, onset+duration-injector.getElapsed())
 		endAction()

@@ -65,10 +65,8 @@ func openExchange(deployment *identity.Deployment, listenAddress string, memberI
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(itemPattern, opened.serveItem)
-	opened.server, err = transport.Listen(
-		listenAddress,
-		transport.ServerOptions{Identity: issued, Handler: mux, Permissions: transport.Permissions{itemPattern: {identity.RoleOperator}}},
-	)
+	opened.server, err = transport.Listen(listenAddress,
+		transport.ServerOptions{Identity: issued, Handler: mux, Permissions: transport.Permissions{itemPattern: {identity.RoleOperator}}})
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +128,8 @@ func (exchange *exchange) serveItem(writer http.ResponseWriter, request *http.Re
 func fetchOnce[Value any](ctx context.Context, exchange *exchange, address, name string) (value Value, found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(
-		ctx,
-		http.MethodGet,
-		fmt.Sprintf("%s/items/%s/%d", transport.FormatURL(address), name, exchange.memberIndex),
-		nil,
-	)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
+		fmt.Sprintf("%s/items/%s/%d", transport.FormatURL(address), name, exchange.memberIndex), nil)
 	if err != nil {
 		return value, false, err
 	}

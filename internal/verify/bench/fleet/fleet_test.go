@@ -59,11 +59,9 @@ func runMembers(t *testing.T, definition *workload.Workload) (result *report.Rep
 			HospitalGroupCount: 2,
 			MonitorAddresses:   addresses[3:],
 			Clients:            generator.ClientOptions{TransactionClientCount: 3, HasSeparateAgents: true},
-			RelayBinaryPath: clustertest.BuildBinary(
-				t,
-			),
-			RelayDirectory: t.TempDir(),
-			Logger:         slog.New(slog.NewTextHandler(t.Output(), nil)),
+			RelayBinaryPath:    clustertest.BuildBinary(t),
+			RelayDirectory:     t.TempDir(),
+			Logger:             slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
 		members.Go(func() error {
 			built, err := Run(ctx, options)

@@ -38,18 +38,11 @@ func newLayout(definition *workload.Workload, generatorCount, rowCount int) (*la
 	case generatorCount < 1:
 		return nil, fmt.Errorf("member count is %d, expected the coordinator and at least 1 generator", generatorCount+1)
 	case rowCount < 1 || rowCount > definition.HospitalCount || generatorCount%rowCount != 0:
-		return nil, fmt.Errorf(
-			"hospital group count is %d, expected a divisor of the generator count %d, up to hospital_count %d",
-			rowCount,
-			generatorCount,
-			definition.HospitalCount,
-		)
+		return nil, fmt.Errorf("hospital group count is %d, expected a divisor of the generator count %d, up to hospital_count %d",
+			rowCount, generatorCount, definition.HospitalCount)
 	case generatorCount/rowCount > len(models):
-		return nil, fmt.Errorf(
-			"each hospital group has %d generators, expected at most the model count %d",
-			generatorCount/rowCount,
-			len(models),
-		)
+		return nil, fmt.Errorf("each hospital group has %d generators, expected at most the model count %d",
+			generatorCount/rowCount, len(models))
 	}
 	grid := &layout{
 		models:        models,

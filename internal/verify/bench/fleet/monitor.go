@@ -54,8 +54,7 @@ func readMachineUsage(directory string) map[string]processUsage {
 		index := slices.Index(arguments, "--config") + 1
 		if index < 4 || index == len(arguments) || arguments[2] != "run" ||
 			!slices.Contains(
-				[]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee},
-				identity.Role(arguments[1]),
+				[]identity.Role{identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee}, identity.Role(arguments[1]),
 			) {
 			continue
 		}
@@ -118,10 +117,8 @@ func recordUsageDifference(before, after map[string]processUsage, usage *history
 		usage.PeakServiceMemoryBytes += process.PeakMemoryBytes
 	}
 	if slices.Sort(interrupted); len(interrupted) > 0 {
-		omissions = append(
-			omissions,
-			"usage: these processes ended, and count only from their last restart: "+strings.Join(interrupted, ", "),
-		)
+		omissions = append(omissions,
+			"usage: these processes ended, and count only from their last restart: "+strings.Join(interrupted, ", "))
 	}
 	return omissions
 }

@@ -197,10 +197,8 @@ func (attempt *attempt) recordSurvivors(names []string) {
 	for step := range maxSampleLength * min(1, len(attempt.participants)) {
 		member := attempt.participants[step*len(attempt.participants)/maxSampleLength]
 		if member != nil && survivors[member.name] && len(member.admitted) > 0 {
-			sample = append(
-				sample,
-				generator.enrollment.GetPosition(member.admitted[step*61%maxSampleLength*len(member.admitted)/maxSampleLength]),
-			)
+			sample = append(sample,
+				generator.enrollment.GetPosition(member.admitted[step*61%maxSampleLength*len(member.admitted)/maxSampleLength]))
 		}
 	}
 	if len(sample) > 0 {

@@ -167,14 +167,8 @@ func (generator *Generator) ReadFinalBalances(ctx context.Context, beginShard, e
 			}
 			hasOtherPatients := generator.Hooks.EnrollOtherPatients != nil && page.GetPatientCount() > expectedCount
 			if page.GetPatientCount() != expectedCount && !hasOtherPatients || len(page.GetRemainingUnits()) == 0 {
-				return final, fmt.Errorf(
-					"shard %d has %d patients and %d balances from slot %d, expected %d patients",
-					shard,
-					page.GetPatientCount(),
-					len(page.GetRemainingUnits()),
-					slot,
-					expectedCount,
-				)
+				return final, fmt.Errorf("shard %d has %d patients and %d balances from slot %d, expected %d patients",
+					shard, page.GetPatientCount(), len(page.GetRemainingUnits()), slot, expectedCount)
 			}
 			if slot == 0 {
 				final.HoldCount += int(page.GetHoldCount())

@@ -41,11 +41,8 @@ func (generator *Generator) skipBackloggedUpload(dueTime, deadline time.Duration
 		return false
 	}
 	generator.skipReportOnce.Do(func() {
-		generator.addFailure(
-			"over %d actions lagged by more than %v, so uploads that missed their deadline were not sent",
-			generator.maxLaggedCount,
-			history.MaxSchedulingLag,
-		)
+		generator.addFailure("over %d actions lagged by more than %v, so uploads that missed their deadline were not sent",
+			generator.maxLaggedCount, history.MaxSchedulingLag)
 	})
 	return true
 }

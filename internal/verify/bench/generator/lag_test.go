@@ -28,13 +28,8 @@ func TestUploadIsSkippedOnlyInAnInvalidRun(t *testing.T) {
 		}
 		isSkipped := generator.skipBackloggedUpload(testCase.dueTime, testCase.deadline)
 		if isInvalid := len(generator.failures) > 0; isSkipped != testCase.isSkipped || isInvalid != testCase.isSkipped {
-			t.Errorf(
-				"%s: isSkipped is %t and isInvalid is %t, expected both to be %t",
-				testCase.name,
-				isSkipped,
-				isInvalid,
-				testCase.isSkipped,
-			)
+			t.Errorf("%s: isSkipped is %t and isInvalid is %t, expected both to be %t",
+				testCase.name, isSkipped, isInvalid, testCase.isSkipped)
 		}
 	}
 }

@@ -85,8 +85,7 @@ func (generator *Generator) addRelayMeters(hospital string, addresses []string) 
 			continue
 		}
 		issued, err := generator.Deployment.IssueIdentity(
-			identity.Principal{Role: identity.RoleHospital, Hospital: hospital, Name: "bench"},
-		)
+			identity.Principal{Role: identity.RoleHospital, Hospital: hospital, Name: "bench"})
 		if err != nil {
 			return err
 		}

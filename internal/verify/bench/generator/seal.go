@@ -13,10 +13,7 @@ import (
 // sealUpdate builds a client's upload, describes its vector in record, and stores the noised,
 // unmasked vector in plaintext.
 func (round *round) sealUpdate(
-	ctx context.Context,
-	update *client.Update,
-	record *history.Client,
-	plaintext *[]uint32,
+	ctx context.Context, update *client.Update, record *history.Client, plaintext *[]uint32,
 ) (*client.Upload, error) {
 	enrollment, admitted := round.generator.enrollment, update.GetAdmittedPatients()
 	signal := make([]float64, workload.SignalCoordinateCount)

@@ -143,11 +143,8 @@ func (study *study) pollAttempts(ctx context.Context) {
 
 // readAttempts reads and records one page of outcomes, from first on.
 func (study *study) readAttempts(ctx context.Context, first history.AttemptID) ([]*pomonav1.Outcome, error) {
-	response, err := callOnce(
-		ctx,
-		study.generator.auditor.ListAttempts,
-		&pomonav1.ListAttemptsRequest{Study: study.name, FirstRound: first.Round, FirstAttempt: first.Attempt},
-	)
+	response, err := callOnce(ctx, study.generator.auditor.ListAttempts,
+		&pomonav1.ListAttemptsRequest{Study: study.name, FirstRound: first.Round, FirstAttempt: first.Attempt})
 	for _, outcome := range response.GetAttempts() {
 		study.getAttempt(convertAttemptID(outcome.GetAttempt())).recordOutcome(outcome)
 	}

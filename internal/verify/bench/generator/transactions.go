@@ -135,10 +135,8 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 	transaction.ReserveTime = generator.getTime()
 	admitted, err := client.DecodePatientSet(reserved.GetAdmittedPatientSet())
 	for _, ledgerIndex := range admitted {
-		index := slices.IndexFunc(
-			plan.PatientIndexes,
-			func(patientIndex int) bool { return generator.hotPatients[patientIndex].LedgerIndex == ledgerIndex },
-		)
+		index := slices.IndexFunc(plan.PatientIndexes,
+			func(patientIndex int) bool { return generator.hotPatients[patientIndex].LedgerIndex == ledgerIndex })
 		if index < 0 {
 			err = fmt.Errorf("ledger index %#x was not named", ledgerIndex)
 			break
@@ -163,10 +161,7 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 
 // sendRequest sends request with retries, records the outcome, and keeps the request for a replay.
 func sendRequest[Request any, Response interface{ GetTransaction() *pomonav1.Outcome }](
-	ctx context.Context,
-	transaction *transaction,
-	call func(context.Context, Request) (Response, error),
-	request Request,
+	ctx context.Context, transaction *transaction, call func(context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
 	transaction.requests = append(transaction.requests, func(ctx context.Context) (*pomonav1.Outcome, error) {
 		response, err := call(ctx, request)

@@ -65,9 +65,7 @@ func (attempt *attempt) recordRoster(roster []byte) {
 // ObserveReveal implements tap.Observer. The aggregator gets no share until the ledger has been asked
 // whether the attempt is charged, so an aggregator that reveals first cannot commit in between.
 func (generator *Generator) ObserveReveal(
-	ctx context.Context,
-	trusteeIndex int,
-	request *pomonav1.RevealSharesRequest,
+	ctx context.Context, trusteeIndex int, request *pomonav1.RevealSharesRequest,
 ) func(*pomonav1.RevealSharesResponse) {
 	study := generator.studiesByName[request.GetAttempt().GetStudy()]
 	if study == nil {

@@ -126,13 +126,8 @@ func (model *Model) SelectAccounts(begin, end uint32) Model {
 	}
 	for index := range selected.Attempts {
 		attempt := &selected.Attempts[index]
-		attempt.Contributed, attempt.Unused, attempt.Sum = roaring.And(
-			attempt.Contributed,
-			positions,
-		), roaring.And(
-			attempt.Unused,
-			positions,
-		), nil
+		attempt.Contributed, attempt.Unused, attempt.Sum = roaring.And(attempt.Contributed, positions),
+			roaring.And(attempt.Unused, positions), nil
 		joinTime, _ := attempt.GetTimeRange((*Client).GetJoinTime)
 		admissionTime, _ := attempt.GetTimeRange((*Client).GetAdmissionTime)
 		clients := attempt.Clients

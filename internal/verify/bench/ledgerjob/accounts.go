@@ -113,12 +113,8 @@ func EnrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 			return nil, err
 		}
 		if result.EnrolledCount != count {
-			return nil, fmt.Errorf(
-				"%d of %d patients are new, expected all: the cluster has already run seed %d",
-				result.EnrolledCount,
-				count,
-				options.Seed,
-			)
+			return nil, fmt.Errorf("%d of %d patients are new, expected all: the cluster has already run seed %d",
+				result.EnrolledCount, count, options.Seed)
 		}
 		patients.Indexes = append(patients.Indexes, result.Patients...)
 	}
@@ -131,15 +127,10 @@ func EnrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 
 // chargePatients reserves and commits one transaction, and returns the two answers.
 func chargePatients(
-	ctx context.Context,
-	ledger *client.Ledger,
-	key string,
-	named, uncharged *pomonav1.PatientSelection,
+	ctx context.Context, ledger *client.Ledger, key string, named, uncharged *pomonav1.PatientSelection,
 ) (*pomonav1.ReserveBudgetResponse, *pomonav1.Outcome, error) {
-	reserved, err := ledger.ReserveBudget(
-		ctx,
-		&pomonav1.ReserveBudgetRequest{Key: key, Patients: named, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: NoiseMultiplier}},
-	)
+	reserved, err := ledger.ReserveBudget(ctx,
+		&pomonav1.ReserveBudgetRequest{Key: key, Patients: named, Mechanism: &pomonav1.Mechanism{NoiseMultiplier: NoiseMultiplier}})
 	if err != nil {
 		return nil, nil, fmt.Errorf("reserve %s: %w", key, err)
 	}
@@ -180,10 +171,8 @@ func (patients *Accounts) CheckBalances(ctx context.Context) error {
 	remainingByShard := make([][]uint64, patients.shardCount)
 	for shard := range patients.shardCount {
 		for isComplete := false; !isComplete; {
-			budgets, err := patients.ledger.ListBudgets(
-				ctx,
-				&pomonav1.ListBudgetsRequest{Shard: shard, FirstSlot: uint32(len(remainingByShard[shard]))},
-			)
+			budgets, err := patients.ledger.ListBudgets(ctx,
+				&pomonav1.ListBudgetsRequest{Shard: shard, FirstSlot: uint32(len(remainingByShard[shard]))})
 			if err != nil {
 				return err
 			}

@@ -57,11 +57,7 @@ func TestJobsCheckEveryBalance(t *testing.T) {
 		ClientCount:  2,
 		Duration:     300 * time.Millisecond,
 	}
-	if report, err = Run(
-		t.Context(),
-		Target{Config: config, Logger: logger},
-		hotKeys,
-	); err != nil || !report.Passed ||
+	if report, err = Run(t.Context(), Target{Config: config, Logger: logger}, hotKeys); err != nil || !report.Passed ||
 		report.TransactionsPerSecond == 0 {
 		t.Fatalf("report is %v with error %v, expected a pass with transactions", report, err)
 	}

@@ -21,10 +21,7 @@ const (
 // RunLocally runs a job on a new local cluster without aggregators, and then
 // times the restart of one node.
 func RunLocally(
-	ctx context.Context,
-	clusterOptions localcluster.Options,
-	options Options,
-	logger *slog.Logger,
+	ctx context.Context, clusterOptions localcluster.Options, options Options, logger *slog.Logger,
 ) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err

@@ -90,12 +90,8 @@ func (load *roundLoad) checkAnswers() (transactionCount, chargeCount int) {
 	for roundIndex, current := range load.rounds {
 		admitted, err := patient.DecodeSet(current.reserved.AdmittedPatientSet)
 		if err != nil || !admitted.Equals(current.expectedAdmitted) {
-			load.patients.AddViolation(
-				"round %d admitted %d patients, expected exactly the %d eligible named ones",
-				roundIndex,
-				current.committed.AdmittedCount,
-				current.expectedAdmitted.GetCardinality(),
-			)
+			load.patients.AddViolation("round %d admitted %d patients, expected exactly the %d eligible named ones",
+				roundIndex, current.committed.AdmittedCount, current.expectedAdmitted.GetCardinality())
 		}
 		chargeCount += int(current.expectedAdmitted.GetCardinality())
 	}

@@ -58,11 +58,8 @@ func NewEnrollment(patients *Patients, shardCount int, ledgerIndexes []patient.I
 	for patientIndex, ledgerIndex := range ledgerIndexes {
 		position := enrollment.GetPosition(ledgerIndex)
 		if position >= shardOffsets[patient.GetShard(ledgerIndex)+1] || isTaken[position] {
-			return nil, fmt.Errorf(
-				"patient %d has ledger index %#x, expected a distinct slot in a ledger without other patients",
-				patientIndex,
-				ledgerIndex,
-			)
+			return nil, fmt.Errorf("patient %d has ledger index %#x, expected a distinct slot in a ledger without other patients",
+				patientIndex, ledgerIndex)
 		}
 		isTaken[position] = true
 		enrollment.Positions[patientIndex], enrollment.PatientIndexes[position] = position, uint32(patientIndex)

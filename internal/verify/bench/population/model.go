@@ -32,11 +32,8 @@ func ListModels(definition *workload.Workload) []*Model {
 	var models []*Model
 	for index, group := range definition.ListModels() {
 		model := &Model{ModelGroup: group, Index: index, workload: definition, ClientOffsets: []int{0}}
-		model.firstStart = group.GetPeriodFraction(
-			definition.StartSpread * model.getSeed("first start").ToFraction(),
-		).Truncate(
-			time.Millisecond,
-		)
+		model.firstStart = group.GetPeriodFraction(definition.StartSpread * model.getSeed("first start").ToFraction()).
+			Truncate(time.Millisecond)
 		for model.GetScheduledStart(model.RoundCount) < definition.Duration.ToDuration() {
 			model.RoundCount++
 		}

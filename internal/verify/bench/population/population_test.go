@@ -38,9 +38,7 @@ func TestPatientsHaveDistinctHospitalsByWeight(t *testing.T) {
 	for patientIndex := range definition.PatientCount {
 		hospitals := patients.AppendHospitals(nil, patientIndex)
 		isHot := patientIndex < definition.HotPatientCount
-		if distinct := slices.Compact(
-			slices.Sorted(slices.Values(hospitals)),
-		); len(distinct) != len(hospitals) ||
+		if distinct := slices.Compact(slices.Sorted(slices.Values(hospitals))); len(distinct) != len(hospitals) ||
 			isHot && len(hospitals) < 3 {
 			t.Fatalf("patient %d has hospitals %v", patientIndex, hospitals)
 		}
@@ -83,12 +81,8 @@ func TestCohortWindowAdvancesAndEveryHospitalNamesItsPatients(t *testing.T) {
 		definition := parseWorkload(t)
 		group := &definition.ModelGroups[0]
 		group.ClientCount, group.CohortSize, group.CohortChurn = clientCount, 200, 0.5
-		model, enrollment, patients := population.ListModels(definition)[0], historytest.Enroll(
-			t,
-			definition,
-		), population.NewPatients(
-			definition,
-		)
+		model, enrollment, patients := population.ListModels(definition)[0], historytest.Enroll(t, definition),
+			population.NewPatients(definition)
 		if len(model.Clients) != clientCount {
 			t.Fatalf("the model has %d clients, expected %d", len(model.Clients), clientCount)
 		}
@@ -109,10 +103,8 @@ func TestCohortWindowAdvancesAndEveryHospitalNamesItsPatients(t *testing.T) {
 			}
 			hotCount := 0
 			for patientIndex, hospitals := range namingHospitals {
-				expected := slices.DeleteFunc(
-					patients.AppendHospitals(nil, int(patientIndex)),
-					func(hospital uint16) bool { return model.GetHospitalClientCount(hospital) == 0 },
-				)
+				expected := slices.DeleteFunc(patients.AppendHospitals(nil, int(patientIndex)),
+					func(hospital uint16) bool { return model.GetHospitalClientCount(hospital) == 0 })
 				if slices.Sort(expected); !slices.Equal(hospitals, expected) {
 					t.Fatalf("patient %d is named by hospitals %v, expected %v", patientIndex, hospitals, expected)
 				}
@@ -122,13 +114,8 @@ func TestCohortWindowAdvancesAndEveryHospitalNamesItsPatients(t *testing.T) {
 			}
 			members := enrollment.MergeLists(lists)
 			if members.GetCardinality() != 200 || hotCount != 100 || previous != nil && members.AndCardinality(previous) != 150 {
-				t.Fatalf(
-					"%d clients, round %d: %d patients, %d hot; expected 200, 100 hot, and 50 new",
-					clientCount,
-					roundIndex,
-					members.GetCardinality(),
-					hotCount,
-				)
+				t.Fatalf("%d clients, round %d: %d patients, %d hot; expected 200, 100 hot, and 50 new",
+					clientCount, roundIndex, members.GetCardinality(), hotCount)
 			}
 			previous = members
 			cohort.AdvanceRound()
@@ -209,14 +196,8 @@ func TestRestrictedCohortNamesTheSamePatients(t *testing.T) {
 					expected = nil
 				}
 				if !slices.Equal(lists[number], expected) {
-					t.Fatalf(
-						"%d clients, round %d: client %d names %v, expected %v",
-						clientCount,
-						roundIndex,
-						number,
-						lists[number],
-						expected,
-					)
+					t.Fatalf("%d clients, round %d: client %d names %v, expected %v",
+						clientCount, roundIndex, number, lists[number], expected)
 				}
 			}
 			whole.AdvanceRound()

@@ -86,13 +86,8 @@ func TestReportFigures(t *testing.T) {
 			result := report.Build(definition, record)
 			unmet := strings.Join(result.UnmetCriteria, "; ")
 			if result.Passed != (testCase.expectedUnmet == "") || !strings.Contains(unmet, testCase.expectedUnmet) {
-				t.Errorf(
-					"passed %t, unmet criteria %q, violations %q; expected unmet %q",
-					result.Passed,
-					unmet,
-					result.Violations,
-					testCase.expectedUnmet,
-				)
+				t.Errorf("passed %t, unmet criteria %q, violations %q; expected unmet %q",
+					result.Passed, unmet, result.Violations, testCase.expectedUnmet)
 			}
 			values := convertToMap(t, result)
 			for key, expected := range testCase.expectedValues {

@@ -64,30 +64,15 @@ func ListRounds(definition *workload.Workload, record *history.History, models [
 					}
 				}
 				result.ReplayCount += attempt.ReplayCount
-				outcomes = append(
-					outcomes,
-					strings.TrimSpace(
-						fmt.Sprintf(
-							"%d joins, %v at %.2f s %s",
-							len(attempt.Clients),
-							attempt.Final.State,
-							attempt.DecisionTime.Seconds(),
-							attempt.Final.Reason,
-						),
-					),
-				)
+				outcomes = append(outcomes, strings.TrimSpace(fmt.Sprintf("%d joins, %v at %.2f s %s",
+					len(attempt.Clients), attempt.Final.State, attempt.DecisionTime.Seconds(), attempt.Final.Reason)))
 				if version := modelRecord.FindFirstRead(attempt.ID.Round); version != nil && attempt.IsCharged() {
 					result.ReadableTime, result.PatientCount = version.Time, attempt.Contributed.GetCardinality()
 					result.Overhead = computeOverhead(model, attempt, position > 0, version.Time)
 				}
 			}
-			result.Description = fmt.Sprintf(
-				"model %d at %.2f s: readable at %.2f s; attempts %q",
-				model.Index,
-				result.Start.Seconds(),
-				result.ReadableTime.Seconds(),
-				outcomes,
-			)
+			result.Description = fmt.Sprintf("model %d at %.2f s: readable at %.2f s; attempts %q",
+				model.Index, result.Start.Seconds(), result.ReadableTime.Seconds(), outcomes)
 			rounds = append(rounds, result)
 		}
 	}
@@ -136,10 +121,8 @@ func computeOverhead(model *population.Model, attempt *history.Attempt, isRetry 
 	if isRetry {
 		uploadClose = attempt.UploadDeadline
 	}
-	isAnyMissing := slices.ContainsFunc(
-		attempt.Clients,
-		func(client history.Client) bool { return client.AdmissionTime != 0 && !client.IsSurvivor },
-	)
+	isAnyMissing := slices.ContainsFunc(attempt.Clients,
+		func(client history.Client) bool { return client.AdmissionTime != 0 && !client.IsSurvivor })
 	if _, lastUpload := attempt.GetTimeRange((*history.Client).GetUploadTime); !isAnyMissing || readableTime < uploadClose {
 		uploadClose = min(uploadClose, lastUpload, readableTime)
 	}

@@ -28,10 +28,7 @@ const (
 
 // SampleResources samples every process of cluster for duration from startTime. Memory is read only on Linux.
 func SampleResources(
-	ctx context.Context,
-	cluster *localcluster.Cluster,
-	startTime time.Time,
-	duration time.Duration,
+	ctx context.Context, cluster *localcluster.Cluster, startTime time.Time, duration time.Duration,
 ) (samples []history.ResourceSample) {
 	for transport.Sleep(ctx, sampleInterval) == nil && time.Since(startTime) < duration {
 		sample := history.ResourceSample{Time: time.Since(startTime)}
@@ -89,16 +86,11 @@ func ComputePermanentBytes(record *history.History) uint64 {
 // Evaluate compares the last third of a run with the middle third, and returns what is not flat.
 // permanentBytes is what the whole run may add to the disks for good.
 func Evaluate(
-	samples []history.ResourceSample,
-	duration time.Duration,
-	releasedRoundCount int,
-	permanentBytes uint64,
+	samples []history.ResourceSample, duration time.Duration, releasedRoundCount int, permanentBytes uint64,
 ) (result Result, failures []string) {
 	if releasedRoundCount < MinRoundCount {
-		failures = append(
-			failures,
-			fmt.Sprintf("soak: released_round_count is %d, expected at least %d", releasedRoundCount, MinRoundCount),
-		)
+		failures = append(failures,
+			fmt.Sprintf("soak: released_round_count is %d, expected at least %d", releasedRoundCount, MinRoundCount))
 	}
 	var sampleCounts [3]uint64
 	for _, sample := range samples {
@@ -114,10 +106,8 @@ func Evaluate(
 	}
 	checkGrowth := func(key string, means [3]uint64, allowedBytes uint64) {
 		if limit := uint64(float64(means[1])*(1+maxGrowthFraction)) + allowedBytes; means[2] == 0 || means[2] > limit {
-			failures = append(
-				failures,
-				fmt.Sprintf("soak: %s is %d in the middle third and %d in the last, expected 1 to %d", key, means[1], means[2], limit),
-			)
+			failures = append(failures,
+				fmt.Sprintf("soak: %s is %d in the middle third and %d in the last, expected 1 to %d", key, means[1], means[2], limit))
 		}
 	}
 	checkGrowth("memory_bytes", result.MemoryBytes, 0)

@@ -100,17 +100,10 @@ func (tap *Tap) getUpstream(ctx context.Context) (*upstream, error) {
 	if tap.options.GetProxyURL != nil {
 		proxyURL = tap.options.GetProxyURL(aggregator)
 	}
-	httpClient := transport.NewDialer(
-		aggregatorIdentity,
-		proxyURL,
-	).NewControlClient(
-		transport.Peer{Role: identity.RoleTrustee, Name: tap.trustee.Name},
-	)
-	service := pomonav1connect.NewTrusteeServiceClient(
-		httpClient,
-		transport.FormatURL(tap.options.TrusteeAddress),
-		transport.NewClientOptions(),
-	)
+	httpClient := transport.NewDialer(aggregatorIdentity,
+		proxyURL).NewControlClient(transport.Peer{Role: identity.RoleTrustee, Name: tap.trustee.Name})
+	service := pomonav1connect.NewTrusteeServiceClient(httpClient, transport.FormatURL(tap.options.TrusteeAddress),
+		transport.NewClientOptions())
 	tap.upstreams[aggregator] = &upstream{service, httpClient}
 	return tap.upstreams[aggregator], nil
 }

@@ -140,14 +140,7 @@ func (fault Fault) validateFields(workload *Workload, modelCount int) error {
 		checkRange("the index of target "+string(fault.Target.Kind), fault.Target.Index, 0, indexCount-1),
 		checkChoice("action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionSlow, ActionEmptyDisk, ActionOldDisk),
 		checkRange("duration_s", fault.Duration, 0, maxDuration),
-		checkChoice(
-			"trigger",
-			fault.Trigger,
-			TriggerTime,
-			TriggerAfterAdmission,
-			TriggerAfterUploads,
-			TriggerAfterCommit,
-			TriggerAfterUnmask,
-		),
+		checkChoice("trigger", fault.Trigger, TriggerTime, TriggerAfterAdmission, TriggerAfterUploads, TriggerAfterCommit,
+			TriggerAfterUnmask),
 	)
 }

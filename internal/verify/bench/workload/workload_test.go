@@ -25,14 +25,8 @@ func TestExampleFilesLoad(t *testing.T) {
 }
 
 func TestParseReadsRowsAndDefaults(t *testing.T) {
-	text := strings.NewReplacer(
-		`"hospital_count": 12,`,
-		"",
-		`"faults": []`,
-		`"faults": [[5, "hospital:59", "old_disk", 2.5, "after_commit"]]`,
-	).Replace(
-		historytest.WorkloadJSON,
-	)
+	text := strings.NewReplacer(`"hospital_count": 12,`, "",
+		`"faults": []`, `"faults": [[5, "hospital:59", "old_disk", 2.5, "after_commit"]]`).Replace(historytest.WorkloadJSON)
 	definition, err := workload.Parse([]byte(text))
 	if err != nil {
 		t.Fatal(err)
@@ -50,8 +44,7 @@ func TestParseReadsRowsAndDefaults(t *testing.T) {
 		},
 	}
 	if diff := cmp.Diff(
-		expected,
-		[]any{definition.HospitalCount, definition.AllowanceClasses[1], definition.DirectTransactions, definition.Faults[0]},
+		expected, []any{definition.HospitalCount, definition.AllowanceClasses[1], definition.DirectTransactions, definition.Faults[0]},
 	); diff != "" {
 		t.Errorf("(-expected +parsed):\n%s", diff)
 	}

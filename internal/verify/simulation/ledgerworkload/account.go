@@ -138,19 +138,11 @@ func (account *account) checkBudgetRead(enrolled *patientAccount, spentUnitsAtSt
 	account.run.IncrementCounter(fmt.Sprint("read/budget_provisional_", budget.Provisional))
 	switch remainingUnits := capacityUnits[enrolled.policyID] - spentUnitsAtStart; {
 	case budget.RemainingUnits > remainingUnits:
-		account.run.Fail(
-			fmt.Errorf("patient %#x reads remaining_units %d, above the true %d", enrolled.index, budget.RemainingUnits, remainingUnits),
-		)
+		account.run.Fail(fmt.Errorf(
+			"patient %#x reads remaining_units %d, above the true %d", enrolled.index, budget.RemainingUnits, remainingUnits))
 	case budget.CommittedUnits > enrolled.spentUnits, budget.CommittedUnits < spentUnitsAtStart && !budget.Provisional:
-		account.run.Fail(
-			fmt.Errorf(
-				"patient %#x reads {%v}, expected committed_units from %d to %d",
-				enrolled.index,
-				budget,
-				spentUnitsAtStart,
-				enrolled.spentUnits,
-			),
-		)
+		account.run.Fail(fmt.Errorf("patient %#x reads {%v}, expected committed_units from %d to %d",
+			enrolled.index, budget, spentUnitsAtStart, enrolled.spentUnits))
 	}
 }
 
@@ -159,12 +151,8 @@ func (study *studyAccount) checkModel(result *statev1.DecisionResult, minimumVer
 	version := result.Model.GetModel().GetVersion()
 	if expected, found := study.weightsByVersion[version]; !found || version < minimumVersion ||
 		!bytes.Equal(result.Model.GetWeights(), expected) {
-		return fmt.Errorf(
-			"the latest model is {%v}, expected a released version from %d on, with weights %q",
-			result,
-			minimumVersion,
-			expected,
-		)
+		return fmt.Errorf("the latest model is {%v}, expected a released version from %d on, with weights %q",
+			result, minimumVersion, expected)
 	}
 	return nil
 }

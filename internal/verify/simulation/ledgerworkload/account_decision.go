@@ -21,9 +21,7 @@ func queryMachine(machine statestore.StateMachine, operation proto.Message) *sta
 }
 
 func (account *account) checkDecisionCommand(
-	groupIndex uint32,
-	encodedCommand, encodedResult []byte,
-	machine statestore.StateMachine,
+	groupIndex uint32, encodedCommand, encodedResult []byte, machine statestore.StateMachine,
 ) error {
 	command, result := mustUnmarshal(encodedCommand, &statev1.DecisionCommand{}), mustUnmarshal(encodedResult, &statev1.DecisionResult{})
 	group := &account.groups[groupIndex]
@@ -211,12 +209,8 @@ func (account *account) applyCommit(opened *transaction, command *statev1.Commit
 			opened.chargedUnits[enrolled] = cmp.Or(command.CostUnits[enrolled.policyID], opened.reservedUnits[enrolled.policyID])
 			account.run.IncrementCounter("patient/charged")
 			if enrolled.spentUnits += opened.chargedUnits[enrolled]; enrolled.spentUnits > capacityUnits[enrolled.policyID] {
-				return fmt.Errorf(
-					"patient %#x has spent %d units, above the allowance of %d",
-					enrolled.index,
-					enrolled.spentUnits,
-					capacityUnits[enrolled.policyID],
-				)
+				return fmt.Errorf("patient %#x has spent %d units, above the allowance of %d",
+					enrolled.index, enrolled.spentUnits, capacityUnits[enrolled.policyID])
 			}
 			if err := account.checkMergedCharge(enrolled); err != nil {
 				return err

@@ -42,8 +42,7 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 
 func (shard *shardAccount) findPatient(digest []byte) *patientAccount {
 	if slot := slices.IndexFunc(
-		shard.patients,
-		func(enrolled *patientAccount) bool { return enrolled.digest == string(digest) },
+		shard.patients, func(enrolled *patientAccount) bool { return enrolled.digest == string(digest) },
 	); slot >= 0 {
 		return shard.patients[slot]
 	}
@@ -52,13 +51,8 @@ func (shard *shardAccount) findPatient(digest []byte) *patientAccount {
 
 func (shard *shardAccount) compareBudgets(budgets *pomonav1.ListBudgetsResponse) error {
 	if int(budgets.PatientCount) != len(shard.patients) || int(budgets.HoldCount) != shard.holdCount {
-		return fmt.Errorf(
-			"the shard has %d patients and %d holds, expected %d and %d",
-			budgets.PatientCount,
-			budgets.HoldCount,
-			len(shard.patients),
-			shard.holdCount,
-		)
+		return fmt.Errorf("the shard has %d patients and %d holds, expected %d and %d",
+			budgets.PatientCount, budgets.HoldCount, len(shard.patients), shard.holdCount)
 	}
 	for slot, enrolled := range shard.patients {
 		if budgets.RemainingUnits[slot] != enrolled.getUnheldUnits() || budgets.HeldUnits[slot] != enrolled.heldUnits {

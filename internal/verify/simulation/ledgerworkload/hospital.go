@@ -35,11 +35,8 @@ func (workload *workload) startHospitals() {
 		case choice < 10 || len(patients) == 0:
 			workload.enrollPatients(shard)
 		case choice < 12:
-			workload.proposeToShard(
-				shard,
-				&statev1.WithdrawConsent{TokenDigest: []byte(patients[run.Random.IntN(len(patients))].digest)},
-				ignoreResult,
-			)
+			workload.proposeToShard(shard, &statev1.WithdrawConsent{TokenDigest: []byte(patients[run.Random.IntN(len(patients))].digest)},
+				ignoreResult)
 		case choice < 60:
 			workload.readBudget(patients[run.Random.IntN(1+run.Random.IntN(len(patients)))])
 		default:

@@ -20,15 +20,8 @@ func TestProcessAppliesEachRuleToItsOwnLinks(t *testing.T) {
 	const delay = 100 * time.Millisecond
 	process := NewProcess(func(err error) { t.Error(err) })
 	fixture := newFixtureWithProxy(t, process)
-	held, delayed, refused, other := fixture.openTunnel(
-		"held",
-	), fixture.openTunnel(
-		"delayed",
-	), fixture.openTunnel(
-		"refused",
-	), fixture.openTunnel(
-		"other",
-	)
+	held, delayed, refused, other := fixture.openTunnel("held"), fixture.openTunnel("delayed"), fixture.openTunnel("refused"),
+		fixture.openTunnel("other")
 	removeHold := process.AddRule(Rule{IsHeld: true, Matches: func(sender, _ string) bool { return sender == "held" || sender == "late" }})
 	fmt.Fprint(held, "held")
 	process.AddRule(Rule{Matches: matchSender("delayed"), Delay: delay})

@@ -166,11 +166,8 @@ func (proxy *Proxy) serveConnect(source string, writer http.ResponseWriter, requ
 	destination, found := proxy.destinationsByAddress[request.Host]
 	proxy.mutex.Unlock()
 	if request.Method != http.MethodConnect || !found {
-		http.Error(
-			writer,
-			fmt.Sprintf("request is %s %s, expected CONNECT to a registered destination", request.Method, request.Host),
-			http.StatusForbidden,
-		)
+		http.Error(writer, fmt.Sprintf("request is %s %s, expected CONNECT to a registered destination", request.Method, request.Host),
+			http.StatusForbidden)
 		return
 	}
 	// The request's context ends when the source closes its connection.

@@ -43,8 +43,7 @@ func execWithFilter(socketPath string, arguments []string) error {
 	// All three settings belong to a thread, and exec keeps only the calling one.
 	runtime.LockOSThread()
 	if err := errors.Join(
-		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
-		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
+		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
@@ -110,11 +109,8 @@ func (supervisor *service) superviseProcess(conn *net.UnixConn) {
 			continue
 		}
 		continueCall := func() {
-			_ = sendControl(
-				descriptor,
-				unix.SECCOMP_IOCTL_NOTIF_SEND,
-				unsafe.Pointer(&response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}),
-			)
+			_ = sendControl(descriptor, unix.SECCOMP_IOCTL_NOTIF_SEND,
+				unsafe.Pointer(&response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
 		}
 		delay := time.Duration(supervisor.delay.Load())
 		if delay == 0 {

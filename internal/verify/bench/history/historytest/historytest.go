@@ -167,9 +167,7 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 			JoinTime:      start + 1,
 			AdmissionTime: start + AdmissionDelay,
 			Sigma:         parameters.Sigma,
-			RosterIndex: uint16(
-				number,
-			),
+			RosterIndex:   uint16(number),
 			Neighbors:     []uint16{uint16((number + 1) % clientCount), uint16((number + clientCount - 1) % clientCount)},
 			AdmittedCount: uint32(len(admittedLists[number])),
 			LastJoinTime:  start + AdmissionDelay/2,
@@ -180,21 +178,15 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 		}
 		attempt.Clients = append(attempt.Clients, client)
 	}
-	attempt.Contributed, attempt.Unused = enrollment.MergeLists(
-		admittedLists[:clientCount-1],
-	), enrollment.MergeLists(
-		admittedLists[clientCount-1:],
-	)
+	attempt.Contributed, attempt.Unused = enrollment.MergeLists(admittedLists[:clientCount-1]),
+		enrollment.MergeLists(admittedLists[clientCount-1:])
 	denied := enrollment.MergeLists(namedLists)
 	denied.AndNot(enrollment.MergeLists(admittedLists))
 
 	multiplier, err := parameters.ComputeEffectiveNoiseMultiplier(clientCount - 1 - model.GetHospitalClientCount(0))
 	builder.checkError(err)
-	attempt.Decision = builder.chargePatients(
-		attempt.Contributed.ToArray(),
-		pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
-		1/(2*multiplier*multiplier),
-	)
+	attempt.Decision = builder.chargePatients(attempt.Contributed.ToArray(), pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
+		1/(2*multiplier*multiplier))
 	decoded, err := codec.Decode(attempt.Sum)
 	builder.checkError(err)
 	for coordinate, value := range decoded.Gradient {
@@ -217,20 +209,14 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 			WeightsHash: hash,
 		},
 	)
-	record.Prepares = append(
-		record.Prepares,
-		history.Prepare{Attempt: attempt.ID, Digest: hash, Survived: append(slices.Repeat([]bool{true}, clientCount-1), false)},
-	)
-	record.Reveals = append(
-		record.Reveals,
-		history.Reveal{Attempt: attempt.ID, Digest: hash, Time: start + ReadableDelay - 1, ShareCount: clientCount - 1 + 2},
-	)
+	record.Prepares = append(record.Prepares,
+		history.Prepare{Attempt: attempt.ID, Digest: hash, Survived: append(slices.Repeat([]bool{true}, clientCount-1), false)})
+	record.Reveals = append(record.Reveals,
+		history.Reveal{Attempt: attempt.ID, Digest: hash, Time: start + ReadableDelay - 1, ShareCount: clientCount - 1 + 2})
 
 	contributors := attempt.Contributed.ToArray()
-	builder.addTransactionAndRead(
-		start+8*time.Second,
-		contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.isEligible(position, 1) })],
-	)
+	builder.addTransactionAndRead(start+8*time.Second,
+		contributors[slices.IndexFunc(contributors, func(position uint32) bool { return builder.isEligible(position, 1) })])
 }
 
 func (builder *builder) addVector(client *history.Client, codec *quantization.Codec, admitted []patient.Index, sum []uint32) {
@@ -268,11 +254,8 @@ func (builder *builder) addTransactionAndRead(instant time.Duration, position ui
 		Named:         positions,
 		Admitted:      positions,
 		IsCommitSent:  true,
-		Decision: builder.chargePatients(
-			positions,
-			pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED,
-			builder.workload.DirectTransactions.Cost,
-		),
+		Decision: builder.chargePatients(positions, pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED,
+			builder.workload.DirectTransactions.Cost),
 	})
 	builder.history.Reads = append(builder.history.Reads, history.BudgetRead{
 		Position: position, BeginTime: instant + 2*latency, EndTime: instant + 2*latency + 5*time.Millisecond,

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// These leave time to create the studies, to assign them to aggregators and to tell the generators.
-	baseStartDelay, startDelayPerStudy, startDelayPerMillionParameters = 5 * time.Second, 10 * time.Millisecond, 100 * time.Millisecond
-	contributorPollInterval                                            = 250 * time.Millisecond
+	contributorPollInterval = 250 * time.Millisecond
 	// lastPollDelay lets the readers see the version that ended the last generator's work.
 	lastPollDelay = time.Second
+	// latencyIntervalCount is the number of intervals for which logDirectLatencies gives a p99.
+	latencyIntervalCount = 30
 )
 
 var checkOmissions = []string{
@@ -49,8 +49,11 @@ func (local *member) runCoordinator(ctx context.Context) (*report.Report, error)
 	background.Go(func() { local.pollContributors(ctx, clientsFinished) })
 	background.Go(func() {
 		defer close(clientsFinished)
-		var err error
-		if totals, err = fetchItems[history.History](ctx, local.exchange, local.MemberAddresses[1:], itemFinished); err != nil {
+		err := local.checkStart(ctx)
+		if err == nil {
+			totals, err = fetchItems[history.History](ctx, local.exchange, local.MemberAddresses[1:], itemFinished)
+		}
+		if err != nil {
 			cancel(err)
 		}
 		_ = transport.Sleep(ctx, lastPollDelay) // runWorkload returns ctx's error.
@@ -69,6 +72,7 @@ func (local *member) runCoordinator(ctx context.Context) (*report.Report, error)
 	}
 	local.load.VerifyAuditLog(ctx)
 	record := local.load.GetHistory()
+	local.logDirectLatencies(record)
 	record.Usage.GeneratorCPUTime = cpuTime
 	for index := range totals {
 		record.AddTotals(&totals[index])
@@ -89,11 +93,7 @@ func (local *member) scheduleStudies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	startDelay := baseStartDelay + local.StartDelay + slices.Max(connectTimes)
-	for _, model := range local.layout.models {
-		startDelay += startDelayPerStudy + startDelayPerMillionParameters*time.Duration(model.ParameterCount)/1e6
-	}
-	schedule, err := local.load.SubmitStudies(ctx, startDelay)
+	schedule, err := local.load.SubmitStudies(ctx, local.layout.estimateStartDelay()+slices.Max(connectTimes)+local.StartDelay)
 	if err != nil {
 		return err
 	}
@@ -141,6 +141,22 @@ func (local *member) collectVerdicts(ctx context.Context) ([]verdict, error) {
 		local.exchange.publishValue(itemDone, true)
 	}
 	return verdicts, err
+}
+
+// logDirectLatencies shows whether direct_p99_ms comes from one incident or from the whole run.
+func (local *member) logDirectLatencies(record *history.History) {
+	if len(record.Transactions) == 0 {
+		return
+	}
+	interval := local.Workload.Duration.ToDuration() / latencyIntervalCount
+	p99Millis := make([]int, latencyIntervalCount) // An interval within a fault window has 0.
+	for index := range p99Millis {
+		begin := time.Duration(index) * interval
+		if p99 := report.ComputeDirectP99Millis(record, begin, begin+interval); p99 != nil {
+			p99Millis[index] = int(*p99)
+		}
+	}
+	local.Logger.Info("direct transactions", "interval", interval, "p99_ms", p99Millis)
 }
 
 func (local *member) buildReport(record *history.History, verdicts []verdict, usageOmissions []string) *report.Report {

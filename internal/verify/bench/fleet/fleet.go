@@ -9,6 +9,7 @@
 //	layout.go       which member has which hospitals, models and patients
 //	exchange.go     how members read each other's results
 //	coordinator.go  member 0
+//	start.go        choosing time zero, and checking that the generators met it
 //	generator.go    every other member
 //	monitor.go      the usage of the service's processes
 package fleet
@@ -42,6 +43,7 @@ const (
 	itemIndexes      = "indexes"      // []uint32, a copy of one enroller's itemEnrolled; the name ends with the enroller's index
 	itemPrepared     = "prepared"     // time.Duration that a generator needs to connect its clients
 	itemSchedule     = "schedule"     // generator.Schedule
+	itemConnected    = "connected"    // time.Duration by which a generator's clients connected after time zero
 	itemContributors = "contributors" // []uint32, which changes during the run
 	itemFinished     = "finished"     // history.History with a generator's totals
 	itemModels       = "models"       // map[int]history.Model, the publisher's records of the recipient's models

@@ -127,7 +127,9 @@ func (local *member) setUpClients(ctx context.Context) error {
 	if err := local.load.ConnectClients(ctx, schedule); err != nil {
 		return fmt.Errorf("connect the clients: %w", err)
 	}
-	local.Logger.Info("set up", "time_until_start", time.Until(schedule.StartTime).Round(time.Millisecond))
+	timeUntilStart := time.Until(schedule.StartTime).Round(time.Millisecond)
+	local.exchange.publishValue(itemConnected, max(-timeUntilStart, 0))
+	local.Logger.Info("set up", "time_until_start", timeUntilStart)
 	return nil
 }
 

@@ -10,7 +10,8 @@ export GOEXPERIMENT ?= simd
 # Property tests use this seed; RAPID_SEED=0 draws a new one.
 export RAPID_SEED ?= 1
 
-.PHONY: build install demo test test-go test-python python-environment lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
+.PHONY: build install demo test test-go test-packages test-simulation test-portable test-python python-environment
+.PHONY: lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
@@ -38,13 +39,22 @@ JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
 
 # Cluster tests run a binary that they build themselves, which the test cache does not track.
+GO_TEST = $(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m
+
+# These parts and test-python are independent, so make --jobs can run them at once.
+test-go: test-packages test-simulation test-portable
+
 # A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time.
-# A simulation runs in one goroutine, so the race detector would only slow it.
-test-go:
+test-packages:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
-	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
-	$(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
+	$(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
+	$(GO_TEST) -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
+
+# A simulation runs in one goroutine, so the race detector would only slow it.
+test-simulation:
 	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/verify/simulation
+
+test-portable:
 	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)
 
 # Runs SEEDS seeds of each simulation workload that matches WORKLOAD, in JOBS processes.

@@ -124,7 +124,9 @@ func (run *run) enrollGroup(
 	count int,
 	maxRemainingUnits uint64,
 ) ([]uint32, error) {
-	enrollment := client.Enrollment{Policy: policy.Name, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count)}
+	enrollment := client.Enrollment{
+		Policy: policy.Name, Tokens: make([]client.Token, count), PriorSpendUnits: make([]uint64, count), SharesPriorSpend: true,
+	}
 	for position := range count {
 		enrollment.Tokens[position] = drawToken(random)
 		if maxRemainingUnits > 0 {

@@ -50,20 +50,13 @@ func (run *run) statePriorSpend(ctx, loadCtx context.Context) {
 // computePrior applies the rules of docs/hospital/token-files.md to the patient's statements that satisfy include.
 func (analysis *analysis) computePrior(patient uint32, include func(PriorStatement) bool) uint64 {
 	var hospitalUnits [hospitalCount]uint64
-	var totalUnits, maxUnits uint64
-	haveDiffered := false
+	var totalUnits uint64
 	for _, statement := range analysis.PriorStatements {
 		if statement.Patient != patient || !include(statement) || statement.Units <= hospitalUnits[statement.Hospital] {
 			continue
 		}
 		totalUnits += statement.Units - hospitalUnits[statement.Hospital]
-		hospitalUnits[statement.Hospital], maxUnits = statement.Units, max(maxUnits, statement.Units)
-		for _, units := range hospitalUnits {
-			haveDiffered = haveDiffered || units > 0 && units != statement.Units
-		}
-	}
-	if !haveDiffered {
-		totalUnits = maxUnits
+		hospitalUnits[statement.Hospital] = statement.Units
 	}
 	return analysis.Patients[patient].PriorUnits + totalUnits
 }

@@ -59,9 +59,11 @@ type Enrollment struct {
 
 	// Hospital defaults to the caller's. Only the operator may name another.
 	Hospital string
-	// PriorSpendUnits is empty, or has one value for each token: all that the hospital knows the patient to have
-	// spent outside the ledger, at Policy's order. It also counts for patients who are already enrolled.
+	// PriorSpendUnits is empty, or has one value for each token: what the patient has spent outside the ledger, at
+	// Policy's order. It is added to the values of other hospitals, and replaces a lower one of the same hospital.
 	PriorSpendUnits []uint64
+	// SharesPriorSpend asserts that a value equal to another hospital's is the same spend, which then counts once.
+	SharesPriorSpend bool
 	// ReportProgress, if set, receives the number of tokens done so far. Calls never overlap.
 	ReportProgress func(doneCount int)
 }
@@ -73,7 +75,7 @@ type EnrollmentResult struct {
 	// EnrolledCount is the number of patients who were new to the ledger.
 	EnrolledCount int
 	// ConflictPositions are the ascending positions of the tokens that were first enrolled with
-	// another policy, which they keep, or whose positive prior spend differs from the ledger's, and still counts.
+	// another policy, which they keep, whose prior spend has risen, or for which the hospital stated more before.
 	ConflictPositions []int
 	// RaisedPriorSpendCount is the number of patients who were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount int
@@ -104,7 +106,7 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 			Tokens:   patient.JoinTokens(tokens[start:end]),
 		}
 		if len(priorSpends) != 0 {
-			request.PriorSpendUnits = slices.Clone(priorSpends[start:end])
+			request.PriorSpendUnits, request.SharesPriorSpend = priorSpends[start:end], &enrollment.SharesPriorSpend
 		}
 		response, err := ledger.EnrollPatients(ctx, request)
 		if err != nil {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -27,16 +29,18 @@ func (ledger *Ledger) WithdrawConsent(
 }
 
 // EnrollPatients enrolls one batch of patients; see [Ledger.EnrollTokens]. If any has a prior spend, it succeeds only
-// once a receipt is durable in [Config.ReceiptDirectory].
+// once a receipt is durable in [Config.ReceiptDirectory]. SharesPriorSpend defaults to false, for the operator too.
 func (ledger *Ledger) EnrollPatients(
 	ctx context.Context, request *pomonav1.EnrollPatientsRequest,
 ) (*pomonav1.EnrollPatientsResponse, error) {
+	request = proto.CloneOf(request)
+	request.SharesPriorSpend = new(request.GetSharesPriorSpend())
 	response, err := ledger.LedgerServiceClient.EnrollPatients(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	hospital := cmp.Or(request.GetHospital(), ledger.receipts.caller.GetPrincipal().Hospital)
-	declaration := receipt.Receipt{Hospital: hospital, Policy: request.GetPolicy()}
+	declaration := receipt.Receipt{Hospital: hospital, Policy: request.GetPolicy(), IsShared: request.GetSharesPriorSpend()}
 	for position, units := range request.GetPriorSpendUnits() {
 		if units > 0 {
 			declaration.Digests = appendDigest(declaration.Digests, request.Tokens[position*patient.TokenSize:])

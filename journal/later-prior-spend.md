@@ -8,12 +8,20 @@ and dropped, and the patient kept allowance that was already spent.
 | Rule | A states 0.3, B 0.5 | 4 hospitals import one file with 0.3 | Verdict |
 | --- | --- | --- | --- |
 | Maximum | 0.5 | 0.3 | Understates whenever each knows only its own analyses |
-| Sum | 0.8 | 1.2 | Multiplies a shared total, irreversibly. The runbook's recovery and the acceptance program enroll in this way. |
-| Once while all agree, and otherwise the sum | 0.8 | 0.3 | Chosen |
+| Once while all agree, and otherwise the sum | 0.8 | 0.3 | Built first. It understates separate spends of the same value. |
+| Sum | 0.8 | 1.2 | Chosen |
 
-The column is defined as the patient's whole spend, so equal values confirm each other. A difference shows that someone's
-knowledge is partial, and the sum is then the only bound. It stays the sum if the values later become equal, or raising 0.3 to
-0.5 above would lower the total. What the rule cannot see is separate spends of exactly the same value.
+We first took equal values to confirm each other. But hospitals that each ran a study with the same textbook parameters state
+exactly equal values, so that coincidence is likely, and it breaks the lifetime bound. The sum only wastes allowance.
+
+A caller who knows that it repeats one total sets `shares_prior_spend`. The field's absence means true for the operator only.
+The first release's load generator repeats each total for each hospital with the operator's certificate, and an unconditional
+sum would multiply those values. The command and the Go library always send the field.
+
+A value from cluster version 1 has no hospital. Adding every repetition would double the prior spend of each patient with two
+hospitals at the first routine import. So one repetition is free, and only for a hospital that had already enrolled the patient.
+If that hospital was not the source, the total is too low until the source imports again, which the upgrade requires anyway:
+version 1 dropped every later value.
 
 ## No room for it
 

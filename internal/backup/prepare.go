@@ -188,6 +188,7 @@ func (state *preparation) addReceipt(acknowledged receipt.Receipt) {
 		}
 		state.declarationsByShard[shard] = append(state.declarationsByShard[shard], budget.Declaration{
 			Digest: digest, Hospital: acknowledged.Hospital, Units: acknowledged.PriorSpendUnits[position], Order: order,
+			IsShared: acknowledged.IsShared,
 		})
 	}
 }

@@ -65,8 +65,8 @@ func (app *application) newPatientsImportCommand() *cobra.Command {
 An optional "prior_spend" column gives what each patient has already spent, as a Rényi value at the
 policy's order. The whole file is checked before anyone is enrolled, and the command is safe to repeat.
 
-Prior spend also counts for a patient who is already enrolled: once if all hospitals state the same value,
-and otherwise as their sum. A patient keeps the policy of the first enrollment. A row that states
+Prior spend also counts for a patient who is already enrolled. The values of different hospitals are
+added, even if they are equal. A patient keeps the policy of the first enrollment. A row that states
 another policy or prior spend than the ledger has is a conflict: it is imported, and the command lists its
 line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard

@@ -547,16 +547,20 @@ type EnrollPatientsRequest struct {
 	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	Policy   string `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	Tokens   []byte `protobuf:"bytes,3,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	// Empty, or one value per token, each at most the policy's capacity: all that
-	// the hospital knows the patient to have spent outside the ledger. Zero
-	// states nothing. A hospital's highest value stands. A value on which all
-	// hospitals agree counts once; if any differ, all are added.
+	// Empty, or one value per token, each at most the policy's capacity: what the
+	// patient has spent outside the ledger, and no other hospital states. Zero
+	// states nothing. A hospital's highest value stands, and those of different
+	// hospitals are added.
 	PriorSpendUnits []uint64 `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Optional and random. A retry with the same value reports the first try's
 	// enrolled_count.
-	RequestId     uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Asserts that a value equal to another hospital's is the same spend, which
+	// then counts once. If absent, it is true for the operator, who then repeats
+	// one total for each of a patient's hospitals, and false for a hospital.
+	SharesPriorSpend *bool `protobuf:"varint,6,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3,oneof" json:"shares_prior_spend,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EnrollPatientsRequest) Reset() {
@@ -624,6 +628,13 @@ func (x *EnrollPatientsRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *EnrollPatientsRequest) GetSharesPriorSpend() bool {
+	if x != nil && x.SharesPriorSpend != nil {
+		return *x.SharesPriorSpend
+	}
+	return false
+}
+
 type EnrollPatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per token.
@@ -631,8 +642,9 @@ type EnrollPatientsResponse struct {
 	// Patients that were new to the ledger.
 	EnrolledCount uint32 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// Zero-based positions of the tokens that were first enrolled with another
-	// policy, or whose positive prior spend differs from the ledger's. These keep
-	// their policy and gain the hospital, and the prior spend still counts.
+	// policy, whose prior spend has risen, or for which the hospital stated more
+	// before. These keep their policy and gain the hospital, and the prior spend
+	// still counts.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
@@ -2591,14 +2603,16 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\x15\n" +
 	"\x13ListPoliciesRequest\"E\n" +
 	"\x14ListPoliciesResponse\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xae\x01\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xf8\x01\n" +
 	"\x15EnrollPatientsRequest\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x16\n" +
 	"\x06tokens\x18\x03 \x01(\fR\x06tokens\x12*\n" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x06R\trequestId\"\x81\x02\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\x121\n" +
+	"\x12shares_prior_spend\x18\x06 \x01(\bH\x00R\x10sharesPriorSpend\x88\x01\x01B\x15\n" +
+	"\x13_shares_prior_spend\"\x81\x02\n" +
 	"\x16EnrollPatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12%\n" +
 	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\x12-\n" +
@@ -2834,6 +2848,7 @@ func file_pomona_v1_budget_proto_init() {
 		(*CreatePolicyRequest_Epsilon)(nil),
 		(*CreatePolicyRequest_CapacityUnits)(nil),
 	}
+	file_pomona_v1_budget_proto_msgTypes[8].OneofWrappers = []any{}
 	file_pomona_v1_budget_proto_msgTypes[23].OneofWrappers = []any{
 		(*PatientSelection_Tokens)(nil),
 		(*PatientSelection_PatientSet)(nil),

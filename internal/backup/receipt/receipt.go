@@ -38,11 +38,12 @@ type Receipt struct {
 	Digests []byte `json:"token_digests"`
 	// IsMerge is set for a merge, whose Digests are those of the kept token and of the duplicate.
 	IsMerge bool `json:"merge,omitempty"`
-	// IsWithdrawal is false for a merge, and for a declaration of prior spend, which the next three fields describe.
+	// IsWithdrawal is false for a merge, and for a declaration of prior spend, which the next four fields describe.
 	IsWithdrawal    bool     `json:"withdrawal,omitempty"`
 	Hospital        string   `json:"hospital,omitempty"`
 	Policy          string   `json:"policy,omitempty"`
 	PriorSpendUnits []uint64 `json:"prior_spend_units,omitempty"`
+	IsShared        bool     `json:"shared,omitempty"`
 	// Checksum is the CRC-32 of the receipt's encoding with a Checksum of zero. Without it, a damaged digest would
 	// pass for a patient who is not in the backup.
 	Checksum uint32 `json:"crc32"`

@@ -63,6 +63,7 @@ func (coordinator *Coordinator) EnrollTokens(
 	policy *pomonav1.Policy,
 	tokens []patient.Token,
 	priorSpendUnits []uint64,
+	sharesPriorSpend bool,
 ) (*pomonav1.EnrollPatientsResponse, error) {
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(tokens))}
 	parts := coordinator.splitTokens(tokens)
@@ -78,6 +79,7 @@ func (coordinator *Coordinator) EnrollTokens(
 				RequestId:    requestID + uint64(batch.positions[0]),
 			}
 			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
+				enroll.SharesPriorSpend = sharesPriorSpend
 				for _, position := range batch.positions {
 					enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, priorSpendUnits[position])
 				}

@@ -47,7 +47,7 @@ func (demo *demo) enrollHospital(ctx context.Context, hospital int) error {
 	defer ledger.Close()
 
 	people := demo.population.selectPeople(hospital)
-	enrollment := client.Enrollment{Policy: demo.policy.GetName()}
+	enrollment := client.Enrollment{Policy: demo.policy.GetName(), SharesPriorSpend: true}
 	for _, person := range people {
 		enrollment.Tokens = append(enrollment.Tokens, person.token)
 		enrollment.PriorSpendUnits = append(

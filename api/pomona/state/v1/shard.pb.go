@@ -608,6 +608,8 @@ type Enroll struct {
 	// Also counts the prior spend of patients that are already enrolled. Without
 	// it, a differing value is only reported as a conflict.
 	MergesPriorSpend bool `protobuf:"varint,10,opt,name=merges_prior_spend,json=mergesPriorSpend,proto3" json:"merges_prior_spend,omitempty"`
+	// See EnrollPatientsRequest.shares_prior_spend.
+	SharesPriorSpend bool `protobuf:"varint,11,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3" json:"shares_prior_spend,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *Enroll) GetCaller() *Caller {
 func (x *Enroll) GetMergesPriorSpend() bool {
 	if x != nil {
 		return x.MergesPriorSpend
+	}
+	return false
+}
+
+func (x *Enroll) GetSharesPriorSpend() bool {
+	if x != nil {
+		return x.SharesPriorSpend
 	}
 	return false
 }
@@ -2224,12 +2233,10 @@ type PriorSpendRecord struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
 	Declarations []*PriorSpendDeclaration `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
 	// The value of an enrollment without merges_prior_spend, or zero.
-	UnattributedUnits uint64 `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
-	// Two values have differed, so all are added from then on.
-	Additive      bool        `protobuf:"varint,3,opt,name=additive,proto3" json:"additive,omitempty"`
-	Merge         *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnattributedUnits uint64      `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
+	Merge             *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PriorSpendRecord) Reset() {
@@ -2276,13 +2283,6 @@ func (x *PriorSpendRecord) GetUnattributedUnits() uint64 {
 	return 0
 }
 
-func (x *PriorSpendRecord) GetAdditive() bool {
-	if x != nil {
-		return x.Additive
-	}
-	return false
-}
-
 func (x *PriorSpendRecord) GetMerge() *MergeState {
 	if x != nil {
 		return x.Merge
@@ -2297,9 +2297,11 @@ type PriorSpendDeclaration struct {
 	// The hospital's highest value.
 	Units uint64 `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
 	// Its latest value is at a lower Rényi order than the patient's.
-	Unbounded     bool `protobuf:"varint,3,opt,name=unbounded,proto3" json:"unbounded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unbounded bool `protobuf:"varint,3,opt,name=unbounded,proto3" json:"unbounded,omitempty"`
+	// The hospital repeated unattributed_units, and may be their source.
+	RepeatsUnattributed bool `protobuf:"varint,4,opt,name=repeats_unattributed,json=repeatsUnattributed,proto3" json:"repeats_unattributed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PriorSpendDeclaration) Reset() {
@@ -2349,6 +2351,13 @@ func (x *PriorSpendDeclaration) GetUnits() uint64 {
 func (x *PriorSpendDeclaration) GetUnbounded() bool {
 	if x != nil {
 		return x.Unbounded
+	}
+	return false
+}
+
+func (x *PriorSpendDeclaration) GetRepeatsUnattributed() bool {
+	if x != nil {
+		return x.RepeatsUnattributed
 	}
 	return false
 }
@@ -2740,7 +2749,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x10patient_policies\x18\x1f \x01(\v2%.pomona.v1.GetPatientPoliciesResponseR\x0fpatientPolicies\x12Q\n" +
 	"\x10hospital_budgets\x18  \x01(\v2&.pomona.v1.ListHospitalBudgetsResponseR\x0fhospitalBudgets\x12!\n" +
 	"\fkept_digests\x182 \x01(\fR\vkeptDigests\x12+\n" +
-	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\"\x9e\x02\n" +
+	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\"\xcc\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -2750,7 +2759,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12/\n" +
 	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12,\n" +
 	"\x12merges_prior_spend\x18\n" +
-	" \x01(\bR\x10mergesPriorSpend\"\x81\x01\n" +
+	" \x01(\bR\x10mergesPriorSpend\x12,\n" +
+	"\x12shares_prior_spend\x18\v \x01(\bR\x10sharesPriorSpend\"\x81\x01\n" +
 	"\x0fWithdrawConsent\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
@@ -2871,16 +2881,16 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xdc\x01\n" +
+	"patientSet\"\xc0\x01\n" +
 	"\x10PriorSpendRecord\x12J\n" +
 	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
-	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12\x1a\n" +
-	"\badditive\x18\x03 \x01(\bR\badditive\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"g\n" +
+	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x121\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\x9a\x01\n" +
 	"\x15PriorSpendDeclaration\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
-	"\tunbounded\x18\x03 \x01(\bR\tunbounded\"Q\n" +
+	"\tunbounded\x18\x03 \x01(\bR\tunbounded\x121\n" +
+	"\x14repeats_unattributed\x18\x04 \x01(\bR\x13repeatsUnattributed\"Q\n" +
 	"\x12GetPatientPolicies\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +

@@ -950,6 +950,16 @@ func (m *Enroll) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.SharesPriorSpend {
+		i--
+		if m.SharesPriorSpend {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.MergesPriorSpend {
 		i--
 		if m.MergesPriorSpend {
@@ -2516,16 +2526,6 @@ func (m *PriorSpendRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Additive {
-		i--
-		if m.Additive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.UnattributedUnits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnattributedUnits))
 		i--
@@ -2575,6 +2575,16 @@ func (m *PriorSpendDeclaration) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatsUnattributed {
+		i--
+		if m.RepeatsUnattributed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Unbounded {
 		i--
@@ -3376,6 +3386,9 @@ func (m *Enroll) SizeVT() (n int) {
 	if m.MergesPriorSpend {
 		n += 2
 	}
+	if m.SharesPriorSpend {
+		n += 2
+	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3960,9 +3973,6 @@ func (m *PriorSpendRecord) SizeVT() (n int) {
 	if m.UnattributedUnits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnattributedUnits))
 	}
-	if m.Additive {
-		n += 2
-	}
 	if m.Merge != nil {
 		l = m.Merge.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3985,6 +3995,9 @@ func (m *PriorSpendDeclaration) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Units))
 	}
 	if m.Unbounded {
+		n += 2
+	}
+	if m.RepeatsUnattributed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5978,6 +5991,26 @@ func (m *Enroll) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MergesPriorSpend = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesPriorSpend", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesPriorSpend = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
@@ -9701,26 +9734,6 @@ func (m *PriorSpendRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Additive", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Additive = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Merge", wireType)
@@ -9879,6 +9892,26 @@ func (m *PriorSpendDeclaration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unbounded = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsUnattributed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsUnattributed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

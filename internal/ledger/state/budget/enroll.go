@@ -72,11 +72,11 @@ func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
 			if isUnbounded {
 				response.UnboundedPositions = append(response.UnboundedPositions, uint32(position))
 			}
-			declared := shard.declarePriorSpend(declarer, slot, priorSpendUnits, isUnbounded)
+			declared := shard.declarePriorSpend(declarer, slot, priorSpendUnits, isUnbounded, command.SharesPriorSpend)
 			if declared.isRaised {
 				response.RaisedPriorSpendCount++
 			}
-			isConflict = isConflict || declared.isRaised || declared.isBelowTotal
+			isConflict = isConflict || declared.isRaised || declared.isBelowEarlier
 			keptDigests = append(keptDigests, declared.keptDigest...)
 		}
 		if isConflict {

@@ -13,35 +13,41 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// Each hospital may declare what a patient has spent outside the ledger, and its highest value stands. While all
-// declarations agree, they describe one total. Once two differ, the ledger cannot know how they overlap, so it adds
-// them all.
+// Each hospital may declare what a patient has spent outside the ledger, and its highest value stands. The ledger cannot
+// know how two hospitals' values overlap, even if they are equal, so it adds them. A caller may assert that its values
+// are shared: one that equals another hospital's is then ignored.
+//
+// A value from cluster version 1 has no declarer. It counts until a hospital that could be its source, because it had
+// already enrolled the patient, declares the same value. So once every hospital has repeated its import, the total is
+// the sum of their values.
 //
 // The priorSpendUnits column is the part of that total which is charged. It is less than the total if the allowance was
 // already spent or held, because the escrow invariant covers prior spend too. Such a patient has an excess and a
 // balance of zero, and whatever a hold returns is charged as prior spend at once.
 //
-// Most patients have a single value that is charged in full. The column and one bit for each declaring hospital
+// Most patients have a single value that is charged in full. The column and one bit for the declaring hospital
 // describe them. Only the others, the itemized patients, have a PriorSpendRecord, which is not kept in memory.
 const priorSpendPrefix = 'q'
 
 // declarationResult is the effect of one declaration of prior spend.
 type declarationResult struct {
-	// isRaised reports that the patient's total rose, and isBelowTotal that the total exceeds the declared value.
-	isRaised, isBelowTotal bool
+	// isRaised reports that the patient's total rose, and isBelowEarlier that the hospital has declared a higher value.
+	isRaised, isBelowEarlier bool
 	// keptDigest is set if the patient is a duplicate.
 	keptDigest []byte
 }
 
 // declarePriorSpend merges a positive value into the patient's prior spend.
-func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uint64, isUnbounded bool) declarationResult {
+func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uint64, isUnbounded, isShared bool) declarationResult {
 	index := patient.MakeIndex(shard.id, slot)
 	chargedUnits, isSingleValue := shard.priorSpendUnits[slot], !isUnbounded && !shard.itemized.Contains(index)
 	if isSingleValue && chargedUnits == units {
-		if !declarer.patients.Contains(index) && shard.canAttributeRepeat(declarer, index) {
+		if !declarer.patients.Contains(index) && shard.isOnlySource(declarer, index) {
 			declarer.patients.Add(index)
 		}
-		return declarationResult{}
+		if isShared || declarer.patients.Contains(index) {
+			return declarationResult{}
+		}
 	}
 	defer declarer.patients.Add(index)
 	if isSingleValue && chargedUnits == 0 && units <= shard.remainingUnits[slot] {
@@ -51,19 +57,29 @@ func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uin
 
 	record := shard.readPriorSpend(index)
 	previousUnits, _ := sumPriorSpend(record)
-	mergeDeclaration(record,
-		&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units, Unbounded: isUnbounded})
+	mergeDeclaration(record, isShared, &statev1.PriorSpendDeclaration{
+		Hospital: declarer.name, Units: units, Unbounded: isUnbounded,
+		RepeatsUnattributed: units == record.UnattributedUnits && shard.mayHaveEnrolled(declarer.name, index),
+	})
 	shard.writePriorSpend(index, record)
 	totalUnits, _ := sumPriorSpend(record)
-	return declarationResult{totalUnits > previousUnits, units < totalUnits, record.Merge.GetKeptDigest()}
+	isBelowEarlier := slices.ContainsFunc(record.Declarations, func(earlier *statev1.PriorSpendDeclaration) bool {
+		return earlier.Hospital == declarer.name && earlier.Units > units
+	})
+	return declarationResult{totalUnits > previousUnits, isBelowEarlier, record.Merge.GetKeptDigest()}
 }
 
-// canAttributeRepeat reports whether declarer may be recorded for repeating the patient's single value. A value from
-// cluster version 1 has no declarer, and its first one would become its only source and could replace it. That is
-// correct only if no other hospital has enrolled the patient.
-func (shard *Shard) canAttributeRepeat(declarer *hospital, index patient.Index) bool {
+// mayHaveEnrolled is always true for the operator, whose enrollments without a hospital leave no record.
+func (shard *Shard) mayHaveEnrolled(hospitalName string, index patient.Index) bool {
+	enroller := shard.hospitals.Get(hospitalName)
+	return hospitalName == "" || enroller != nil && enroller.patients.Contains(index)
+}
+
+// isOnlySource reports whether no other hospital can have stated the patient's single value.
+func (shard *Shard) isOnlySource(declarer *hospital, index patient.Index) bool {
 	hasPatient := func(row *hospital) bool { return row.name != declarer.name && row.patients.Contains(index) }
-	return len(shard.declarers.Select(hasPatient)) > 0 || len(shard.hospitals.Select(hasPatient)) == 0
+	return shard.mayHaveEnrolled(declarer.name, index) &&
+		len(shard.declarers.Select(hasPatient)) == 0 && len(shard.hospitals.Select(hasPatient)) == 0
 }
 
 // writePriorSpend stores and charges record.
@@ -82,39 +98,34 @@ func sumOwedUnits(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnboun
 }
 
 // mergeDeclaration keeps the higher of latest and the same hospital's earlier value.
-func mergeDeclaration(record *statev1.PriorSpendRecord, latest *statev1.PriorSpendDeclaration) {
+func mergeDeclaration(record *statev1.PriorSpendRecord, isShared bool, latest *statev1.PriorSpendDeclaration) {
 	position := slices.IndexFunc(record.Declarations, func(earlier *statev1.PriorSpendDeclaration) bool {
 		return earlier.Hospital == latest.Hospital
 	})
-	switch {
-	case position >= 0:
-		latest.Units = max(latest.Units, record.Declarations[position].Units)
-		record.Declarations[position] = latest
-	case latest.Units == record.UnattributedUnits && !latest.Unbounded:
-		// This repeats the first enrollment, whose hospital is unknown.
-		return
-	default:
+	isEqual := func(other *statev1.PriorSpendDeclaration) bool { return other.Units == latest.Units }
+	isRepeat := latest.Units == record.UnattributedUnits || slices.ContainsFunc(record.Declarations, isEqual)
+	if position >= 0 {
+		earlier := record.Declarations[position]
+		earlier.Units, earlier.Unbounded = max(earlier.Units, latest.Units), latest.Unbounded
+	} else if !isShared || !isRepeat || latest.Unbounded {
 		record.Declarations = append(record.Declarations, latest)
 	}
-	differs := func(other *statev1.PriorSpendDeclaration) bool { return other.Units != latest.Units }
-	record.Additive = record.Additive || slices.ContainsFunc(record.Declarations, differs) ||
-		record.UnattributedUnits != 0 && record.UnattributedUnits != latest.Units
 }
 
 // sumPriorSpend saturates at math.MaxUint64, which is also the total of an unbounded spend.
 func sumPriorSpend(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbounded bool) {
-	totalUnits = record.UnattributedUnits
+	unattributedUnits := record.UnattributedUnits
 	for _, declaration := range record.Declarations {
-		switch {
-		case declaration.Unbounded:
+		if declaration.Unbounded {
 			return math.MaxUint64, true
-		case record.Additive:
-			totalUnits += min(declaration.Units, math.MaxUint64-totalUnits)
-		default:
-			totalUnits = declaration.Units
 		}
+		// A hospital that raises its value must not replace one that may be another's.
+		if declaration.RepeatsUnattributed && declaration.Units == record.UnattributedUnits {
+			unattributedUnits = 0
+		}
+		totalUnits = accounting.AddUnits(totalUnits, declaration.Units)
 	}
-	return totalUnits, false
+	return accounting.AddUnits(totalUnits, unattributedUnits), false
 }
 
 // chargePriorSpend sets the patient's charged prior spend to as much of totalUnits as the allowance covers.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -27,19 +28,24 @@ func TestLaterEnrollmentsCountPriorSpend(t *testing.T) {
 		units, expectedUnits uint64
 	}
 	for name, steps := range map[string][]step{
-		"first stated later":   {{"north", 0, 0}, {"south", 30, 30}, {"north", 0, 30}},
-		"corrected":            {{"north", 10, 10}, {"north", 30, 30}, {"north", 20, 30}, {"south", 30, 30}},
-		"agreeing":             {{"north", 10, 10}, {"south", 10, 10}, {"", 10, 10}},
-		"differing":            {{"north", 30, 30}, {"south", 10, 40}, {"south", 30, 60}},
-		"agreement that ends":  {{"north", 10, 10}, {"south", 10, 10}, {"west", 5, 25}},
-		"beyond the allowance": {{"north", 70, 70}, {"south", 60, 100}},
-		"unattributed":         {{unattributed, 30, 30}, {"south", 10, 40}, {"north", 30, 40}},
-		"attributed later":     {{unattributed, 30, 30}, {unattributed, 50, 30}, {"north", 30, 30}, {"north", 35, 35}},
-		"repeated by another":  {{unattributed, 30, 30}, {"south", 30, 30}, {"south", 35, 65}},
+		"first stated later":    {{"north", 0, 0}, {"south", 30, 30}, {"north", 0, 30}},
+		"corrected":             {{"north", 10, 10}, {"north", 30, 30}, {"north", 20, 30}, {"south", 30, 60}},
+		"equal":                 {{"north", 10, 10}, {"south", 10, 20}, {"", 10, 30}, {"north", 10, 30}},
+		"shared, equal":         {{"north", 10, 10}, {"south", 10, 10}, {"", 10, 10}},
+		"shared, differing":     {{"north", 10, 10}, {"south", 10, 10}, {"west", 5, 15}, {"south", 10, 15}, {"", 5, 15}},
+		"shared, unattributed":  {{unattributed, 30, 30}, {"south", 30, 30}, {"west", 5, 35}, {"north", 30, 35}},
+		"differing":             {{"north", 30, 30}, {"south", 10, 40}, {"south", 30, 60}},
+		"beyond the allowance":  {{"north", 70, 70}, {"south", 60, 100}},
+		"unattributed":          {{unattributed, 30, 30}, {"south", 10, 40}, {"north", 30, 40}},
+		"attributed later":      {{unattributed, 30, 30}, {unattributed, 50, 30}, {"north", 30, 30}, {"north", 35, 35}},
+		"equal to unattributed": {{unattributed, 30, 30}, {"south", 30, 60}, {"north", 30, 60}},
+		"all import again":      {{unattributed, 30, 30}, {"south", 0, 30}, {"north", 30, 30}, {"south", 30, 60}},
+		"raised by another":     {{unattributed, 30, 30}, {"south", 0, 30}, {"south", 30, 30}, {"south", 35, 65}, {"north", 30, 65}},
 	} {
 		shard := newTestShard(t, 0)
 		for position, step := range steps {
 			command := makeDeclaration(step.hospital, testPolicy, 0, step.units)
+			command.GetEnroll().SharesPriorSpend = strings.HasPrefix(name, "shared")
 			if step.hospital == unattributed {
 				command.GetEnroll().Hospital, command.GetEnroll().MergesPriorSpend = "north", false
 			}
@@ -99,7 +105,7 @@ func TestPriorSpendWithHoldsMatchesItsDefinition(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		shard, replica := newTestShard(t, patientCount), newTestShard(t, patientCount)
-		// usedUnits are committed or held. The hospitals' values differ modulo 3, so they always add up.
+		// usedUnits are committed or held.
 		var declaredUnits [patientCount][3]uint64
 		var priorUnits, usedUnits [patientCount]uint64
 		var holds []heldCost
@@ -109,7 +115,7 @@ func TestPriorSpendWithHoldsMatchesItsDefinition(t *testing.T) {
 			switch choice := random.IntN(3); {
 			case choice == 0:
 				number, source := random.IntN(patientCount), random.Uint64N(3)
-				units := 1 + source + 3*random.Uint64N(15)
+				units := 1 + 3*random.Uint64N(15)
 				priorUnits[number] += max(units, declaredUnits[number][source]) - declaredUnits[number][source]
 				declaredUnits[number][source] = max(units, declaredUnits[number][source])
 				command = makeDeclaration(hospitals[source], testPolicy, number, units)

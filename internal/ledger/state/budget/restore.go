@@ -85,6 +85,7 @@ type Declaration struct {
 	Digest   patient.Digest
 	Hospital string
 	Units    uint64
+	IsShared bool
 	// Order is the Rényi order of Units. It is zero if the backup lacks the policy, and the spend is then unbounded.
 	Order uint32
 }
@@ -95,13 +96,13 @@ func (shard *Shard) ReplayDeclarations(declarations []Declaration) {
 	for _, declared := range declarations {
 		if slot, found := shard.directory.findSlot(declared.Digest); found {
 			isUnbounded := declared.Order < shard.policies[shard.policyIDs[slot]].Order
-			shard.declarePriorSpend(modifyHospital(shard.declarers, declared.Hospital), slot, declared.Units, isUnbounded)
+			shard.declarePriorSpend(modifyHospital(shard.declarers, declared.Hospital), slot, declared.Units, isUnbounded, declared.IsShared)
 			continue
 		}
 		if lostRecords[declared.Digest] == nil {
 			lostRecords[declared.Digest] = new(statev1.PriorSpendRecord)
 		}
-		mergeDeclaration(lostRecords[declared.Digest],
+		mergeDeclaration(lostRecords[declared.Digest], declared.IsShared,
 			&statev1.PriorSpendDeclaration{Hospital: declared.Hospital, Units: declared.Units})
 	}
 	for digest, priorSpend := range lostRecords {

@@ -209,10 +209,11 @@ func (generator *Generator) enrollBatch(
 	ledgerIndexes []uint32,
 ) error {
 	enrollment := client.Enrollment{
-		Hospital:        identity.FormatHospitalName(hospital),
-		Policy:          formatPolicyName(class),
-		Tokens:          make([]client.Token, len(patientIndexes)),
-		PriorSpendUnits: make([]uint64, len(patientIndexes)),
+		Hospital:         identity.FormatHospitalName(hospital),
+		Policy:           formatPolicyName(class),
+		Tokens:           make([]client.Token, len(patientIndexes)),
+		PriorSpendUnits:  make([]uint64, len(patientIndexes)),
+		SharesPriorSpend: true,
 	}
 	for offset, patientIndex := range patientIndexes {
 		enrollment.Tokens[offset] = generator.tokens.GetToken(patientIndex)

@@ -65,14 +65,18 @@ The demo reached 90.3%. None of the heart example's 20 studies paused. Mean accu
 | Time the trainer on a second sample of real patients | Taking part would depend on one patient's records, and on those of patients who are denied or withdrawn |
 | Time it on synthetic records | Chosen |
 
-The Go library cannot make records for an opaque trainer, so the caller supplies the rehearsal. Requiring one would break
-every existing program that samples. Timing only an empty sample, our first default, let in every trainer whose cost is per patient.
+The Go library cannot make records for an opaque trainer, so the caller supplies the rehearsal. The question is what to do without one.
 
-So the default repairs the second option. It runs after admission, which excludes denied and withdrawn patients and hides its
-duration behind the fixed upload time. It refuses only if two or three disjoint groups are all too slow, which one patient cannot
-cause. It still reads records: a trainer near the limit may miss its first attempt because of them. A rehearsal reads none.
+| Default | Result |
+| --- | --- |
+| Time an empty sample | Let in every trainer whose cost is per patient |
+| Time disjoint groups of admitted patients, and refuse if all are slow or fail | Broke no program. But near a limit one patient changed the probability of taking part, with no bound, and evaluators and staged calls had no check. |
+| The same with a Laplace threshold | Needs hundreds of calls of the trainer for a useful bound, and the socket protocol has no such calls. Not built. |
+| Always require a rehearsal or a declared time | Also refuses a client with no patients, or a handful |
+| Assume a second for each patient of the largest likely sample, and require one if that does not fit | Chosen. It reads only public values, and `Join` enforces it, so it covers every interface. |
 
-A trainer that failed for every patient passed that check quickly, and was charged in every round. The groups now count failures
-too. Leaving after a failed round would depend on the secret sample, so each later attempt calls the trainer on new groups of at
-most four patients. A fixed limit would make one patient decisive at a known count, so it is drawn between 50% and 75%. This is
-no formal guarantee: where many of a client's patients fail, one more changes the probability that it takes part.
+This breaks most programs that sample, with an error that names the call to add. A trainer that declares nothing and needs more
+than a second for a patient can still be late, but only with fewer sampled patients than the window has seconds.
+
+At a sampling rate of 1 a late or failing trainer drops out uncharged, so it needs no rehearsal. `AddGradients` is the exception,
+because it hides failures. Dropping out when most of its calls fail depended on records, so it requires a rehearsal instead.

@@ -16,16 +16,29 @@ patient's records decide whether the hospital takes part.
 | How does the hash cover frozen tensors? | Their digest is the name of a one-value tensor | A new field of the specification, which released agents refuse. An empty tensor, which they refuse too. |
 | How is a failing patient found? | Bisection, of the loss alone where that failed | Screening everyone before joining costs 100 rounds at a sampling rate of 1%, and misses failures that depend on the weights. |
 | How is a large patient bounded? | Growing prefixes, each timed to predict the next | A fixed row limit is too high for a large model and needlessly low for a small one, and misses one long sequence. |
-| How many rows does the estimate assume? | The mean without the largest 1%, rounded to a power of √2 | One row lets a late trainer join. The maximum is one patient's record. |
+| How many rows does the estimate assume? | The declared `row_counts`. Otherwise one, and with a secret sample as many as fit the window, at which every patient is then cut. | See below |
+
+## Removing the statistics
+
+The first version read four statistics of the real rows. Each was coarse, but a function of the data that is not constant has
+neighboring datasets on which it differs, and we had no bound for those.
+
+| Statistic | Replacement | Cost |
+| --- | --- | --- |
+| Trimmed mean row count | A row limit computed from synthetic rounds, so that the estimate holds for any row counts. At a sampling rate of 1 there is no limit, because a late client is not charged. | Patients above the limit contribute their first rows, although the round might have had time for all. |
+| Whether most of 64 patients raise | Nothing. One patient changed the probability of joining by up to 3%. | A dataset whose labels are all invalid joins and is charged. `measure_round` and each round's warning count those patients. |
+| Most common shapes | A `TensorDataset`'s columns, `example_item`, or the test below | A dataset without common shapes needs `example_item`. |
+| Median loading time | `load_seconds_per_patient`, or a fixed share of the window, which the same test verifies | A slow dataset needs the keyword if the sample is secret. |
+
+Requiring both keywords would need no test, but would break every program with a list or a `Dataset` of uniform items, for
+no gain. So `infer_layout` is propose-test-release. A uniform threshold would give only (0, 2/n)-privacy, which discloses one
+patient outright with probability 2/n. A Laplace threshold gives (100/n, 10⁻⁸), which a test computes exactly for eight sizes.
+Its support excludes "all", so one deviant patient in a uniform dataset has no effect at any size from 3.
+
+The test passes with up to about a quarter of the patients deviating. The estimate therefore computes a third of the patients
+one at a time. It does not bound their loading time or their size, beyond the limit for each patient.
 
 ## What is not ideal
-
-Row shapes and the mean row count are not public, and no estimate can avoid them. One patient changes the rounded values only at
-a boundary, and `example_item` and `row_counts` replace them.
-
-If every label is out of range, synthetic rows pass and every patient would be charged for nothing. So the call also refuses when
-most of up to 64 patients raise, at a random threshold between a half and all. One patient matters only when half of the others
-already fail.
 
 The estimates for the dense, convolutional, transformer and LSTM benchmarks were between 12% below and 30% above the measured
 rounds. For the embedding model it was a third too low, probably because synthetic indexes are only 0 and 1. The margin of 25%

@@ -1,5 +1,6 @@
 """Runs train_model's rounds without an agent, and the plain loop that they must match."""
 
+from dataclasses import fields
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,6 +8,7 @@ import torch
 from torch.utils.data import default_collate
 
 from pomona._clipping import CLIP_FRACTION
+from pomona._engine import Options
 from pomona._study import _Cohort
 from pomona._weights import split_tensors
 from pomona.torch import _Trainer, train_model
@@ -26,11 +28,15 @@ class LocalTrainer:
             _training_cohort=self.cohort,
             _evaluation_cohort=self.cohort,
         )
-        values = train_model.__kwdefaults__ | {"window_seconds": 3600} | options
-        names = "max_batch_bytes", "max_batch_row_count", "vectorize", "example_item", "row_counts", "window_seconds"
-        self.trainer = _Trainer(study, model, loss_function, *(values[name] for name in names))
+        defaults = train_model.__kwdefaults__
+        values = [options.pop(item.name, defaults.get(item.name, item.default)) for item in fields(Options)]
+        assert not options
+        self.trainer = _Trainer(study, model, loss_function, *values)
         self.is_evaluation = task is not None
         self.engine = self.trainer.get_engine(dataset, self.is_evaluation)
+
+    def prepare_rounds(self):
+        return self.engine.prepare_rounds(self.cohort.count_rows())
 
     def get_strategy(self):
         formats = self.engine.plan.formats

@@ -65,7 +65,7 @@ def test_long_round_uses_every_allowed_core(tmp_path):
     local = create_trainer(record_process)
     torch.set_num_threads(3)
     try:
-        assert local.engine.prepare_rounds(200) >= 200 * 0.01 / 4
+        assert local.prepare_rounds().expected_seconds >= 200 * 0.01 / 4
         for path in tmp_path.iterdir():
             path.unlink()
         local.run_round()

@@ -251,7 +251,9 @@ def test_rows_of_unequal_length_are_trained_on():
 
 def test_targets_of_unequal_length_give_the_mean_of_the_row_losses():
     model, dataset = nn.Linear(6, 1), [(torch.randn(length, 6), torch.rand(length, 1)) for length in (3, 4)]
-    actual = LocalTrainer(model, dataset, [0, 0], nn.MSELoss(), clip_norm=100).run_round()
+    actual = LocalTrainer(
+        model, dataset, [0, 0], nn.MSELoss(), clip_norm=100, example_item=(torch.zeros(4, 6), torch.zeros(4, 1))
+    ).run_round()
     loss = sum(functional.mse_loss(model(row), target) for row, target in dataset) / 2
     assert compute_relative_error(actual, sum_clipped_gradients(model, [loss], 100)) < 1e-5
 
@@ -277,17 +279,6 @@ def test_outputs_that_do_not_fit_the_evaluation_task_are_refused():
     dataset = TensorDataset(torch.randn(20, 4), torch.randint(3, (20,)))
     with pytest.raises(ValueError, match=r"does not fit evaluation\.task binary"):
         LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), task="binary")
-
-
-def test_only_a_majority_of_invalid_patients_is_refused():
-    dataset = TensorDataset(torch.randn(20, 4), torch.full((20,), 7))
-    with pytest.raises(ValueError, match="most patients' rows raise IndexError"):
-        LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss())
-    dataset.tensors[1][10:] = 0
-    for _ in range(30):
-        assert (
-            LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), vectorize=False).run_round().any()
-        )
 
 
 @pytest.mark.parametrize(("column", "max_batch_count"), [(1, 4), (0, 4 + 2 * 8)], ids=["label", "embedding index"])

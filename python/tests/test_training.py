@@ -19,8 +19,10 @@ from torch.utils.data import Dataset, TensorDataset
 
 import pomona
 from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, run_pomona, wait_until
+from local_round import compute_losses, sum_clipped_gradients
+from model_cases import DETERMINISTIC_CASES
 from pomona._clipping import CLIP_FRACTION
-from pomona.torch import _Trainer, get_trainable_parameters, train_model
+from pomona.torch import _Trainer, get_trainable_parameters, load_weights, train_model
 
 # With these, a round subtracts its noised sum from the weights, and waits for all four hospitals.
 SETTINGS = {
@@ -142,6 +144,45 @@ def test_released_update_matches_single_process_computation(
     assert residual.std() == pytest.approx(stated_deviation, rel=0.015)
     assert residual.abs().max() < 7 * stated_deviation
     assert abs(parallel_error) < 6 * stated_deviation < 0.01 * expected.norm()
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("name", DETERMINISTIC_CASES)
+def test_released_sum_matches_plain_loop(cluster: DevCluster, name: str) -> None:
+    torch.manual_seed(0)
+    case, study, loss_function = DETERMINISTIC_CASES[name], "model-" + re.sub("[ _]", "-", name), nn.CrossEntropyLoss()
+    model, owners = case.build_model(), np.random.default_rng(0).permutation(np.repeat(range(6), [1, 1, 2, 3, 5, 20]))
+    rows = TensorDataset(torch.stack([case.generate_row() for _ in owners]), torch.randint(3, (len(owners),)))
+    # Copies of the six patients raise the sum far above the noise.
+    copy_count, clip_norm = 150, 3
+    dataset = TensorDataset(*(torch.cat([column] * copy_count) for column in rows.tensors))
+    tokens = np.reshape(generate_tokens(6 * copy_count), (copy_count, 6))[:, owners].flatten().tolist()
+    cluster.enroll_patients(0, tokens, "large")
+    weights = {key: value + torch.randn_like(value) / 20 for key, value in get_trainable_parameters(model).items()}
+    cluster.create_study(study, weights, {**SETTINGS, "clip_norm": clip_norm, "noise_multiplier": 0.025})
+
+    def train_hospital(hospital: int) -> object:
+        socket_path = cluster.get_socket_path(hospital)
+        if hospital == 0:
+            return train_model(study, model, dataset, tokens, loss_function, socket_path=socket_path)
+        with pomona.open_study(study, [], socket_path=socket_path) as rounds:
+            return list(rounds)
+
+    run_hospitals(train_hospital)
+    released = cluster.download_model(study)
+    load_weights(model, weights)
+    names = [key for key, parameter in model.named_parameters() if parameter.requires_grad]
+    actual = torch.cat([(weights[key] - released[key]).flatten() for key in names]).double().numpy()
+    expected = copy_count * sum_clipped_gradients(model, compute_losses(model, rows, owners, loss_function), clip_norm)
+    plan = cluster.run_command("researcher", "study", "plan", cluster.directory / f"{study}.toml")
+    deviation = plan["noise"]["deviation_in_clip_norms"] * clip_norm
+    print(f"relative error {np.linalg.norm(actual - expected) / np.linalg.norm(expected):.4f}")
+    assert np.abs(actual - expected).max() < 7 * deviation
+    # Each coordinate's tolerance is far below the sum's norm, and so is that of the component along the sum.
+    assert (
+        abs((actual - expected) @ expected) / np.linalg.norm(expected) < 7 * deviation < np.linalg.norm(expected) / 100
+    )
 
 
 class RecurrentModel(nn.Module):
@@ -354,7 +395,7 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         ({"model": nn.Sequential(nn.Linear(3, 1))}, ValueError, "prefix '0': unwrap the model"),
         ({"model": nn.Bilinear(3, 3, 1, bias=False)}, ValueError, "'bias' is missing"),
         ({"dataset": TensorDataset(torch.ones(2, 5), torch.ones(2, 1))}, ValueError, "shapes cannot be multiplied"),
-        ({"dataset": [("text", 1)] * 2}, TypeError, "must be a pair"),
+        ({"dataset": list(dataset)}, ValueError, "from 2 patients: .* example_item"),
         ({"study_name": "other"}, pomona.NotApprovedError, "pomona agent approve"),
         ({"tokens": tokens[:1]}, ValueError, "tokens has 1 values"),
         ({"tokens": [tokens[0], float("nan")]}, TypeError, r"tokens\[1\] is a float"),

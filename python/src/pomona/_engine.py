@@ -1,7 +1,6 @@
 """Runs a model over the patients of a round: in vectorized batches where possible, and otherwise one at a time."""
 
 import math
-import secrets
 import sys
 import time
 import timeit
@@ -20,11 +19,12 @@ from torch.utils.data import Dataset
 from pomona._planning import BatchPlan, BatchPlanner, VectorizationError
 from pomona._preflight import (
     DEFAULT_ROW_COUNTS,
+    MIN_PROBE_COUNT,
     check_repeatability,
     find_synthetic_rows,
     generate_weights,
+    infer_layout,
     measure_activation_bytes,
-    profile_dataset,
 )
 from pomona._processes import WorkerPool, use_one_thread
 from pomona._randomness import (
@@ -32,7 +32,7 @@ from pomona._randomness import (
     preserve_global_generators,
 )
 from pomona._replica import LossFunction
-from pomona._rows import Rows, RowSource, concatenate_rows
+from pomona._rows import Layout, Rows, RowSource, collate_items, concatenate_rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient, _logger
 from pomona._time_limit import PatientLimit
@@ -43,8 +43,16 @@ from pomona._worker import Outcome, RoundWorker, TableRows
 
 _Task = Callable[[RoundWorker], Outcome]
 
-_PROBE_PATIENT_COUNT = 64
-_MIN_VALIDATED_PATIENT_COUNT = 16
+# Covers the error of a round's estimated duration.
+_DURATION_MARGIN = 1.25
+# With a secret sample, a round is planned for this share of the shortest window. The rest is for the admission.
+_PLANNED_WINDOW_SHARE = 0.8
+# A dataset that is not a table is then assumed to load within this share of that window, and to have this share of
+# patients whose rows do not fit a batch.
+_LOAD_WINDOW_SHARE = 0.25
+_SEQUENTIAL_PATIENT_SHARE = 1 / 3
+# Above this row count, a patient's time is extrapolated linearly.
+_MAX_TIMED_ROW_COUNT = 16
 # One patient may use these shares of the training window and this much memory, or _MIN_PATIENT_SCALE times what a
 # typical patient needs if that is more.
 _PATIENT_LOAD_SHARE = 0.015
@@ -67,8 +75,18 @@ class Options:
     vectorize: bool
     example_item: Any = None
     row_counts: Sequence[int] | None = None
-    # The time that a round allows for training. The default is the longest upload_timeout.
+    load_seconds_per_patient: float | None = None
+    # The longest and the shortest time that a round allows for training. The default is the longest upload_timeout.
     window_seconds: float = 3600
+    min_window_seconds: float = 3600
+    sampling_rate: float = 1
+
+
+class RoundDuration(NamedTuple):
+    # What the agent decides from. It is a function of synthetic rows, the options and the number of patients.
+    required_seconds: float
+    # For the hospital's log only, because it uses the real row counts.
+    expected_seconds: float
 
 
 class RoundResult(NamedTuple):
@@ -101,6 +119,12 @@ class Engine:
         self._synthetic_weights = generate_weights(self._sequential.replica.parameters)
         self._sequential.set_weights(self._synthetic_weights)
         self.plan, vectorized = BatchPlan({}), None
+        mean_count = len(patients) * options.sampling_rate
+        # The size of the largest likely sample.
+        self.sample_size = min(math.ceil(mean_count + 5 * math.sqrt(mean_count)) + 5, len(patients))
+        # Each patient contributes at most this many rows. `prepare_rounds` may lower it.
+        self.max_row_count = sys.maxsize
+        self._can_fork = self._sequential.device.type == "cpu" and sys.platform == "linux"
         # Why the plan is empty.
         self.sequential_reason: str | None = None
         with preserve_global_generators(), use_one_thread():
@@ -111,10 +135,7 @@ class Engine:
                 self.plan = self._create_plan(vectorized)
             except Exception as error:
                 self.sequential_reason = str(error).partition("\n")[0] or type(error).__name__
-        # These 16 integers have the profile's mean.
-        spread_counts = np.diff((np.arange(17) * self._profile.mean_row_count).round()).astype(int).tolist()
-        self._synthetic_row_counts = options.row_counts or spread_counts
-        self._synthetic_source = RowSource(self._synthetic.generate(max(self._synthetic_row_counts)))
+        self._synthetic_source = RowSource(self._synthetic.generate(self.patient_limit.typical_row_count))
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
         self.pool = WorkerPool(RoundWorker(self._sequential, vectorized, self.patient_limit, create_total, tables))
 
@@ -126,50 +147,56 @@ class Engine:
             total.add_patient(0, result)
             return result
 
-        probe_patients = patients[:: math.ceil(len(patients) / _PROBE_PATIENT_COUNT)]
-        self._profile = profile_dataset(
-            self._source, patients, probe_patients, options.example_item, options.row_counts
-        )
-        layout = self._profile.layout
-        row_counts = sorted(set(options.row_counts or (*DEFAULT_ROW_COUNTS, math.ceil(self._profile.mean_row_count))))
+        layout = self._describe_dataset(patients)
+        row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         self._synthetic = find_synthetic_rows(run_synthetic_patient, layout, options.example_item, row_counts)
         rows = self._synthetic.generate(row_counts[-1])
         check_repeatability(self._sequential, rows)
         seconds = min(timeit.repeat(lambda: run_synthetic_patient(rows), repeat=2, number=1))
         self._bytes_per_row = measure_activation_bytes(self._sequential, rows) / rows.row_count
-        load_seconds = rows.row_count * self._profile.load_seconds_per_row
+        declared_seconds = options.load_seconds_per_patient or 0
         self.patient_limit = PatientLimit(
-            load_seconds=max(_PATIENT_LOAD_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * load_seconds),
+            load_seconds=max(_PATIENT_LOAD_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * declared_seconds),
             compute_seconds=max(_PATIENT_COMPUTE_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * seconds),
             max_size=max(_MAX_PATIENT_BYTES / self._bytes_per_row, _MIN_PATIENT_SCALE * rows.row_count),
             typical_layout=layout,
             typical_row_count=rows.row_count,
             typical_seconds=seconds,
         )
-        self._check_failure_share(probe_patients)
 
-    def _check_failure_share(self, patients: Sequence[Patient]) -> None:
-        """Raise if most patients fail, which points to an error in the program, such as the labels' encoding.
+    def _describe_dataset(self, patients: Sequence[Patient]) -> Layout:
+        """Return the layout of the synthetic rows, and set what the timing assumes about the real ones."""
+        options, table = self._options, self._source.table
+        declared = None if options.example_item is None else collate_items([options.example_item]).layout
+        # Without a secret sample a late round charges nobody, so the timing need not be an upper bound.
+        needs_bound = options.sampling_rate < 1 and table is None
+        assumes_load_time = needs_bound and options.load_seconds_per_patient is None
+        self._load_seconds, self._sequential_share = options.load_seconds_per_patient or 0.0, 0.0
+        if assumes_load_time:
+            self._load_seconds = _LOAD_WINDOW_SHARE * options.min_window_seconds / self.sample_size
+        if table is not None:
+            return declared or table.layout
+        if declared and (not assumes_load_time or len(patients) < MIN_PROBE_COUNT):
+            return declared
+        if not needs_bound:
+            return infer_layout(patients, lambda patient: self._source.load_rows(patient.row_indexes[:1], 0)[0].layout)
 
-        The threshold is random and at least a half. So one patient cannot affect the outcome unless half of the others
-        fail, and then changes its probability by at most 2 / len(patients).
-        """
-        if len(patients) < _MIN_VALIDATED_PATIENT_COUNT:
-            return
-        missing_success_count, errors = 1 + secrets.randbelow(len(patients) // 2), []
-        for patient in patients:
-            try:
-                self.patient_limit.run_patient(self._sequential, self._load_rows(self._source, patient, b""), 0)
-            except Exception as error:
-                errors.append(error)
-                del errors[1:]  # A traceback keeps the patient's activations in memory.
-            else:
-                if (missing_success_count := missing_success_count - 1) == 0:
-                    return
-        raise ValueError(
-            f"most patients' rows raise {type(errors[0]).__name__}, although synthetic rows do not: "
-            "check the range of the labels and of the embedding indexes"
-        ) from errors[0]
+        def read_layout(patient: Patient) -> Layout:
+            start_time = time.monotonic()
+            parts = self._source.load_rows(patient.row_indexes, 0, self._load_seconds)
+            if assumes_load_time and time.monotonic() - start_time > self._load_seconds:
+                raise ValueError(
+                    f"patients take more than {self._load_seconds:.2g} s each to load, so a round could be late: pass "
+                    "the mean time as load_seconds_per_patient, or ask for a study with a longer upload_timeout"
+                )
+            if declared and not options.vectorize:
+                return declared
+            if len(parts) > 1 or declared not in (None, parts[0].layout):
+                raise ValueError("the items' shapes vary: pass vectorize=False, and example_item with the largest ones")
+            return parts[0].layout
+
+        self._sequential_share = _SEQUENTIAL_PATIENT_SHARE
+        return infer_layout(patients, read_layout)
 
     def _check_vectorization(self) -> None:
         options, sequential = self._options, self._sequential
@@ -177,7 +204,6 @@ class Engine:
             (not options.vectorize, "vectorize is False"),
             (torch.is_autocast_enabled("cpu"), "autocast is enabled"),
             (sequential.device.type != "cpu", "the model is not on the CPU"),
-            (self._profile.layout_share == 0, "the rows have no common shape"),
             (not self._synthetic.is_varied, "the model gives no finite result for random rows"),
             (sequential.has_modified_parameters, "the model modifies its parameters"),
             (sequential.replica.loss_references_model, "loss_function references the model"),
@@ -203,36 +229,71 @@ class Engine:
         )
         return planner.create_plan(options.row_counts)
 
-    def prepare_rounds(self, patient_count: int) -> float:
-        """Start as many processes as rounds of `patient_count` typical patients can use, and return their duration."""
+    def prepare_rounds(self, row_counts: NDArray[np.intp]) -> RoundDuration:
+        """Start the processes that a round can use, and set `max_row_count`. `row_counts` has each patient's."""
+        options = self._options
         with use_one_thread():
-            self._batch_seconds = min(self._time_synthetic_round(self.plan, 1) for _ in range(2))
-            seconds = self._estimate_compute_seconds(patient_count)
-        process_count = min(torch.get_num_threads(), int(seconds / _MIN_PROCESS_SECONDS))
-        if process_count > 1 and self._sequential.device.type == "cpu" and sys.platform == "linux":
-            self.start_processes(process_count)
-        if process_count > 1:
-            seconds = self._estimate_compute_seconds(patient_count)
-        return seconds + patient_count * self._profile.mean_row_count * self._profile.load_seconds_per_row
+            batch_row_counts = [min(self.plan.formats, default=1)]
+            self._batch_seconds = min(self._time_synthetic_round(self.plan, 1, batch_row_counts) for _ in range(2))
+        planned_seconds = seconds = self._scale_and_time_round(options.row_counts or [1])
+        if not options.row_counts:
+            if options.sampling_rate < 1:
+                self.max_row_count, planned_seconds = self._find_max_row_count(seconds)
+            mean_row_count = float(np.minimum(row_counts, self.max_row_count).mean())
+            if (timed_row_count := min(round(mean_row_count), self._get_max_timed_row_count())) > 1:
+                seconds = self._scale_and_time_round([timed_row_count])
+            seconds *= mean_row_count / timed_row_count
+        return RoundDuration(self._add_margins(planned_seconds), seconds + self.sample_size * self._load_seconds)
 
-    def estimate_worst_patient_seconds(self, patient_count: int) -> float:
-        """Return the most that one patient adds to a round, by size or by an exception. Needs `prepare_rounds`."""
+    def _add_margins(self, compute_seconds: float) -> float:
+        seconds = compute_seconds + self.sample_size * self._load_seconds
+        return _DURATION_MARGIN * seconds + self._estimate_worst_patient_seconds()
+
+    def _get_max_timed_row_count(self) -> int:
+        return max(min(_MAX_TIMED_ROW_COUNT, int(self._options.max_batch_bytes / self._bytes_per_row)), 2)
+
+    def _find_max_row_count(self, seconds: float) -> tuple[int, float]:
+        """Return a row count that fits the window if every patient has it, and its time. One row takes `seconds`."""
+        window_seconds = _PLANNED_WINDOW_SHARE * self._options.min_window_seconds
+        max_seconds, row_count = (window_seconds - self._add_margins(0)) / _DURATION_MARGIN, 1
+        while seconds < max_seconds and 2 * row_count <= self._get_max_timed_row_count():
+            if (doubled_seconds := self._estimate_compute_seconds([2 * row_count])) > max_seconds:
+                return row_count, seconds
+            row_count, seconds = 2 * row_count, max(seconds, doubled_seconds)
+        max_row_count = int(row_count * max_seconds / seconds) if 0 < seconds < max_seconds else row_count
+        return max_row_count, seconds * max_row_count / row_count
+
+    def _scale_and_time_round(self, row_counts: Sequence[int]) -> float:
+        """Start as many processes as a synthetic round with `row_counts` can use, and return its time."""
+        process_count = max(self.pool.process_count, 1)
+        with use_one_thread():
+            seconds = self._estimate_compute_seconds(row_counts)
+        usable_count = min(torch.get_num_threads(), int(process_count * seconds / _MIN_PROCESS_SECONDS))
+        if usable_count <= process_count:
+            return seconds
+        if self._can_fork:
+            self.start_processes(usable_count)
+        return self._estimate_compute_seconds(row_counts)
+
+    def _estimate_worst_patient_seconds(self) -> float:
+        """Return the most that one patient adds to a round, by size or by an exception."""
         if not self.plan.formats:
             return self.patient_limit.max_seconds
-        batch_size = min(max(item.batch_size for item in self.plan.formats.values()), patient_count)
+        batch_size = min(max(item.batch_size for item in self.plan.formats.values()), self.sample_size)
         # At each level of the bisection, one half succeeds and the other fails in the forward pass.
         bisection_seconds = 1.5 * math.log2(batch_size) * self._batch_seconds
         return max(bisection_seconds, self.patient_limit.max_seconds)
 
     def start_processes(self, count: int) -> None:
         """Continue in this process if a forked one cannot compute, as when it inherits a lock from another thread."""
-        patient, source = self._create_synthetic_patients(1)[0], self._synthetic_source
+        patient, source = self._create_synthetic_patients(1, self._options.row_counts or [1])[0], self._synthetic_source
         tasks: list[Callable[[RoundWorker], object]] = [
             self._create_start_task(self._synthetic_weights, b""),
             *self._create_batch_tasks(source, self.plan, [patient], b"", []),
             *self._create_patient_tasks(source, [patient], b"", Outcome()),
         ]
         try:
+            self.pool.stop_processes()
             self.pool.start_processes(count)
             for task in tasks:
                 for result in self.pool.broadcast_task(
@@ -242,20 +303,22 @@ class Engine:
                         raise ChildProcessError("a worker process fails for a synthetic patient")
         except Exception as error:
             self.pool.stop_processes()
+            self._can_fork = False
             _logger.warning("training in one process: %s", error)
 
-    def _estimate_compute_seconds(self, patient_count: int) -> float:
-        vectorized_count = round(patient_count * self._profile.layout_share)
-        vectorized_seconds = self._time_synthetic_round(self.plan, vectorized_count)
-        return vectorized_seconds + self._time_synthetic_round(BatchPlan({}), patient_count - vectorized_count)
+    def _estimate_compute_seconds(self, row_counts: Sequence[int]) -> float:
+        sequential_count = round(self.sample_size * self._sequential_share) if self.plan.formats else 0
+        seconds = self._time_synthetic_round(self.plan, self.sample_size - sequential_count, row_counts)
+        return seconds + self._time_synthetic_round(BatchPlan({}), sequential_count, row_counts)
 
-    def _create_synthetic_patients(self, count: int) -> list[Patient]:
-        row_indexes = cycle([np.arange(row_count) for row_count in self._synthetic_row_counts])
+    def _create_synthetic_patients(self, count: int, row_counts: Sequence[int]) -> list[Patient]:
+        table_size = self.patient_limit.typical_row_count
+        row_indexes = cycle([np.arange(row_count) % table_size for row_count in row_counts])
         return [Patient(next(row_indexes), ledger_index) for ledger_index in range(count)]
 
-    def _time_synthetic_round(self, plan: BatchPlan, patient_count: int) -> float:
+    def _time_synthetic_round(self, plan: BatchPlan, patient_count: int, row_counts: Sequence[int]) -> float:
         def measure_seconds(count: int) -> float:
-            start_time, patients = time.monotonic(), self._create_synthetic_patients(count)
+            start_time, patients = time.monotonic(), self._create_synthetic_patients(count, row_counts)
             self._run_round(self._synthetic_source, plan, self._synthetic_weights, patients, b"", lambda: False)
             return time.monotonic() - start_time
 
@@ -263,9 +326,9 @@ class Engine:
             return 0
         # Fewer patients would leave slots or processes idle.
         timed_count = 2 * max(self.pool.process_count, 1)
-        if batch_format := plan.formats.get(self._synthetic_row_counts[0]):
+        if batch_format := plan.formats.get(row_counts[0]):
             batch_row_count = batch_format.batch_size * batch_format.rows_per_slot
-            timed_count *= max(int(batch_row_count / self._profile.mean_row_count), 1)
+            timed_count *= max(int(batch_row_count / np.mean(row_counts)), 1)
         fixed_seconds = min(measure_seconds(0), measure_seconds(0))
         while True:
             timed_count = min(timed_count, patient_count)
@@ -281,7 +344,12 @@ class Engine:
         self, weights: Tensors, patients: Sequence[Patient], key: bytes, is_expired: Callable[[], bool]
     ) -> RoundResult:
         """The result is incomplete if `is_expired` returned True. `key` determines each patient's random stream."""
-        return self._run_round(self._source, self.plan, weights, patients, key, is_expired)
+        limit = self.max_row_count
+        if truncated_count := sum(len(patient.row_indexes) > limit for patient in patients):
+            patients = [Patient(patient.row_indexes[:limit], patient._ledger_index) for patient in patients]
+        result = self._run_round(self._source, self.plan, weights, patients, key, is_expired)
+        result.outcome.truncated_count += truncated_count
+        return result
 
     def _run_round(
         self,
@@ -369,4 +437,5 @@ class Engine:
             rows = self._load_rows(source, patient, key)[0]
         except Exception:
             return None
-        return rows if rows.row_count == len(patient.row_indexes) and rows.layout == self._profile.layout else None
+        is_typical = rows.row_count == len(patient.row_indexes) and rows.layout == self.patient_limit.typical_layout
+        return rows if is_typical else None

@@ -1,12 +1,10 @@
 """What the trainer learns about a dataset and a model before it joins a round.
 
 Whether a hospital joins, and how it batches, must not depend on one patient's records. So the model runs on synthetic
-rows, and the dataset contributes only coarse statistics of its typical patient.
+rows, which have only the dataset's layout. `infer_layout` is the one function that reads items before a round.
 """
 
-import math
-import statistics
-import time
+import secrets
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -20,7 +18,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from pomona._decompositions import call_decomposed
-from pomona._rows import Layout, Rows, RowSource, collate_items, generate_rows
+from pomona._rows import Layout, Rows, collate_items, generate_rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient
 from pomona._weights import Tensors
@@ -28,14 +26,11 @@ from pomona._weights import Tensors
 # A model must accept these row counts, unless the caller states others.
 DEFAULT_ROW_COUNTS = (1, 2, 3)
 _REPEAT_COUNT = 4
-
-
-class DatasetProfile(NamedTuple):
-    # That of the patient with the median row size, and the share of the patients who have it, in steps of a quarter.
-    layout: Layout
-    layout_share: float
-    mean_row_count: float
-    load_seconds_per_row: float
+# With fewer patients, no majority survives the replacement of one.
+MIN_PROBE_COUNT = 3
+MAX_PROBE_COUNT = 256
+# The extreme thresholds of `infer_layout` are less likely than the middle one by e to this power.
+_THRESHOLD_LOG_RATIO = 20
 
 
 class SyntheticRows(NamedTuple):
@@ -45,39 +40,39 @@ class SyntheticRows(NamedTuple):
     is_varied: bool
 
 
-def profile_dataset(
-    source: RowSource,
-    patients: Sequence[Patient],
-    probe_patients: Sequence[Patient],
-    example_item: Any,
-    row_counts: Sequence[int] | None,
-) -> DatasetProfile:
-    layouts, durations, errors = [], [], []
-    for patient in probe_patients:
-        start_time = time.perf_counter()
+def compute_threshold_weights(probe_count: int) -> dict[int, float]:
+    """Return a discrete Laplace distribution, not normalized, over the counts above a half and below all."""
+    thresholds = range(probe_count // 2 + 1, probe_count)
+    weights = np.exp(-_THRESHOLD_LOG_RATIO * np.abs(np.linspace(-1, 1, len(thresholds))))
+    return dict(zip(thresholds, weights.tolist(), strict=True))
+
+
+def infer_layout(patients: Sequence[Patient], read_layout: Callable[[Patient], Layout]) -> Layout:
+    """Return the layout that `read_layout` returns for nearly all patients, or else raise.
+
+    This is propose-test-release. It counts the most common layout in a secret random subset, and compares the count
+    with a secret random threshold. Each threshold is above a half and below all, so a patient has no effect at all if
+    the others agree, or if fewer than half of the subset can. In any dataset, a patient changes the count by at most 1.
+    So for n >= 100 patients the result is (100 / n, 1e-8)-differentially private.
+    """
+    remedy = "pass a fictitious item with the largest shapes as example_item, and vectorize=False if the shapes vary"
+    if len(patients) < MIN_PROBE_COUNT:
+        raise ValueError(f"the shapes of the items cannot be inferred from {len(patients)} patients: {remedy}")
+    generator, probe_count = secrets.SystemRandom(), min(len(patients), MAX_PROBE_COUNT)
+    weights = compute_threshold_weights(probe_count)
+    (threshold,) = generator.choices(list(weights), list(weights.values()))
+    layout_counts, errors = Counter[Layout](), []
+    for patient in generator.sample(patients, probe_count):
         try:
-            layouts.append(source.load_rows(patient.row_indexes[:1], 0)[0].layout)
+            layout_counts[read_layout(patient)] += 1
         except Exception as error:
             errors.append(error)
-        durations.append(time.perf_counter() - start_time)
-    if example_item is not None:
-        layout, share = collate_items([example_item]).layout, 1.0
-    elif layouts:
-        layout, count = Counter(layouts).most_common(1)[0]
-        share = round(4 * count / len(layouts)) / 4
-        if 2 * count <= len(layouts):
-            layout, share = sorted(layouts, key=lambda item: item.value_count)[len(layouts) // 2], 0
-    else:
+    max_count = max(layout_counts.values(), default=0)
+    if max_count >= threshold:
+        return layout_counts.most_common(1)[0][0]
+    if 2 * len(errors) > probe_count - max_count:
         raise errors[0]
-    mean_row_count = statistics.fmean(row_counts) if row_counts else _compute_coarse_row_count(patients)
-    return DatasetProfile(layout, share, mean_row_count, 0 if source.table else statistics.median(durations))
-
-
-def _compute_coarse_row_count(patients: Sequence[Patient]) -> float:
-    """Return the mean row count without the largest 1%, rounded to a power of sqrt(2)."""
-    counts = np.sort([len(patient.row_indexes) for patient in patients])
-    trimmed_mean = counts[: max(len(counts) * 99 // 100, 1)].mean()
-    return float(2 ** (round(2 * math.log2(trimmed_mean)) / 2))
+    raise ValueError(f"the items have no common shapes: {remedy}")
 
 
 def generate_weights(parameters: Tensors) -> Tensors:

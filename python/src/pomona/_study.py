@@ -58,6 +58,9 @@ class _Cohort:
         self.ledger_indexes, starts = np.unique(ledger_indexes[self._row_indexes], return_index=True)
         self._offsets = np.append(starts, len(ledger_indexes))
 
+    def count_rows(self) -> NDArray[np.intp]:
+        return np.diff(self._offsets)
+
     def find_patients(self, ledger_indexes: NDArray[np.uint32]) -> list[Patient]:
         positions = np.searchsorted(self.ledger_indexes, ledger_indexes)
         # A copy, so that a caller who modifies row_indexes cannot regroup later rounds.

@@ -1,5 +1,6 @@
 """Train a PyTorch model in a study."""
 
+import logging
 import math
 import operator
 import os
@@ -41,8 +42,6 @@ __all__ = [
 
 _DEFAULT_MAX_BATCH_BYTES = 128 << 20
 _DEFAULT_MAX_BATCH_ROW_COUNT = 1024
-# Covers the error of a round's estimated duration.
-_DURATION_MARGIN = 1.25
 
 
 def train_model(
@@ -61,6 +60,7 @@ def train_model(
     vectorize: bool = True,
     example_item: Any = None,
     row_counts: Sequence[int] | None = None,
+    load_seconds_per_patient: float | None = None,
     frozen_sha256: str | None = None,
 ) -> StudyResult:
     """Take part in every round of an approved study, and return when it ends or the approved rounds are used.
@@ -83,9 +83,13 @@ def train_model(
         max_batch_bytes: The approximate bound on the activations and gradients of each core's batch.
         max_batch_row_count: The bound on one batch's rows.
         vectorize: False computes one patient at a time, as is done anyway for a model that cannot be vectorized.
-        example_item: A fictitious item with the typical shapes, for a model that rejects random values.
+        example_item: A fictitious item with the largest shapes. It is required if the shapes vary, or if the model
+            rejects random values.
         row_counts: The row counts that patients typically have, with which the model is checked and timed. By default
-            it must accept 1, 2 and 3 rows, and is timed with the dataset's rounded mean.
+            it must accept 1, 2 and 3 rows and, if the sampling rate is below 1, each patient contributes only as many
+            rows as a round would have time for if every patient had them.
+        load_seconds_per_patient: The mean time to read one patient's items. By default, if the sampling rate is below
+            1, a dataset other than a TensorDataset must load in a quarter of the training window.
         frozen_sha256: The digest of the researcher's frozen tensors, for a study whose initial weights lack it.
 
     Raises:
@@ -108,8 +112,9 @@ def train_model(
         reconnect_timeout_seconds=reconnect_timeout_seconds,
     ) as study:
         _check_tensors(study, model, frozen_sha256)
-        options = max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts, study.max_training_seconds
-        with closing(_Trainer(study, model, loss_function, *options)) as trainer:
+        options = max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts, load_seconds_per_patient
+        settings = study.max_training_seconds, study.min_training_seconds, study.sampling_rate
+        with closing(_Trainer(study, model, loss_function, *options, *settings)) as trainer:
             study.training_seconds = trainer.estimate_seconds(dataset, is_evaluation=False)
             if study.evaluation_task is not None:
                 evaluation_seconds = trainer.estimate_seconds(evaluation_dataset, is_evaluation=True)
@@ -160,7 +165,7 @@ def measure_round(
     create_total = partial(GradientTotal, [parameter.shape for parameter in split_tensors(model)[0].values()], 1)
     engine = Engine(model, loss_function, dataset, patients, create_total, True, options)
     try:
-        engine.prepare_rounds(len(patients))
+        engine.prepare_rounds(cohort.count_rows())
         start_time = time.monotonic()
         outcome = engine.run_round(weights, patients, b"", lambda: False).outcome
         seconds = time.monotonic() - start_time
@@ -215,25 +220,32 @@ class _Trainer:
         return self._engines[is_evaluation]
 
     def estimate_seconds(self, dataset: Dataset[Any], is_evaluation: bool) -> float:
-        """Check the model, and return the time to allow for a round. It does not depend on the secret sample."""
-        study, patient_count = self._study, len(self._get_cohort(is_evaluation).ledger_indexes)
-        if patient_count == 0:
+        """Check the model, and return the time to allow for a round. It depends on no record and no sample."""
+        study, row_counts = self._study, self._get_cohort(is_evaluation).count_rows()
+        if len(row_counts) == 0:
             return 0
-        mean_count = patient_count * study.sampling_rate
-        sample_size = min(math.ceil(mean_count + 5 * math.sqrt(mean_count)) + 5, patient_count)
         engine = self.get_engine(dataset, is_evaluation)
-        seconds = engine.prepare_rounds(sample_size)
-        _logger.info(
+        duration = engine.prepare_rounds(row_counts)
+        _logger.log(
+            logging.INFO if duration.expected_seconds < study.max_training_seconds else logging.WARNING,
             "%s: %s round with %d patients will take about %.2f s of the %.1f s allowed, with process count %d, %s",
             study.name,
             "an evaluation" if is_evaluation else "a training",
-            sample_size,
-            seconds,
+            engine.sample_size,
+            duration.expected_seconds,
             study.max_training_seconds,
             max(engine.pool.process_count, 1),
             f"one patient at a time: {engine.sequential_reason}" if engine.sequential_reason else "vectorized",
         )
-        return _DURATION_MARGIN * seconds + engine.estimate_worst_patient_seconds(sample_size)
+        if truncated_count := np.count_nonzero(row_counts > engine.max_row_count):
+            _logger.warning(
+                "%s: so that no round is late, %d patients contribute only their first %d rows: pass the typical "
+                "row_counts to lift that limit; this count must not leave the hospital",
+                study.name,
+                truncated_count,
+                engine.max_row_count,
+            )
+        return duration.required_seconds
 
     def train_round(self, current: Round, dataset: Dataset[Any]) -> None:
         if not (totals := self._run_round(current, dataset)):

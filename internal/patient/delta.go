@@ -151,24 +151,46 @@ type DeltaBlock []byte
 // SplitDelta returns the entries of delta, which share its memory. It checks their order and lengths.
 func SplitDelta(delta []byte) (blocks []DeltaBlock, err error) {
 	for len(delta) > 0 {
-		block, size := DeltaBlock(delta), deltaHeaderSize
-		switch {
-		case len(delta) < size:
-		case len(blocks) > 0 && block.getKey() <= blocks[len(blocks)-1].getKey():
+		block, err := cutDeltaBlock(delta)
+		if err != nil {
+			return nil, err
+		}
+		if len(blocks) > 0 && block.getKey() <= blocks[len(blocks)-1].getKey() {
 			return nil, fmt.Errorf("block %d of the delta is out of order", block.getKey())
-		case block.isBitmap():
-			size += bitmapSize
-		case block.getCount() > maxListLength:
-			return nil, fmt.Errorf("a delta block has %d offsets, expected at most %d", block.getCount(), maxListLength)
-		default:
-			size += computeListLayout(block.getCount()).size
 		}
-		if len(delta) < size {
-			return nil, errors.New("the delta is truncated")
-		}
-		blocks, delta = append(blocks, block[:size:size]), delta[size:]
+		blocks, delta = append(blocks, block), delta[len(block):]
 	}
 	return blocks, nil
+}
+
+// FindDeltaBlock returns the entry of delta for the block of index, which is empty if the block has no members.
+func FindDeltaBlock(delta []byte, index Index) (DeltaBlock, error) {
+	for len(delta) > 0 {
+		block, err := cutDeltaBlock(delta)
+		if err != nil || block.getKey() == uint16(index>>keyShift) {
+			return block, err
+		}
+		delta = delta[len(block):]
+	}
+	return nil, nil
+}
+
+// cutDeltaBlock returns the first entry of delta.
+func cutDeltaBlock(delta []byte) (DeltaBlock, error) {
+	block, size := DeltaBlock(delta), deltaHeaderSize
+	switch {
+	case len(delta) < size:
+	case block.isBitmap():
+		size += bitmapSize
+	case block.getCount() > maxListLength:
+		return nil, fmt.Errorf("a delta block has %d offsets, expected at most %d", block.getCount(), maxListLength)
+	default:
+		size += computeListLayout(block.getCount()).size
+	}
+	if len(delta) < size {
+		return nil, errors.New("the delta is truncated")
+	}
+	return block[:size:size], nil
 }
 
 func (block DeltaBlock) getKey() uint16 { return uint16(readUint16(block, 0)) }

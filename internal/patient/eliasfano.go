@@ -111,7 +111,16 @@ func addLowBits(setBits []uint16, packed *[bitmapSize]byte, lowBitCount uint) bo
 func searchEliasFano(data []byte, length int, offset uint16) bool {
 	layout, position := computeListLayout(length), 0
 	bucket := int(offset) >> layout.lowBitCount
-	for byteIndex, setBits := range data[layout.lowSize:] {
+	highBits, byteIndex := data[layout.lowSize:], 0
+	for ; byteIndex+8 <= len(highBits); byteIndex += 8 {
+		next := position + bits.OnesCount64(binary.LittleEndian.Uint64(highBits[byteIndex:]))
+		if 8*(byteIndex+8)-next >= bucket {
+			break
+		}
+		position = next
+	}
+	for ; byteIndex < len(highBits); byteIndex++ {
+		setBits := highBits[byteIndex]
 		if next := position + bits.OnesCount8(setBits); 8*(byteIndex+1)-next < bucket {
 			position = next
 			continue

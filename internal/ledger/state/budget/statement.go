@@ -165,14 +165,26 @@ func (shard *Shard) addStoredTotals(
 	study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal,
 ) (storedBytes int) {
 	encoded, _ := shard.store.Get(makeStudyKey(totalsPrefix, study, segment))
-	if !addEncodedTotals(totals, encoded) {
+	shard.checkTotals(study, segment, addEncodedTotals(totals, encoded))
+	return len(encoded)
+}
+
+func (shard *Shard) checkTotals(study *statev1.ChargingStudyRecord, segment uint32, isWellFormed bool) {
+	if !isWellFormed {
 		panic(fmt.Sprintf("budget shard %d: the totals of study %q in segment %d are corrupt", shard.id, study.Study, segment))
 	}
-	return len(encoded)
 }
 
 // addEncodedTotals adds an appendTotals result to totals, and reports whether it was well formed.
 func addEncodedTotals(totals *[segmentSlotCount]studyTotal, encoded []byte) bool {
+	return visitTotals(encoded, func(offset uint64, stored studyTotal) bool {
+		totals[offset] = studyTotal{totals[offset].units + stored.units, totals[offset].roundCount + stored.roundCount}
+		return true
+	})
+}
+
+// visitTotals decodes an appendTotals result until visit returns false, and reports whether that part was well formed.
+func visitTotals(encoded []byte, visit func(offset uint64, stored studyTotal) bool) bool {
 	for offset := uint64(0); len(encoded) > 0; offset++ {
 		var values [3]uint64
 		for position := range values {
@@ -185,9 +197,9 @@ func addEncodedTotals(totals *[segmentSlotCount]studyTotal, encoded []byte) bool
 		if values[0] >= segmentSlotCount-offset {
 			return false
 		}
-		offset += values[0]
-		totals[offset].units += values[1]
-		totals[offset].roundCount += values[2]
+		if offset += values[0]; !visit(offset, studyTotal{values[1], values[2]}) {
+			break
+		}
 	}
 	return true
 }

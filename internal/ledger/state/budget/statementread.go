@@ -2,11 +2,15 @@ package budget
 
 import (
 	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 const (
@@ -58,9 +62,7 @@ func (shard *Shard) getStudySpends(query *statev1.GetStudySpends) *statev1.Shard
 func (shard *Shard) readStudyTotal(index patient.Index, study *statev1.ChargingStudyRecord) (studyTotal, int) {
 	slot := patient.GetSlot(index)
 	block, policyID := slot/blockSlotCount, shard.policyIDs[slot]
-	var totals [segmentSlotCount]studyTotal
-	readBytes := shard.addStoredTotals(study, slot/segmentSlotCount, &totals)
-	total := totals[slot%segmentSlotCount]
+	total, readBytes := shard.readStoredTotal(study, slot)
 	if study.RoundCount > 0 {
 		shard.visitRecentCharges(study, block, func(_ []byte, charged patient.PackedSet, costUnits []uint64) {
 			if charged.Contains(index) {
@@ -69,26 +71,108 @@ func (shard *Shard) readStudyTotal(index patient.Index, study *statev1.ChargingS
 		})
 	}
 
-	addRounds := func(rounds []*statev1.DeltaChargeRecord, firstPosition uint64) {
-		isAdmitted := false
-		for offset, round := range rounds {
-			admitted := patient.DeltaBlock(round.AdmittedDelta)
-			isAdmitted = admitted.HasOffset(uint16(slot)) != (isAdmitted && admitted.IsDifference())
-			isCounted := firstPosition+uint64(offset) < shard.getEndPosition(study)
-			if isAdmitted && isCounted && !patient.DeltaBlock(round.UnchargedDelta).HasOffset(uint16(slot)) {
-				total = studyTotal{total.units + round.CostUnits[policyID], total.roundCount + 1}
-			}
+	// The records are read in place. Decoding them would take most of a statement's time, and more with each round.
+	isAdmitted, endPosition := false, shard.getEndPosition(study)
+	addRound := func(encoded []byte, position uint64) {
+		round, err := viewRoundCharge(encoded)
+		shard.checkChargeLog(err)
+		admitted := shard.findStoredBlock(round.admittedDelta, index)
+		isAdmitted = admitted.HasOffset(uint16(slot)) != (isAdmitted && position%pageLength != 0 && admitted.IsDifference())
+		if isAdmitted && position < endPosition && !shard.findStoredBlock(round.unchargedDelta, index).HasOffset(uint16(slot)) {
+			costUnits, err := round.findCostUnits(policyID)
+			shard.checkChargeLog(err)
+			total = studyTotal{total.units + costUnits, total.roundCount + 1}
 		}
 	}
-	keys, pages, pageBytes := scanRecords[statev1.ChargePageRecord](shard, makeStudyKey(chargePagePrefix, study, block))
-	for position, page := range pages {
-		addRounds(page.Rounds, (getKeySuffix(keys[position])+1)*pageLength-uint64(len(page.Rounds)))
+	prefix := makeStudyKey(chargePagePrefix, study, block)
+	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, page []byte) bool {
+		rounds := make([][]byte, 0, pageLength)
+		shard.checkChargeLog(visitFields(page, func(_ protowire.Number, round []byte) { rounds = append(rounds, round) }))
+		for offset, round := range rounds {
+			addRound(round, (getKeySuffix(key)+1)*pageLength-uint64(len(rounds)-offset))
+		}
+		readBytes += len(page)
+		return true
+	})
+	// The scan starts at the latest page, after the tombstones of all earlier rounds.
+	prefix = makeStudyKey(roundChargePrefix, study, 0)
+	endKey := statestore.GetPrefixEnd(prefix)
+	startKey := statestore.AppendIntegerKey(prefix, (max(endPosition, 1)-1)/pageLength*pageLength)
+	shard.store.Scan(startKey, endKey, func(key, round []byte) bool {
+		addRound(round, getKeySuffix(key))
+		readBytes += len(round)
+		return true
+	})
+	return total, readBytes
+}
+
+// readStoredTotal returns the folded part of a patient's spend in study, and the bytes read.
+func (shard *Shard) readStoredTotal(study *statev1.ChargingStudyRecord, slot uint32) (studyTotal, int) {
+	encoded, _ := shard.store.Get(makeStudyKey(totalsPrefix, study, slot/segmentSlotCount))
+	var total studyTotal
+	expectedOffset := uint64(slot % segmentSlotCount)
+	shard.checkTotals(study, slot/segmentSlotCount, visitTotals(encoded, func(offset uint64, stored studyTotal) bool {
+		if offset == expectedOffset {
+			total = stored
+		}
+		return offset < expectedOffset
+	}))
+	return total, len(encoded)
+}
+
+func (shard *Shard) findStoredBlock(delta []byte, index patient.Index) patient.DeltaBlock {
+	block, err := patient.FindDeltaBlock(delta, index)
+	shard.checkChargeLog(err)
+	return block
+}
+
+// roundChargeView holds the fields of an encoded DeltaChargeRecord, and shares its memory.
+type roundChargeView struct{ packedCostUnits, admittedDelta, unchargedDelta []byte }
+
+var errMalformedCharge = errors.New("a record has a truncated or unexpected field")
+
+func viewRoundCharge(encoded []byte) (view roundChargeView, err error) {
+	const costUnitsField, admittedDeltaField, unchargedDeltaField = 1, 2, 3
+	err = visitFields(encoded, func(number protowire.Number, value []byte) {
+		switch number {
+		case costUnitsField:
+			view.packedCostUnits = value
+		case admittedDeltaField:
+			view.admittedDelta = value
+		case unchargedDeltaField:
+			view.unchargedDelta = value
+		}
+	})
+	return view, err
+}
+
+func (view roundChargeView) findCostUnits(policyID uint8) (costUnits uint64, err error) {
+	packed := view.packedCostUnits
+	for range int(policyID) + 1 {
+		var length int
+		if costUnits, length = protowire.ConsumeVarint(packed); length < 0 {
+			return 0, errMalformedCharge
+		}
+		packed = packed[length:]
 	}
-	keys, rounds, roundBytes := scanRecords[statev1.DeltaChargeRecord](shard, makeStudyKey(roundChargePrefix, study, 0))
-	if len(rounds) > 0 {
-		addRounds(shard.splitRounds(rounds)[block].GetRounds(), getKeySuffix(keys[0]))
+	return costUnits, nil
+}
+
+// visitFields calls visit for each field of a message whose fields are all length-delimited.
+func visitFields(message []byte, visit func(number protowire.Number, value []byte)) error {
+	for len(message) > 0 {
+		number, wireType, tagLength := protowire.ConsumeTag(message)
+		if tagLength < 0 || wireType != protowire.BytesType {
+			return errMalformedCharge
+		}
+		value, valueLength := protowire.ConsumeBytes(message[tagLength:])
+		if valueLength < 0 {
+			return errMalformedCharge
+		}
+		visit(number, value)
+		message = message[tagLength+valueLength:]
 	}
-	return total, readBytes + pageBytes + roundBytes
+	return nil
 }
 
 // getKeySuffix returns the position or page number in a key of the charge log.

@@ -3,9 +3,9 @@
 //
 // It knows no capacity in advance. It measures how long work waits for each resource (backlog.go), and moves a
 // limit on the cost of the calls in progress until those delays meet their targets. Calls beyond the limit wait
-// in fair queues (pool.go), where they use no resource, and are refused if that takes long. A round that has
-// opened is never refused; when its calls wait, new rounds are shed (rounds.go). journal/overload.md has the
-// measurements and the alternatives.
+// in fair queues (pool.go), where they use no resource, and are refused if that takes long. A round whose clients
+// have trained is never refused; when its calls wait, new rounds are shed (rounds.go). journal/overload.md and
+// journal/slow-disks.md have the measurements and the alternatives.
 package admission
 
 import (
@@ -35,6 +35,16 @@ const (
 	PriorityRound
 )
 
+// RoundStage is one of the three calls with PriorityRound.
+type RoundStage int
+
+// The stages, in their order within a round.
+const (
+	StageReserve RoundStage = iota + 1
+	StageCommit
+	StageRelease
+)
+
 // Request describes one call.
 type Request struct {
 	// Method names the call in the status and the metrics.
@@ -42,8 +52,11 @@ type Request struct {
 	// Tenant is the hospital or other principal whose share the call uses.
 	Tenant   string
 	Priority Priority
-	// IsReservation is set for the first call of a round, which yields to the calls that end a reservation.
-	IsReservation bool
+	// Age is the time since the caller's first attempt of the call.
+	Age time.Duration
+	// Round and Stage are set for PriorityRound.
+	Round Round
+	Stage RoundStage
 	// Cost is the call's work, in multiples of the smallest call's. Only its ratio to other costs matters.
 	Cost float64
 	// UnreadBytes is the length of the call's body, if that has not been read.
@@ -107,7 +120,6 @@ func newControllerForCores(coreCount int) *Controller {
 		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
 		largePool:  newPool(newCostLimit(coreCount, 1), 1),
 		roundPool:  newPool(newCostLimit(coreCount, 4), minRoundCallCount),
-		rounds:     roundGate{leadFraction: initialLeadFraction},
 		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
 	}
@@ -119,7 +131,7 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	pool, ticket := controller.selectPool(request), &ticket{Request: request, arrivalTime: time.Now()}
+	pool, ticket := controller.selectPool(request), newTicket(ctx, request)
 	finishCall = func() {
 		controller.mutex.Lock()
 		defer controller.mutex.Unlock()
@@ -146,21 +158,37 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	request.Round.NextSlotDelay -= time.Since(ticket.arrivalTime)
 	return nil, controller.refuseCall(request)
 }
 
-// waitForStart lets a call that ends a reservation or belongs to a round wait until its deadline. Any other
-// keeps half of its time, because a call that starts later could expire after it has used its resources.
-func waitForStart(ctx context.Context, ticket *ticket) {
-	timeout := maxQueueDelay
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ticket.Priority >= PriorityFinishing {
-		timeout = time.Until(deadline) - responseMargin
-	} else if hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
+// newTicket sets how long request may wait, and its position in its flow.
+//
+// A call that finishes started work waits until its deadline. One that starts new work keeps half of its time, because
+// it could otherwise expire after it has used its resources. The calls of rounds start earliest deadline first, so a
+// round that waited for its reservation does not wait again for its commit. Other calls start in order of their first
+// attempt, so a refused call gains on the others until it starts.
+func newTicket(ctx context.Context, request Request) *ticket {
+	now, timeLeft := time.Now(), 2*maxQueueDelay
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeLeft = deadline.Sub(now)
 	}
+	timeout, dueDelay := timeLeft-responseMargin, -request.Age
+	switch {
+	case request.Priority < PriorityFinishing:
+		timeout = min(timeLeft/2, maxQueueDelay)
+	case request.Stage == StageReserve:
+		timeout, dueDelay = timeLeft/2, timeLeft/2
+	case request.Stage == StageCommit:
+		dueDelay += min(request.Round.applyDefaults().NextSlotDelay, timeLeft) / 2
+	}
+	return &ticket{Request: request, arrivalTime: now, dueTime: now.Add(dueDelay), timeout: timeout}
+}
+
+func waitForStart(ctx context.Context, ticket *ticket) {
 	select {
 	case <-ticket.started:
-	case <-time.After(timeout):
+	case <-time.After(ticket.timeout):
 	case <-ctx.Done():
 	}
 }
@@ -178,6 +206,9 @@ func (controller *Controller) selectPool(request Request) *pool {
 
 // refuseCall records and returns a refusal. The caller holds the mutex.
 func (controller *Controller) refuseCall(request Request) error {
+	if request.Stage == StageReserve {
+		return apierror.FromDetail(controller.shedOpenRound(request.Round))
+	}
 	controller.RecordRefusal(request.Method, request.Tenant, controller.bottleneck)
 	return apierror.FromDetail(apierror.NewOverloadDetail(controller.bottleneck, RetryDelay,
 		"the ledger node is overloaded, and the calls of %s exceed their share", request.Tenant))
@@ -215,5 +246,6 @@ func (controller *Controller) updateRounds(logDelay time.Duration, pressure floa
 		pool.minRunningCount = 1
 	}
 	pool.updateLimit(max(pressure, controller.peakLogPressure))
-	controller.rounds.updateCapacity(pool, controller.peakLogPressure > 1)
+	isBehindLog := controller.peakLogPressure > 1 && pool.runningCount+pool.waitingCount > 1
+	controller.rounds.finishSample(isBehindLog || pool.getLongestWait() >= backlogDelay)
 }

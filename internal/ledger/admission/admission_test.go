@@ -101,6 +101,33 @@ func TestGoodputStaysBehindAQueueThatIsNotMeasured(t *testing.T) {
 	})
 }
 
+// Closed-loop callers of one tenant retry with the client library's backoff, so older calls try less often.
+func TestRetriedCallIsNotStarvedByNewerCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callerCount, callsPerSecond, maxAge = 80, 8, 30 * time.Second
+		node, endTime := startSimulatedNode(t, 200*callsPerSecond), time.Now().Add(2*time.Minute)
+		var running sync.WaitGroup
+		var starvedCount atomic.Int64
+		for range callerCount {
+			running.Go(func() {
+				for time.Now().Before(endTime) {
+					request, startTime := Request{Priority: PriorityNew, Cost: 200}, time.Now()
+					for backoff := 200 * time.Millisecond; node.runCall(request, maxAge) != nil; backoff = min(2*backoff, 2*time.Second) {
+						time.Sleep(RetryDelay + backoff)
+						if request.Age = time.Since(startTime); request.Age > maxAge {
+							starvedCount.Add(1)
+							break
+						}
+					}
+				}
+			})
+		}
+		if running.Wait(); starvedCount.Load() > 0 {
+			t.Errorf("%d calls were refused for %v, expected none", starvedCount.Load(), maxAge)
+		}
+	})
+}
+
 func TestSharesFollowCostAndPriority(t *testing.T) {
 	const capacity = 500
 	flood := Request{Tenant: "flood", Priority: PriorityNew, Cost: 30}
@@ -224,15 +251,14 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 					round := Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost}
 					refusal := node.AdmitRound(round)
 					if refusal != nil {
-						if slot < firstSlowSlot || slot > firstSlowSlot+slowSlotCount+recoveryPeriodCount {
+						if slot < firstSlowSlot || slot > firstSlowSlot+slowSlotCount+1 {
 							t.Errorf("slot %d of study %d was shed without an overload", slot, index)
 						}
 						continue
 					}
 					time.Sleep(period / 2)
-					callTime := time.Now()
 					err := node.runCall(Request{Priority: PriorityRound, Cost: cost}, 25*time.Second)
-					node.AddRoundCost(fmt.Sprint(index), cost, time.Since(callTime), true)
+					node.AddRoundCost(fmt.Sprint(index), cost, true)
 					if err != nil {
 						t.Errorf("slot %d of study %d was opened and then failed: %v", slot, index, err)
 					} else if slot >= firstSlowSlot && slot < firstSlowSlot+slowSlotCount {

@@ -2,11 +2,12 @@ package admission
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
 const (
-	// A flow below PriorityFinishing refuses new calls at once while its oldest has waited for maxStandingDelay.
+	// A flow below PriorityFinishing refuses a call at once if its first waiting call is maxStandingDelay older.
 	maxStandingDelay = 250 * time.Millisecond
 	// protectedCost lets the other tenants start their calls at once while a dominant one fills the limit.
 	protectedCost = minCostLimit
@@ -25,6 +26,9 @@ var weightsByPriority = [...]float64{PriorityBulk: 1, PriorityNew: 8, PriorityFi
 type ticket struct {
 	Request
 	arrivalTime time.Time
+	// dueTime orders the calls of one flow, and timeout bounds the call's wait.
+	dueTime time.Time
+	timeout time.Duration
 	// isProtected is set if another tenant is dominant. The call may then exceed the limit by protectedCost.
 	isProtected bool
 	// startTime is zero while the call waits.
@@ -35,22 +39,14 @@ type ticket struct {
 
 func (ticket *ticket) isStarted() bool { return !ticket.startTime.IsZero() }
 
-func (ticket *ticket) getWeight() float64 {
-	if ticket.IsReservation {
-		return weightsByPriority[PriorityNew]
-	}
-	return weightsByPriority[ticket.Priority]
-}
-
 type flowKey struct {
-	tenant        string
-	priority      Priority
-	isReservation bool
+	tenant   string
+	priority Priority
 }
 
 // flow is the calls of one tenant and priority.
 type flow struct {
-	// waiting is in order of arrival.
+	// waiting is in order of dueTime.
 	waiting []*ticket
 	// virtualTime grows by the cost of each call that has waited and started, divided by the flow's weight.
 	virtualTime float64
@@ -112,7 +108,7 @@ func (pool *pool) addTicket(added *ticket) (isAdded bool) {
 		pool.startTicket(added)
 		return true
 	}
-	key := flowKey{added.Tenant, added.Priority, added.IsReservation}
+	key := flowKey{added.Tenant, added.Priority}
 	if pool.flows == nil {
 		pool.flows = map[flowKey]*flow{}
 	}
@@ -124,7 +120,8 @@ func (pool *pool) addTicket(added *ticket) (isAdded bool) {
 		return false
 	}
 	added.started = make(chan struct{})
-	flow.waiting, flow.virtualTime = append(flow.waiting, added), max(flow.virtualTime, pool.virtualTime)
+	index := sort.Search(len(flow.waiting), func(index int) bool { return flow.waiting[index].dueTime.After(added.dueTime) })
+	flow.waiting, flow.virtualTime = slices.Insert(flow.waiting, index, added), max(flow.virtualTime, pool.virtualTime)
 	pool.waitingCount++
 	pool.hasDelayedCall = true
 	pool.startTickets()
@@ -143,7 +140,7 @@ func (flow *flow) isFull(added *ticket) bool {
 			return true
 		}
 	}
-	isStanding := added.arrivalTime.Sub(flow.waiting[0].arrivalTime) > maxStandingDelay
+	isStanding := added.dueTime.Sub(flow.waiting[0].dueTime) > maxStandingDelay
 	return len(flow.waiting) == maxFlowLength || (isStanding && added.Priority < PriorityFinishing)
 }
 
@@ -171,7 +168,7 @@ func (pool *pool) startTickets() {
 		flow.waiting = flow.waiting[1:]
 		pool.waitingCount--
 		pool.virtualTime = flow.virtualTime
-		flow.virtualTime += ticket.Cost / ticket.getWeight()
+		flow.virtualTime += ticket.Cost / weightsByPriority[ticket.Priority]
 		pool.startTicket(ticket)
 		close(ticket.started)
 	}
@@ -193,7 +190,7 @@ func (pool *pool) findNextFlow(requiresIdleTenant bool) (next *flow) {
 
 // removeTicket removes a waiting call.
 func (pool *pool) removeTicket(removed *ticket) {
-	flow := pool.flows[flowKey{removed.Tenant, removed.Priority, removed.IsReservation}]
+	flow := pool.flows[flowKey{removed.Tenant, removed.Priority}]
 	flow.waiting = slices.DeleteFunc(flow.waiting, func(waiting *ticket) bool { return waiting == removed })
 	pool.waitingCount--
 	pool.startTickets()

@@ -15,40 +15,24 @@ const (
 	// The rounds are delayed while one of their calls has waited for backlogDelay, or several are behind a log
 	// that exceeds targetLogDelay.
 	backlogDelay = 500 * time.Millisecond
-	// They have a backlog once they have been delayed for minBacklogDuration longer than not. It exceeds an election.
-	minBacklogDuration = 3 * time.Second
-	// maxBacklogDuration ends a backlog 2 s after the last delay.
-	maxBacklogDuration = minBacklogDuration + 2*time.Second
-	// measurementDuration is the interval over which the rate of finished cost is measured.
+	// measurementDuration is the sliding window over which the capacity is measured.
 	measurementDuration = 10 * time.Second
-	// The open rounds may be queuePeriodFraction of a period of work ahead of the capacity. Any more is an excess,
-	// which is drained in drainPeriodFraction of a period.
-	queuePeriodFraction = 0.1
-	drainPeriodFraction = 0.25
+	// No round is shed unless the rounds were delayed for minDelayedDuration of that window. It exceeds an election.
+	minDelayedDuration = 3 * time.Second
+	// The gate steers the remaining cost of the open rounds to what the node finishes in targetPeriodFraction of a
+	// period. The rest of the period is the margin for a round to be on time.
+	targetPeriodFraction = 0.45
 	// minUtilization of the capacity is admitted despite any excess, so that small studies keep their rounds.
 	minUtilization = 0.25
-	// initialLeadFraction is the gate's leadFraction until a round is released. Each release moves it by leadGain.
-	initialLeadFraction = 0.3
-	leadGain            = 0.1
 	// A study is forgotten studyRetention after it has missed two slots.
 	studyRetention = 30 * time.Second
-	// minAdmittedFraction of a study's slots is admitted however little the ledger finishes.
-	minAdmittedFraction = 0.125
-	// The admitted rate returns to the demand within recoveryPeriodCount mean periods after the last backlog.
-	// A round's calls arrive up to a period after it opens, so a faster rise would not be measured in time.
-	recoveryPeriodCount = 3
-	maxRecoveryDuration = 2 * time.Minute
-	// A short backlog is more likely a fault than a lack of capacity. So the recovery also takes at most the square
-	// of the recent backlogs' duration, divided by recoveryScale: 7 s after 10 s of backlog, and 60 s after 30 s.
-	recoveryScale = 15 * time.Second
-	// That duration is at most maxOverloadDuration, and falls overloadDecayDivisor times more slowly than it rises.
-	maxOverloadDuration  = time.Minute
-	overloadDecayDivisor = 4
 	// unscheduledPeriod stands for the period of a study whose rounds run back to back.
 	unscheduledPeriod = 2 * time.Second
+	// maxPeriod stands for any longer period, so that a short overload does not cost a daily study its whole slot.
+	maxPeriod = time.Minute
 )
 
-// Round describes a round that is about to open.
+// Round describes a round that is open or about to open.
 type Round struct {
 	Study string
 	// Slot and Period are zero for a study whose rounds run back to back.
@@ -64,34 +48,28 @@ type Round struct {
 // roundGate sheds whole rounds. Most of a round's cost arrives many seconds after it opens, so a limit on the
 // calls in progress cannot refuse it in time, and the gate limits the rate of cost instead.
 //
-// While the calls of rounds have a backlog, the rate at which they finish is the node's capacity. The gate then
-// divides that rate among the studies with max-min fairness, after it has subtracted what the rounds that are
-// already open will need. The controller's mutex guards it.
+// The node's capacity is the cost that it finishes for each second in which rounds are delayed. The gate admits that
+// rate while the open rounds' remaining cost is at its target, and corrects a difference over one period. So
+// an underestimate corrects itself twice: the remaining cost falls, and the delayed time does too. The rate is divided
+// among the studies with max-min fairness.
+//
+// The only memory of an overload is the window of samples, so shedding ends within measurementDuration of the last
+// delay. The controller's mutex guards the gate.
 type roundGate struct {
 	studies map[string]*studyDemand
 	// addedStudyCount spreads the studies' first credits.
 	addedStudyCount int
 	// lastReservationCost is the cost of the latest first reservation of a study. A new study is assumed to equal it.
 	lastReservationCost float64
-	// leadFraction is the mean time from the opening of a round to a unit of its cost, as a fraction of its period.
-	// It excludes the duration of the round's calls, so a backlog does not change it.
-	leadFraction float64
-	// samples covers the last measurementDuration, oldest first.
-	samples []costSample
-	// finishedCost is the total cost of the successful calls of rounds.
-	finishedCost float64
-	// backlogDuration rises while the rounds are delayed, and otherwise falls.
-	backlogDuration time.Duration
-	// overloadDuration is the duration of the recent backlogs, and recoveryLimit the bound that the last one set.
-	overloadDuration, recoveryLimit time.Duration
-	// capacity is the highest rate, in cost a second, measured since the last backlog, which was at backlogTime.
-	capacity    float64
-	backlogTime time.Time
+	// samples is a ring buffer with one element for each update. sampleIndex is the one in progress.
+	samples     [measurementDuration / UpdateInterval]costSample
+	sampleIndex int
 }
 
 type costSample struct {
+	// finishedCost is the cost of the calls of rounds that succeeded.
 	finishedCost float64
-	sampleTime   time.Time
+	isDelayed    bool
 }
 
 type studyDemand struct {
@@ -101,10 +79,6 @@ type studyDemand struct {
 	// Until hasReservationCost is set by the study's first call, roundCost includes assumedReservationCost.
 	hasReservationCost     bool
 	assumedReservationCost float64
-	// callDuration is the total duration of the open round's calls so far, and leadCostSeconds the sum of their
-	// costs, each multiplied by the rest of the time since the round opened.
-	callDuration    time.Duration
-	leadCostSeconds float64
 	// isOpen is set from the admission of a round until its release or the next decision.
 	isOpen bool
 	// credit grows by the admitted fraction in each slot, and an admitted round takes 1 of it.
@@ -121,6 +95,7 @@ func (round Round) applyDefaults() Round {
 	if round.Period == 0 {
 		round.Period, round.NextSlotDelay = unscheduledPeriod, unscheduledPeriod
 	}
+	round.Period, round.NextSlotDelay = min(round.Period, maxPeriod), min(round.NextSlotDelay, maxPeriod)
 	return round
 }
 
@@ -129,7 +104,7 @@ func (study *studyDemand) isNewSlot(round Round) bool {
 		(round.Slot == 0 && !study.isShed)
 }
 
-// FindRefusal returns the refusal of round if [Controller.AdmitRound] has already shed its slot, or else nil.
+// FindRefusal returns the refusal of round if its slot is already shed, or else nil.
 func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
@@ -155,12 +130,22 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 		}
 	}
 	if study.isOpen = !study.isShed; study.isOpen {
-		study.openCost, study.callDuration, study.leadCostSeconds = 0, 0, 0
+		study.openCost = 0
 		return nil
 	}
 	if isNewSlot {
 		controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
 	}
+	return controller.newRoundRefusal(round)
+}
+
+// shedOpenRound sheds a round whose reservation did not start in time, and returns the refusal. No client has
+// trained yet. The study has lost its turn, so its next slot is admitted. The caller holds the mutex.
+func (controller *Controller) shedOpenRound(round Round) *pomonav1.Error {
+	round = round.applyDefaults()
+	study := controller.rounds.getStudy(round)
+	study.slot, study.decisionTime, study.isShed, study.isOpen, study.credit = round.Slot, time.Now(), true, false, 1
+	controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
 	return controller.newRoundRefusal(round)
 }
 
@@ -171,11 +156,11 @@ func (controller *Controller) newRoundRefusal(round Round) *pomonav1.Error {
 }
 
 // AddRoundCost records a successful call of the open round of a study. isLastCall is set for its release.
-func (controller *Controller) AddRoundCost(studyName string, cost float64, duration time.Duration, isLastCall bool) {
+func (controller *Controller) AddRoundCost(studyName string, cost float64, isLastCall bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	gate := &controller.rounds
-	gate.finishedCost += cost
+	gate.samples[gate.sampleIndex].finishedCost += cost
 	study := gate.studies[studyName]
 	if study == nil || !study.isOpen {
 		return
@@ -186,13 +171,7 @@ func (controller *Controller) AddRoundCost(studyName string, cost float64, durat
 	}
 	study.isOpen = !isLastCall
 	study.openCost += cost
-	study.callDuration += duration
-	study.leadCostSeconds += cost * max(time.Since(study.decisionTime)-study.callDuration, 0).Seconds()
-	if !isLastCall {
-		return
-	}
-	gate.leadFraction += leadGain * (study.leadCostSeconds/study.openCost/study.period.Seconds() - gate.leadFraction)
-	if study.openCost > cost {
+	if isLastCall && study.openCost > cost {
 		study.roundCost = study.openCost
 	}
 }
@@ -214,79 +193,61 @@ func (gate *roundGate) getStudy(round Round) *studyDemand {
 	return gate.studies[round.Study]
 }
 
-// updateCapacity takes the pool of the rounds' calls, and whether the logs exceed their target delay.
-func (gate *roundGate) updateCapacity(pool *pool, isLogDelayed bool) {
+// finishSample ends the sample in progress, and starts the next.
+func (gate *roundGate) finishSample(isDelayed bool) {
 	now := time.Now()
 	maps.DeleteFunc(gate.studies, func(_ string, study *studyDemand) bool {
 		return now.Sub(study.decisionTime) > 2*study.period+studyRetention
 	})
-	if pool.getLongestWait() >= backlogDelay || (isLogDelayed && pool.runningCount+pool.waitingCount > 1) {
-		gate.backlogDuration = min(gate.backlogDuration+UpdateInterval, maxBacklogDuration)
-	} else {
-		gate.backlogDuration = max(gate.backlogDuration-UpdateInterval, 0)
-	}
-	gate.samples = append(gate.samples, costSample{gate.finishedCost, now})
-	oldest := gate.samples[0]
-	duration := max(now.Sub(oldest.sampleTime), UpdateInterval)
-	if duration > measurementDuration {
-		gate.samples = gate.samples[1:]
-	}
-	rate := (gate.finishedCost - oldest.finishedCost) / duration.Seconds()
-	if gate.hasBacklog() {
-		gate.capacity, gate.backlogTime = rate, now
-		gate.overloadDuration = min(gate.overloadDuration+UpdateInterval, maxOverloadDuration)
-		limit := time.Duration(float64(gate.overloadDuration) * gate.overloadDuration.Seconds() / recoveryScale.Seconds())
-		gate.recoveryLimit = min(max(limit, minBacklogDuration), maxRecoveryDuration)
-	} else {
-		gate.overloadDuration = max(gate.overloadDuration-UpdateInterval/overloadDecayDivisor, 0)
-		// After a stall, the calls that it delayed finish faster than the demand, which ends the shedding.
-		gate.capacity = max(gate.capacity, rate)
-	}
+	gate.samples[gate.sampleIndex].isDelayed = isDelayed
+	gate.sampleIndex = (gate.sampleIndex + 1) % len(gate.samples)
+	gate.samples[gate.sampleIndex] = costSample{}
 }
 
-func (gate *roundGate) hasBacklog() bool { return gate.backlogDuration >= minBacklogDuration }
-
-// computeAdmittedRate returns the cost a second that new rounds may have. It counts the calls that the open rounds
-// have yet to send, because the queue shows those only when it is too late to shed.
-func (gate *roundGate) computeAdmittedRate() float64 {
-	if !gate.hasBacklog() {
-		return gate.capacity
-	}
-	// pendingRate would finish the remaining cost of each open round in one period.
-	var pendingRate float64
-	for _, study := range gate.studies {
-		if study.isOpen && time.Since(study.decisionTime) <= 2*study.period {
-			pendingRate += max(study.roundCost-study.openCost, 0) / study.period.Seconds()
+// measureCapacity returns a cost for each second. It is unknown, and no limit, unless isOverloaded.
+func (gate *roundGate) measureCapacity() (capacity float64, isOverloaded bool) {
+	var finishedCost float64
+	var delayedDuration time.Duration
+	for offset := range len(gate.samples) {
+		sample := gate.samples[(gate.sampleIndex+1+offset)%len(gate.samples)]
+		if sample.isDelayed {
+			delayedDuration += UpdateInterval
+		}
+		// The cost before the first delay would inflate the capacity at the onset of an overload.
+		if delayedDuration > 0 {
+			finishedCost += sample.finishedCost
 		}
 	}
-	excessRate := max(pendingRate-(gate.leadFraction+queuePeriodFraction)*gate.capacity, 0) / drainPeriodFraction
-	return max(gate.capacity-excessRate, minUtilization*gate.capacity)
+	if delayedDuration < minDelayedDuration {
+		return 0, false
+	}
+	return finishedCost / delayedDuration.Seconds(), true
 }
 
 // computeAdmittedFraction returns the fraction of its slots that study may use now.
 func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
-	sinceBacklog := time.Since(gate.backlogTime)
-	if sinceBacklog >= gate.recoveryLimit {
+	capacity, isOverloaded := gate.measureCapacity()
+	if !isOverloaded {
 		return 1
 	}
 	var rates []float64
-	var totalRate, totalCost float64
+	// pendingRate would finish the remaining cost of each open round in one period. Most of that cost is in no queue
+	// yet, and by the time it is, the clients have trained.
+	var pendingRate float64
 	for _, other := range gate.studies {
-		if time.Since(other.decisionTime) <= 2*other.period {
-			rates, totalRate, totalCost = append(rates, other.getRate()), totalRate+other.getRate(), totalCost+other.roundCost
+		if time.Since(other.decisionTime) > 2*other.period {
+			continue
+		}
+		if rates = append(rates, other.getRate()); other.isOpen && other != study {
+			pendingRate += max(other.roundCost-other.openCost, 0) / other.period.Seconds()
 		}
 	}
-	recoverySeconds := min(recoveryPeriodCount*totalCost/totalRate, gate.recoveryLimit.Seconds())
-	recoveredFraction := sinceBacklog.Seconds() / recoverySeconds
-	if recoveredFraction >= 1 {
-		return 1
-	}
-	admittedRate := gate.computeAdmittedRate()
-	remainingRate := admittedRate + max(totalRate-admittedRate, 0)*recoveredFraction*recoveredFraction
+	excessRate := pendingRate - targetPeriodFraction*capacity
+	remainingRate := max(capacity-excessRate, minUtilization*capacity)
 	slices.Sort(rates)
 	for index, rate := range rates {
 		if share := remainingRate / float64(len(rates)-index); share < rate {
-			return min(max(share/study.getRate(), minAdmittedFraction), 1)
+			return min(share/study.getRate(), 1)
 		}
 		remainingRate -= rate
 	}

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-const reservationCost = 950
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+)
 
 // simulatedLeader is one of several controllers whose writes all reach the same disk.
 type simulatedLeader struct {
@@ -32,15 +32,25 @@ func (leader *simulatedLeader) measureBacklog() (backlog Backlog) {
 	return backlog
 }
 
-func (leader *simulatedLeader) runRoundCall(t *testing.T, study string, cost, megabytes float64, isLastCall bool) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+// runRoundCall returns false if the round is shed.
+func (leader *simulatedLeader) runRoundCall(t *testing.T, round Round, stage RoundStage, slotEnd time.Time) bool {
+	cost, megabytes, timeout := 500.0, 4.0, 25*time.Second
+	switch stage {
+	case StageReserve:
+		cost, timeout = 950, min(timeout, time.Until(slotEnd)-round.Period/10)
+	case StageCommit:
+		cost, megabytes = 550, 5
+	case StageRelease:
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	callTime := time.Now()
-	request := Request{Priority: PriorityRound, Cost: cost, IsReservation: cost == reservationCost}
-	finishCall, err := leader.AdmitCall(ctx, request)
+	round.NextSlotDelay = (time.Until(slotEnd) + 2*round.Period) % round.Period
+	finishCall, err := leader.AdmitCall(ctx, Request{Priority: PriorityRound, Cost: cost, Round: round, Stage: stage})
 	if err != nil {
-		t.Errorf("a call of an open round of study %s failed: %v", study, err)
-		return
+		if stage != StageReserve {
+			t.Errorf("stage %d of study %s failed after its clients had trained: %v", stage, round.Study, err)
+		}
+		return false
 	}
 	defer finishCall()
 	leader.mutex.Lock()
@@ -50,12 +60,14 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, study string, cost, me
 	leader.mutex.Lock()
 	leader.writeTimes = leader.writeTimes[1:]
 	leader.mutex.Unlock()
-	leader.AddRoundCost(study, cost, time.Since(callTime), isLastCall)
+	leader.AddRoundCost(round.Study, cost, stage == StageRelease)
+	return true
 }
 
 type consortiumResult struct {
 	onTimeFraction, shedFraction     float64
 	longestReservation, p99DiskDelay time.Duration
+	minReleaseCount                  int
 }
 
 // simulateConsortium runs four slots of 150 studies on four leaders. They need 65 MB a second of disk.
@@ -67,7 +79,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 	}
 	random, startTime := rand.New(rand.NewPCG(seed, 0)), time.Now()
 	var finishedStudyCount, shedCount, onTimeCount atomic.Int64
-	longestReservations := make([]time.Duration, studyCount)
+	longestReservations, releaseCounts := make([]time.Duration, studyCount), make([]int, studyCount)
 	for index := range studyCount {
 		study, leader := fmt.Sprint(index), leaders[random.IntN(len(leaders))]
 		offset := time.Duration(random.Int64N(int64(period)))
@@ -84,12 +96,17 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 					shedCount.Add(1)
 					continue
 				}
-				time.Sleep(2 * time.Second)
-				leader.runRoundCall(t, study, reservationCost, 4, false)
+				time.Sleep(period / 10)
+				if !leader.runRoundCall(t, round, StageReserve, slotTime.Add(period)) {
+					shedCount.Add(1)
+					continue
+				}
+				// Uploads close at 0.6 periods, or a quarter of a period after a slow reservation.
 				reservationTime := time.Now()
-				time.Sleep(13 * time.Second)
-				leader.runRoundCall(t, study, 550, 5, false)
-				leader.runRoundCall(t, study, 500, 4, true)
+				time.Sleep(max(time.Until(slotTime.Add(period*6/10)), period/4))
+				leader.runRoundCall(t, round, StageCommit, slotTime.Add(period))
+				leader.runRoundCall(t, round, StageRelease, slotTime.Add(period))
+				releaseCounts[index]++
 				if time.Since(slotTime) <= period {
 					onTimeCount.Add(1)
 				}
@@ -114,6 +131,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 		onTimeFraction:     float64(onTimeCount.Load()) / (studyCount * slotCount),
 		shedFraction:       float64(shedCount.Load()) / (studyCount * slotCount),
 		longestReservation: slices.Max(longestReservations),
+		minReleaseCount:    slices.Min(releaseCounts),
 		p99DiskDelay:       diskDelays[len(diskDelays)*99/100],
 	}
 }
@@ -122,11 +140,10 @@ func TestAdmittedRoundsAreOnTimeWithHalfOfTheRequiredDiskRate(t *testing.T) {
 	for seed := range uint64(5) {
 		synctest.Test(t, func(t *testing.T) {
 			result := simulateConsortium(t, &simulatedNode{costPerSecond: 32.5}, seed)
-			t.Logf("seed %d: onTimeFraction %.3f, shedFraction %.3f, longestReservation %v, p99DiskDelay %v",
-				seed, result.onTimeFraction, result.shedFraction, result.longestReservation, result.p99DiskDelay)
+			t.Logf("seed %d: %+v", seed, result)
 			if result.onTimeFraction < 0.44 || result.longestReservation > 35*time.Second ||
-				result.p99DiskDelay > 2*time.Second {
-				t.Error("expected onTimeFraction >= 0.44, longestReservation <= 35s and p99DiskDelay <= 2s")
+				result.p99DiskDelay > 2*time.Second || result.minReleaseCount == 0 {
+				t.Error("expected onTimeFraction >= 0.44, longestReservation <= 35s, p99DiskDelay <= 2s and minReleaseCount > 0")
 			}
 		})
 	}
@@ -180,4 +197,68 @@ func TestSheddingEndsWithinTenSecondsOfAShortFault(t *testing.T) {
 			t.Error("a round was shed 10 s after the stall")
 		}
 	})
+}
+
+// startBlockedController returns a controller whose round pool is full until finishCall is called.
+func startBlockedController(t *testing.T) (controller *Controller, finishCall func()) {
+	controller = NewController()
+	for range minRoundCallCount {
+		finishCall, _ = controller.AdmitCall(t.Context(), Request{Priority: PriorityRound, Cost: 1e9})
+	}
+	return controller, finishCall
+}
+
+func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, finishFirstCall := startBlockedController(t)
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second)
+		defer cancel()
+		var startedIndexes []int
+		for index, request := range []Request{
+			{Stage: StageReserve},
+			{Stage: StageCommit, Round: Round{Period: time.Minute, NextSlotDelay: 20 * time.Second}},
+			{Stage: StageCommit, Round: Round{Period: 5 * time.Second, NextSlotDelay: 2 * time.Second}},
+			{Stage: StageRelease},
+		} {
+			request.Priority, request.Cost = PriorityRound, 1
+			go func() {
+				if finishCall, err := controller.AdmitCall(ctx, request); err == nil {
+					startedIndexes = append(startedIndexes, index)
+					finishCall()
+				}
+			}()
+			synctest.Wait()
+		}
+		finishFirstCall()
+		if synctest.Wait(); !slices.Equal(startedIndexes, []int{3, 2, 1, 0}) {
+			t.Errorf("the calls started in the order %v, expected the reverse of their arrival", startedIndexes)
+		}
+	})
+}
+
+func TestLateReservationShedsItsSlotAndKeepsItsTurn(t *testing.T) {
+	// A daily study tries again within the same slot.
+	for period, nextSlot := range map[time.Duration]uint64{30 * time.Second: 2, 24 * time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			controller, _ := startBlockedController(t)
+			ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second)
+			defer cancel()
+			round, startTime := Round{Study: "study", Slot: 1, Period: period, NextSlotDelay: period, EstimatedCost: 1}, time.Now()
+			_, err := controller.AdmitCall(ctx, Request{Priority: PriorityRound, Stage: StageReserve, Round: round, Cost: 1})
+			expectedDelay := min(period-12*time.Second, maxPeriod)
+			if time.Since(startTime) != 12*time.Second || apierror.GetRetryDelay(err) != expectedDelay || controller.FindRefusal(round) == nil {
+				t.Errorf("error is %v after %v, expected a shed slot after 12s with a retry delay of %v", err, time.Since(startTime), expectedDelay)
+			}
+			for range minDelayedDuration / UpdateInterval {
+				controller.rounds.finishSample(true)
+			}
+			time.Sleep(expectedDelay)
+			if round.Slot = nextSlot; controller.AdmitRound(round) != nil {
+				t.Errorf("with period %v, the next round was shed too", period)
+			}
+			if round.Study = "other"; controller.AdmitRound(round) == nil {
+				t.Error("another study's round was admitted at a capacity of zero")
+			}
+		})
+	}
 }

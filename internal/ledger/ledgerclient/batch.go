@@ -124,7 +124,7 @@ func sendBatch[Call any, Result batchResult](
 	}
 	ctx, cancel := batching.WithLatestDeadline(context.Background(), batch)
 	defer cancel()
-	result := newBatchCall(calls).tryEachNode(ctx, false, 0)
+	result := newBatchCall(calls).tryEachNode(ctx, false, retryHistory{})
 	if result.err == nil {
 		if results := result.response.(interface{ GetResults() []Result }).GetResults(); len(results) == len(batch) {
 			return batch, results

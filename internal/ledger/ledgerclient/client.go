@@ -65,6 +65,8 @@ func (client *Client) Close() { client.httpClient.CloseIdleConnections() }
 type attempt struct {
 	httpClient *http.Client
 	address    string
+	// callAge is zero in the first pass of a call.
+	callAge time.Duration
 	// responseHeader is nil if the node did not respond.
 	responseHeader http.Header
 }
@@ -79,6 +81,7 @@ func (attemptSender) Do(request *http.Request) (*http.Response, error) {
 	destination := *request.URL
 	destination.Host = attempt.address
 	request.URL, request.Host = &destination, attempt.address
+	writeCallAge(request.Header, attempt.callAge)
 	response, err := attempt.httpClient.Do(request)
 	if err == nil {
 		attempt.responseHeader = response.Header

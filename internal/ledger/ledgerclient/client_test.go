@@ -48,11 +48,13 @@ type fakeNodes struct {
 	calledNodes []string
 	// reservingNodes has one letter for each copy of a ReserveAttempt.
 	reservingNodes string
+	callAges       []time.Duration
 }
 
 func (nodes *fakeNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	nodes.mutex.Lock()
 	nodes.calledNodes = append(nodes.calledNodes, request.URL.Host)
+	nodes.callAges = append(nodes.callAges, ReadCallAge(request.Header))
 	if strings.HasSuffix(request.URL.Path, "/ReserveAttempt") {
 		nodes.reservingNodes += request.URL.Host
 	}

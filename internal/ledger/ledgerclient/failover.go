@@ -43,7 +43,7 @@ type attemptResult struct {
 // tryEachNode makes one pass, and returns the first result that is not a retryable error. When no attempt is left
 // running, it returns the last error. Unless isExhaustive, it stops at maxRefusalCount refusals and hedges only
 // within maxHedgeCount. A large call stops at its first refusal, and starts its next pass at the next node.
-func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, unavailableCount int) passResult {
+func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, history retryHistory) passResult {
 	client := call.client
 	untriedNodes := client.nodes.orderNodes(call.request)
 	if len(untriedNodes) == 0 {
@@ -56,7 +56,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, una
 	defer hedgeTimer.Stop()
 	hedgeTimes, send := hedgeTimer.C, call.send
 	if call.isLarge {
-		firstIndex := unavailableCount % len(untriedNodes)
+		firstIndex := history.unavailableCount % len(untriedNodes)
 		untriedNodes = slices.Concat(untriedNodes[firstIndex:], untriedNodes[:firstIndex])
 		hedgeTimes, send = nil, call.sendWhileNodeAnswers
 	}
@@ -67,7 +67,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, una
 	defer func() { client.hedgeCount.Add(-hedgeCount) }()
 	startAttempt := func() {
 		result := attemptResult{node: untriedNodes[0], earlierNodes: triedNodes}
-		result.httpClient, result.address = client.httpClient, client.nodes.getAddress(result.node)
+		result.attempt = attempt{httpClient: client.httpClient, address: client.nodes.getAddress(result.node), callAge: history.callAge}
 		untriedNodes, triedNodes = untriedNodes[1:], append(triedNodes, result.node)
 		runningCount++
 		hedgeTimer.Reset(call.silenceTimeout)

@@ -282,7 +282,7 @@ func (client *Client) ReserveAttempt(
 	ctx context.Context,
 	request *pomonav1.ReserveAttemptRequest,
 ) (*pomonav1.ReserveAttemptResponse, error) {
-	return callLedger(ctx, client, stub.ReserveAttempt, request, largeCall)
+	return callLedger(ctx, client, stub.ReserveAttempt, request, reserveAttemptCall)
 }
 
 // AbortAttempt calls LedgerService.AbortAttempt.

@@ -46,6 +46,11 @@ var (
 	openCall = callKind{
 		silenceTimeout: smallCall.silenceTimeout, minBackoff: minSmallBackoff, maxBackoff: maxSmallBackoff, isExempt: true,
 	}
+	// reserveAttemptCall is exempt for the same reason.
+	reserveAttemptCall = callKind{
+		silenceTimeout: largeCall.silenceTimeout, minBackoff: largeCall.minBackoff, maxBackoff: largeCall.maxBackoff,
+		isLarge: true, isExempt: true,
+	}
 )
 
 // pendingCall is one call of a [Client] method. It is immutable.
@@ -65,6 +70,14 @@ type passResult struct {
 	err      error
 	// cause is the last error that says more than that the deadline passed, or nil.
 	cause error
+}
+
+// retryHistory describes a call's earlier passes. It is zero for the first pass.
+type retryHistory struct {
+	// unavailableCount counts the passes that failed for another reason than overload.
+	unavailableCount int
+	// callAge is the time since the start of the first pass.
+	callAge time.Duration
 }
 
 type stubMethod[Request, Response any] = func(stub, context.Context, *Request) (*Response, error)
@@ -99,9 +112,10 @@ func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 	}
 	deadline, _ := ctx.Deadline()
 	var cause error
-	unavailableCount := 0
+	var history retryHistory
+	startTime := time.Now()
 	for backoff := call.minBackoff; ; backoff = min(2*backoff, call.maxBackoff) {
-		result := call.runPass(ctx, unavailableCount)
+		result := call.runPass(ctx, history)
 		if exhausted, found := errors.AsType[budgetExhaustedError](result.err); found {
 			return nil, exhausted.error
 		}
@@ -113,7 +127,7 @@ func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 		}
 		retryDelay := apierror.GetRetryDelay(result.err)
 		if apierror.GetReason(result.err) != apierror.Overloaded {
-			unavailableCount++
+			history.unavailableCount++
 		} else if retryDelay >= time.Until(deadline) {
 			return nil, result.err
 		}
@@ -123,19 +137,19 @@ func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 			}
 			return nil, fmt.Errorf("%w (%w)", cause, err)
 		}
+		history.callAge = time.Since(startTime)
 	}
 }
 
-// runPass makes one pass within the call's retry budget. unavailableCount counts the earlier passes that
-// failed for another reason than overload.
-func (call *pendingCall) runPass(ctx context.Context, unavailableCount int) (result passResult) {
+// runPass makes one pass within the call's retry budget.
+func (call *pendingCall) runPass(ctx context.Context, history retryHistory) (result passResult) {
 	if call.isExempt {
-		return call.tryEachNode(ctx, true, unavailableCount)
+		return call.tryEachNode(ctx, true, history)
 	}
 	group := call.client.nodes.findGroup(call.request)
 	downErr := call.client.getDownError(group)
-	isLikelyToSucceed := unavailableCount == 0 && downErr == nil
-	sendAlone := func() passResult { return call.tryEachNode(ctx, !isLikelyToSucceed, unavailableCount) }
+	isLikelyToSucceed := history.unavailableCount == 0 && downErr == nil
+	sendAlone := func() passResult { return call.tryEachNode(ctx, !isLikelyToSucceed, history) }
 	budget := call.client.getBudget(budgetKey{group, reflect.TypeOf(call.request)})
 	response, err := budget.runWithPermit(ctx, isLikelyToSucceed, func() (any, error) {
 		if call.sendInBatch != nil && isLikelyToSucceed {

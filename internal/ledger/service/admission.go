@@ -11,6 +11,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -38,6 +39,7 @@ const (
 // methodClass is how a method is admitted. An unlisted one has PriorityNew.
 type methodClass struct {
 	priority  admission.Priority
+	stage     admission.RoundStage
 	extraCost float64
 	// isExempt is set for the calls with which clients and operators detect and repair an overload.
 	isExempt bool
@@ -49,9 +51,9 @@ var classesByMethod = map[string]methodClass{
 	"UpdateNodes": {isExempt: true},
 	"ExcuseNode":  {isExempt: true},
 
-	"ReserveAttempt": {priority: admission.PriorityRound, extraCost: roundCallCost},
-	"CommitAttempt":  {priority: admission.PriorityRound, extraCost: roundCallCost},
-	"ReleaseModel":   {priority: admission.PriorityRound, extraCost: roundCallCost},
+	"ReserveAttempt": {priority: admission.PriorityRound, stage: admission.StageReserve, extraCost: roundCallCost},
+	"CommitAttempt":  {priority: admission.PriorityRound, stage: admission.StageCommit, extraCost: roundCallCost},
+	"ReleaseModel":   {priority: admission.PriorityRound, stage: admission.StageRelease, extraCost: roundCallCost},
 
 	"CommitBudget":    {priority: admission.PriorityFinishing},
 	"ReleaseBudget":   {priority: admission.PriorityFinishing},
@@ -89,15 +91,17 @@ func getTenant(ctx context.Context) string {
 	return cmp.Or(principal.Hospital, principal.String())
 }
 
-func (class methodClass) newRequest(ctx context.Context, method string, bodyBytes int64) admission.Request {
-	cost := 1 + class.extraCost + float64(bodyBytes)/requestBytesPerCost
-	return admission.Request{Method: method, Tenant: getTenant(ctx), Priority: class.priority, Cost: cost}
+func (class methodClass) newRequest(ctx context.Context, method string, state *admissionState) admission.Request {
+	cost := 1 + class.extraCost + float64(state.bodyBytes)/requestBytesPerCost
+	return admission.Request{Method: method, Tenant: getTenant(ctx), Priority: class.priority, Stage: class.stage, Age: state.age, Cost: cost}
 }
 
 // admissionState is the admission of one HTTP request, which lasts until its response is written.
 type admissionState struct {
 	// bodyBytes is negative if the request does not declare its length.
 	bodyBytes int64
+	// age is the time since the first attempt of the call, as its caller states it. It orders only that tenant's own calls.
+	age time.Duration
 	// finishCall is nil until the call is admitted.
 	finishCall func()
 }
@@ -110,10 +114,10 @@ type admissionStateKey struct{}
 func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, method := request.Context(), path.Base(request.URL.Path)
-		state := &admissionState{bodyBytes: request.ContentLength}
+		state := &admissionState{bodyBytes: request.ContentLength, age: ledgerclient.ReadCallAge(request.Header)}
 		class := findMethodClass(ctx, method)
 		if state.bodyBytes > maxSmallBodyBytes && class.priority != admission.PriorityRound {
-			call := class.newRequest(ctx, method, state.bodyBytes)
+			call := class.newRequest(ctx, method, state)
 			call.UnreadBytes = state.bodyBytes
 			var err error
 			if state.finishCall, err = service.admission.AdmitCall(ctx, call); err != nil {
@@ -139,7 +143,7 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 	if state.bodyBytes < 0 {
 		state.bodyBytes = int64(proto.Size(message.(proto.Message)))
 	}
-	call := class.newRequest(ctx, method, state.bodyBytes)
+	call := class.newRequest(ctx, method, state)
 	switch message := message.(type) {
 	case *pomonav1.BatchTransactionsRequest:
 		call.Method, call.Priority = "CommitBudget", admission.PriorityFinishing
@@ -160,11 +164,17 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		call.Cost += computeSetCost(message.GetPatients().GetPatientSet())
 	case *pomonav1.ReserveAttemptRequest:
 		call.Cost += computeSetCost(message.GetPatientSet())
-		call.IsReservation = true
 	case *pomonav1.GetBudgetRequest:
 		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:
 		service.addDownloadCost(&call, message)
+	}
+	if class.priority == admission.PriorityRound {
+		study, err := service.findStudy(ctx, message.(roundRequest).GetAttempt().GetStudy())
+		if err != nil {
+			return 0, err
+		}
+		call.Round = study.describeRound(study.getCurrentSlot())
 	}
 	state.finishCall, err = service.admission.AdmitCall(ctx, call)
 	return call.Cost, err
@@ -198,10 +208,12 @@ func (service *Service) addDownloadCost(call *admission.Request, request *pomona
 	}
 }
 
+type roundRequest interface{ GetAttempt() *pomonav1.AttemptID }
+
 // recordRoundCost adds the cost of a successful call to its round, if it belongs to one.
-func (service *Service) recordRoundCost(message any, cost float64, duration time.Duration) {
-	if call, isOfRound := message.(interface{ GetAttempt() *pomonav1.AttemptID }); isOfRound && cost > 0 {
+func (service *Service) recordRoundCost(message any, cost float64) {
+	if call, isOfRound := message.(roundRequest); isOfRound && cost > 0 {
 		_, isRelease := message.(*pomonav1.ReleaseModelRequest)
-		service.admission.AddRoundCost(call.GetAttempt().GetStudy(), cost, duration, isRelease)
+		service.admission.AddRoundCost(call.GetAttempt().GetStudy(), cost, isRelease)
 	}
 }

@@ -92,7 +92,6 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var response connect.AnyResponse
-		startTime := time.Now()
 		cost, err := service.admitDecodedCall(ctx, path.Base(request.Spec().Procedure), request.Any())
 		if err == nil {
 			response, err = next(ctx, request)
@@ -107,7 +106,7 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 			}
 			return nil, err
 		}
-		service.recordRoundCost(request.Any(), cost, time.Since(startTime))
+		service.recordRoundCost(request.Any(), cost)
 		if leader, found := service.router.FindLeader(group); found {
 			ledgerclient.Hint{Layout: service.layout, LeaderAddress: leader.Address}.WriteHeader(response.Header())
 		}

@@ -11,20 +11,34 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
+// describeRound returns the study's round in slot, for admission.
+func (definition *studyDefinition) describeRound(slot uint64) admission.Round {
+	period := definition.GetPeriod().AsDuration()
+	return admission.Round{
+		Study:         definition.GetName(),
+		Slot:          slot,
+		Period:        period,
+		NextSlotDelay: min(time.Until(definition.GetStartTime().AsTime().Add(time.Duration(slot)*period)), period),
+		// A round carries a sum and a model.
+		EstimatedCost: 2*roundCallCost + 2*float64(definition.countWeightBytes())/requestBytesPerCost,
+	}
+}
+
+// getCurrentSlot counts periods from 1. It returns zero for a study without a period.
+func (definition *studyDefinition) getCurrentSlot() uint64 {
+	period := definition.GetPeriod().AsDuration()
+	if period == 0 {
+		return 0
+	}
+	return uint64(max(time.Since(definition.GetStartTime().AsTime()), 0)/period) + 1
+}
+
 // openOrShedAttempt proposes open, unless the round is shed. A shed round is recorded as an attempt that is
 // aborted before any client hears of it, which is how its researcher learns the reason.
 func (service *Service) openOrShedAttempt(
 	ctx context.Context, study *studyDefinition, open *statev1.OpenAttempt,
 ) (*statev1.DecisionResult, error) {
-	slot, period := open.Request.Slot, study.GetPeriod().AsDuration()
-	round := admission.Round{
-		Study:         open.Request.Study,
-		Slot:          slot,
-		Period:        period,
-		NextSlotDelay: min(time.Until(study.GetStartTime().AsTime().Add(time.Duration(slot)*period)), period),
-		// A round carries a sum and a model.
-		EstimatedCost: 2*roundCallCost + 2*float64(study.countWeightBytes())/requestBytesPerCost,
-	}
+	round := study.describeRound(open.Request.Slot)
 	if refusal := service.admission.FindRefusal(round); refusal != nil {
 		return &statev1.DecisionResult{}, apierror.FromDetail(refusal)
 	}

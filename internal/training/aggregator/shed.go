@@ -110,7 +110,11 @@ func refuseTrustees(cause error) error {
 
 // explainFailure returns why attempt failed with cause, and its value of attemptCounter's label.
 func (runner *studyRunner) explainFailure(ctx context.Context, attempt *attempt, cause error) (refusal, string) {
-	if shed, isShed := errors.AsType[overloadError](cause); isShed {
+	shed, isShed := errors.AsType[overloadError](cause)
+	if resource := apierror.GetDetail(cause).GetResource(); !isShed && resource != pomonav1.Resource_RESOURCE_UNSPECIFIED {
+		shed, isShed = overloadError{"the ledger", resource, cause}, true
+	}
+	if isShed {
 		return refusal{shed.formatReason(), shed.cause}, resultShed
 	}
 	refused, isRefusal := errors.AsType[refusal](cause)

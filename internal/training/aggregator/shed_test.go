@@ -82,3 +82,12 @@ func TestOverloadedTrusteesShedTheRoundBeforeTraining(t *testing.T) {
 		t.Errorf("outcome is %v, expected the reason %q and no reservation", outcome, expectedReason)
 	}
 }
+
+func TestRefusedReservationIsReportedAsShedByTheLedger(t *testing.T) {
+	cause := apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_DISK, time.Second, "refused"))
+	refused, result := new(studyRunner).explainFailure(t.Context(), nil, cause)
+	const expectedReason = "the ledger is overloaded and shed the round; the bottleneck is disk"
+	if refused.reason != expectedReason || result != resultShed {
+		t.Errorf("reason is %q with result %q, expected %q with %q", refused.reason, result, expectedReason, resultShed)
+	}
+}

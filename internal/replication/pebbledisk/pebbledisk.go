@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -195,8 +196,14 @@ func (events eventLogger) Errorf(format string, _ ...any) {
 	events.logger.Error("storage error", "template", format)
 }
 
-// Fatalf must not return.
+// Fatalf must not return. It reports format and only those arguments that are errors, because the others can be keys.
 func (events eventLogger) Fatalf(format string, arguments ...any) {
-	events.reportFatal(fmt.Errorf(format, arguments...))
+	err := errors.New(strings.TrimSuffix(format, ": %v"))
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			err = fmt.Errorf("%w: %w", err, redactError(cause))
+		}
+	}
+	events.reportFatal(err)
 	select {}
 }

@@ -33,25 +33,22 @@ const (
 	passDelay    = 500 * time.Millisecond
 )
 
-// Create backs up the cluster of a ledger node's configuration. Unless isFull, it uploads only the chunks that the
-// repository's newest backup lacks.
+// Create backs up the cluster of a ledger node's configuration. It uploads only the chunks of which the
+// repository's newest backup has no intact copy.
 func Create(
-	ctx context.Context, target repository.Repository, configuration *config.Config, isFull bool,
+	ctx context.Context, target repository.Repository, configuration *config.Config,
 ) (index *statev1.BackupIndex, uploadedBytes int64, err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return nil, 0, err
 	}
 	manifest := configuration.Identity.GetManifest()
-	// A full backup reads the parent too, so that one repository never has two keys or two deployments.
+	// Reading the parent also ensures that one repository never has two keys or two deployments.
 	parent, err := FindNewest(ctx, target, func(*statev1.BackupIndex) bool { return true })
 	if err == nil {
 		err = checkDeployment(parent, manifest)
 	}
 	if err != nil && !errors.Is(err, ErrNoBackup) {
 		return nil, 0, err
-	}
-	if isFull {
-		parent = nil
 	}
 	startTime, settings := time.Now(), configuration.Ledger
 	index = &statev1.BackupIndex{

@@ -90,27 +90,25 @@ func newBackupResult(index *statev1.BackupIndex) backupResult {
 func formatMegabytes(byteCount uint64) string { return fmt.Sprintf("%.2f MB", float64(byteCount)/1e6) }
 
 func (app *application) newBackupCreateCommand() *cobra.Command {
-	var isFull bool
 	var keptCount uint32
 	command := &cobra.Command{
 		Use:   "create --repository LOCATION --key FILE",
 		Short: "Back up the whole ledger while it runs",
-		Long: `Back up the whole ledger while it runs, and upload what the previous backup lacks. Run it with the
-configuration of any one ledger node.
+		Long: `Back up the whole ledger while it runs, and upload what the previous backup lacks or has damaged.
+Run it with the configuration of any one ledger node.
 
 An s3:// location takes AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY from the
 environment, and optionally AWS_REGION and AWS_SESSION_TOKEN.`,
 		Example: "  pomona backup create --config ledger-1.toml --repository s3://backups/pomona --key backup.key --keep 48",
 		Args:    requireArguments(),
 	}
-	command.Flags().BoolVar(&isFull, "full", false, "upload everything, and share no object with earlier backups")
 	command.Flags().Uint32Var(&keptCount, "keep", 0, "then delete all but the newest `COUNT` backups; 0 deletes none")
 	bindRepository(command, func(ctx context.Context, target repository.Repository, _ []string) error {
 		loaded, err := app.loadConfig()
 		if err != nil {
 			return err
 		}
-		index, uploadedBytes, err := backup.Create(ctx, target, loaded, isFull)
+		index, uploadedBytes, err := backup.Create(ctx, target, loaded)
 		if err != nil {
 			return err
 		}

@@ -144,8 +144,11 @@ func checkDamageIsDetected(t *testing.T, target Repository) {
 	if err := compareBackup(t, target, index.Id, space); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("with a missing chunk, the error is %v, expected %v", err, fs.ErrNotExist)
 	}
-	_, _, err = writeBackup(t, target, space, index, 3)
-	testutil.RequireErrorText(t, err, "create --full")
+	// The next backup shares neither a missing chunk nor a corrupt one.
+	testutil.RequireNoError(t, target.Store.PutObject(ctx, formatChunkName(chunks[1]), []byte("corrupt")))
+	next, _, err := writeBackup(t, target, space, index, 3)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, compareBackup(t, target, next.Id, space))
 }
 
 func TestKeySpaceMatchesMemoryStore(t *testing.T) {

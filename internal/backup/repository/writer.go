@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -87,13 +88,17 @@ func (writer *Writer) WriteGroup(ctx context.Context, groupID uint32, scan func(
 	return nil
 }
 
-// storeChunk completes chunk, and uploads page unless the parent has it.
+// storeChunk completes chunk, and uploads page unless the parent's copy can be read back. Without that check, one
+// damaged object would be inherited by every later backup, while pruning deleted the intact ones.
 func (writer *Writer) storeChunk(ctx context.Context, chunk *statev1.ChunkReference, page *statev1.KeySpacePage) error {
 	content := statestore.Marshal(page)
 	chunk.Digest, chunk.SizeBytes = writer.repository.Key.computeDigest(chunkCollection, content), uint64(len(content))
 	if stored := writer.parentChunks[string(chunk.Digest)]; stored != nil {
-		chunk.BackupId = stored.BackupId
-		return nil
+		storedContent, err := writer.repository.readObject(ctx, formatChunkName(stored))
+		if err == nil && bytes.Equal(storedContent, content) {
+			chunk.BackupId = stored.BackupId
+			return nil
+		}
 	}
 	chunk.BackupId = writer.index.Id
 	storedBytes, err := writer.repository.writeObject(ctx, formatChunkName(chunk), content)
@@ -109,7 +114,7 @@ func (writer *Writer) Commit(ctx context.Context) (uploadedBytes int64, err erro
 	}
 	for _, chunk := range ListChunks(writer.index) {
 		if _, found := slices.BinarySearch(storedNames, path.Base(formatChunkName(chunk))); !found {
-			return 0, fmt.Errorf("object %s was deleted: run 'pomona backup create --full'", formatChunkName(chunk))
+			return 0, fmt.Errorf("object %s was deleted during the backup: repeat the command", formatChunkName(chunk))
 		}
 	}
 	slices.SortFunc(writer.index.Groups, func(a, b *statev1.GroupBackup) int { return cmp.Compare(a.GroupId, b.GroupId) })

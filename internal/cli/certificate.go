@@ -165,7 +165,8 @@ func (app *application) newCertificateIssueCommand() *cobra.Command {
 		Long: `Certify requests, or renew certificates with their existing keys. Each FILE is a NAME.csr or a NAME.crt, and
 the result is written to NAME.crt. A running process reloads its certificate within two seconds.
 
-A request names its own role. Pass --principal for one that somebody else made. If any FILE is refused, none is written.`,
+A request names its own role, so it needs --principal unless its NAME.key is beside it, which shows that it was
+made here. If any FILE is refused, none is written.`,
 		Example: `  pomona certificate issue ada.csr --principal researcher/ada --ca-key ca.key --manifest manifest.json
   pomona certificate issue keys/*.crt --ca-key ca.key --manifest manifest.json`,
 		Args: requireFiles,
@@ -188,6 +189,7 @@ A request names its own role. Pass --principal for one that somebody else made. 
 				if !slices.Contains([]string{".csr", ".crt"}, strings.ToLower(extension)) {
 					return newUsageError("FILE is %q, expected a name that ends in .csr or .crt", path)
 				}
+				stem := strings.TrimSuffix(path, extension)
 				request, err := parseKeyFile(path, manifest.ParseRequest)
 				if err != nil {
 					return err
@@ -195,12 +197,15 @@ A request names its own role. Pass --principal for one that somebody else made. 
 				if expectedPrincipal != "" && request.Principal.String() != expectedPrincipal {
 					return fmt.Errorf("%s is for %s, but --principal is %q", path, request.Principal, expectedPrincipal)
 				}
+				if expectedPrincipal == "" && !request.IsRenewal && !hasPrivateKey(stem, request) {
+					return newUsageError("%s requests %s, and its key is not in %s.key: pass --principal with the one that you mean to grant",
+						path, request.Principal, stem)
+				}
 				encoded, err := authority.IssueCertificate(request, notAfter)
 				if err != nil {
 					return fmt.Errorf("%s: %w", path, err)
 				}
-				certificates = append(certificates,
-					issuedCertificate{request.Principal.String(), strings.TrimSuffix(path, extension) + ".crt", notAfter, encoded})
+				certificates = append(certificates, issuedCertificate{request.Principal.String(), stem + ".crt", notAfter, encoded})
 			}
 			return app.writeCertificates(certificates)
 		},
@@ -212,6 +217,12 @@ A request names its own role. Pass --principal for one that somebody else made. 
 		"`DAYS` until the certificates expire")
 	requireFlags(command, "ca-key")
 	return command
+}
+
+// hasPrivateKey reports whether the key file that "certificate request --out stem" writes holds the key of request.
+func hasPrivateKey(stem string, request *identity.Request) bool {
+	key, err := parseKeyFile(stem+".key", identity.ParseSigningKey)
+	return err == nil && key.GetPublicKey() == request.PublicKey
 }
 
 func (app *application) writeCertificates(certificates []issuedCertificate) error {

@@ -18,6 +18,8 @@ type Request struct {
 	Principal Principal
 	PublicKey SigningPublicKey
 	Hosts     []string
+	// IsRenewal is true if an authority has already certified Principal with PublicKey.
+	IsRenewal bool
 }
 
 // EncodeRequest returns a PKCS #10 request in PEM, whose common name is the principal.
@@ -43,7 +45,7 @@ func (manifest *Manifest) ParseRequest(data []byte) (*Request, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Request{certificate.Principal, certificate.PublicKey, joinHosts(leaf.IPAddresses, leaf.DNSNames)}, nil
+		return &Request{certificate.Principal, certificate.PublicKey, joinHosts(leaf.IPAddresses, leaf.DNSNames), true}, nil
 	}
 	der, _, err := decodePEM(data, requestBlockType)
 	if err != nil {
@@ -67,7 +69,7 @@ func (manifest *Manifest) ParseRequest(data []byte) (*Request, error) {
 	if err := manifest.checkRevocation(principal, SigningPublicKey(key)); err != nil {
 		return nil, err
 	}
-	return &Request{principal, SigningPublicKey(key), joinHosts(parsed.IPAddresses, parsed.DNSNames)}, nil
+	return &Request{principal, SigningPublicKey(key), joinHosts(parsed.IPAddresses, parsed.DNSNames), false}, nil
 }
 
 func joinHosts(addresses []net.IP, names []string) []string {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
 )
 
 const maxMergeCount = 40
@@ -31,16 +32,20 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 			return
 		}
 		merge := Merge{Interval{Start: run.getTime()}, run.population.cohort[pair[0]], run.population.cohort[pair[1]]}
-		kept, duplicate := run.population.tokens[merge.Kept], run.population.tokens[merge.Duplicate]
 		merging.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 			defer cancel()
-			request := &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:], AssumeUnsampled: true}
 			for {
+				kept, duplicate := run.population.tokens[merge.Kept], run.population.tokens[merge.Duplicate]
+				request := &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:], AssumeUnsampled: true}
 				_, err := run.operator.MergePatients(ctx, request)
 				if merge.End = run.getTime(); !run.recordError(err) {
 					appendLocked(run, &run.record.Merges, merge)
 					return
+				}
+				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT {
+					// The error asks to keep the other token, whose policy has the lower order.
+					merge.Kept, merge.Duplicate = merge.Duplicate, merge.Kept
 				}
 				if !sleepFor(ctx, time.Second) {
 					run.reportIncident("MergePatients of patient %d: %v", merge.Kept, err)

@@ -37,8 +37,8 @@ func (app *application) newPatientsMergeCommand() *cobra.Command {
 		Long: `Charge the spend of DUPLICATE_TOKEN to KEPT_TOKEN, keep a withdrawal of either, and deny DUPLICATE_TOKEN in
 every later reservation. This cannot be undone. Hospitals then use KEPT_TOKEN for the person's records.
 
-Keep the token whose policy has the lower Rényi order: spend does not convert to a higher one, and the
-person would be exhausted. Releases that included both tokens cost more than their two charges, and the
+Keep the token whose policy has the lower Rényi order: spend does not convert to a higher one, so the
+opposite merge is refused. Releases that included both tokens cost more than their two charges, and the
 difference is charged too.
 
 The command waits for the reservations on both tokens. If it is interrupted, both may be denied until it is

@@ -118,13 +118,18 @@ func TestMergeConvertsSpendOnlyToLowerOrder(t *testing.T) {
 	f.enrollWithPriorSpend("standard", f.tokens[1], 1)
 
 	checkEqual(t, "committed_units", f.mergeTokens(f.tokens[0], tokens[0]).CommittedUnits, 7)
-	if budget := f.mergeTokens(tokens[1], f.tokens[1]); !budget.Merge.SpendUnbounded || budget.RemainingUnits > 0 {
-		t.Errorf("budget is %v, expected an unbounded spend and no allowance", budget)
-	}
+	checkError(t, getError(f.operator.MergePatients(f.ctx, newMergeRequest(tokens[1], f.tokens[1]))), apierror.Conflict, "swap")
+	checkEqual(t, "committed_units", f.mergeTokens(f.tokens[1], tokens[1]).CommittedUnits, 1+7)
 	standard := f.getBudget(2).Policy
 	allowedUnits := testutil.Must(accounting.ComputeCapacityUnits(standard.Epsilon, standard.Delta, 2*policyOrder))
 	checkEqual(t, "remaining_units", f.mergeTokens(tokens[2], f.tokens[2]).RemainingUnits, allowedUnits-7)
 	checkEqual(t, "remaining_units", f.mergeTokens(f.tokens[3], tokens[3]).RemainingUnits, 100-7)
+
+	// Spend that is declared after the merge has no bound either, and the merge can still be repeated.
+	f.enrollWithPriorSpend("standard", f.tokens[2], 1)
+	if budget := f.mergeTokens(tokens[2], f.tokens[2]); !budget.Merge.SpendUnbounded || budget.RemainingUnits > 0 {
+		t.Errorf("budget is %v, expected an unbounded spend and no allowance", budget)
+	}
 }
 
 func TestWithdrawalPrecedesEnrollment(t *testing.T) {

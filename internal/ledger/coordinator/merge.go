@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -40,7 +41,7 @@ type tokenBudget struct {
 
 // MergePatients takes a merge as far as it can without waiting. Call it again until isFinished is true.
 func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFinished bool, err error) {
-	var indexes []patient.Index
+	var named [2]tokenBudget
 	for position, digest := range [][]byte{merge.KeptDigest, merge.DuplicateDigest} {
 		token, err := protocol.readToken(ctx, protocol.findShard(digest), &statev1.GetBalance{TokenDigest: digest})
 		if apierror.GetReason(err) == apierror.UnknownPatient {
@@ -49,7 +50,10 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 		} else if err != nil {
 			return false, err
 		}
-		indexes = append(indexes, token.balance.PatientIndex)
+		named[position] = token
+	}
+	if err := protocol.checkMergeDirection(ctx, merge, named[0], named[1]); err != nil {
+		return false, err
 	}
 	record := &statev1.RecordMerge{KeptDigest: merge.KeptDigest, DuplicateDigest: merge.DuplicateDigest}
 	command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordMerge{RecordMerge: record}}
@@ -57,6 +61,7 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	if err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, Request: command, Result: result}); err != nil {
 		return false, err
 	}
+	indexes := []patient.Index{named[0].balance.PatientIndex, named[1].balance.PatientIndex}
 	tokens, err := protocol.suspendPerson(ctx, result.Person, merge.Caller, indexes)
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
@@ -67,6 +72,29 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	}
 	err = protocol.chargeKeptToken(ctx, result.Person, tokens, overlapUnits)
 	return err == nil, err
+}
+
+// checkMergeDirection refuses a new merge that would exhaust the person, when the opposite merge would not.
+// A merge that the catalog has recorded must be finished, so it is never refused.
+func (protocol *Protocol) checkMergeDirection(ctx context.Context, merge Merge, kept, duplicate tokenBudget) error {
+	if duplicate.Policy.Order >= kept.Policy.Order || duplicate.CommittedUnits == 0 && duplicate.ReservedUnits == 0 {
+		return nil
+	}
+	person, err := protocol.getPerson(ctx, merge.DuplicateDigest)
+	if err != nil || !bytes.Equal(person.TokenDigests[0], merge.DuplicateDigest) {
+		return err
+	}
+	return apierror.New(apierror.Conflict,
+		"duplicate_token has spend at Rényi order %d, which has no bound at kept_token's order %d: swap the two tokens",
+		duplicate.Policy.Order, kept.Policy.Order)
+}
+
+// getPerson returns the tokens of the person that has digest, the kept one first.
+func (protocol *Protocol) getPerson(ctx context.Context, digest []byte) (*statev1.PersonRecord, error) {
+	query := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetPerson{GetPerson: &statev1.GetPerson{TokenDigest: digest}}}
+	result := &statev1.CatalogResult{}
+	err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, IsQuery: true, Request: query, Result: result})
+	return result.Person, err
 }
 
 func (protocol *Protocol) findShard(digest []byte) uint32 {
@@ -128,14 +156,11 @@ func (protocol *Protocol) chargeKeptToken(
 
 // forwardPriorSpend charges a kept token the prior spend that has just been declared for one of its duplicates.
 func (protocol *Protocol) forwardPriorSpend(ctx context.Context, keptDigest []byte) error {
-	operation := &statev1.CatalogQuery_GetPerson{GetPerson: &statev1.GetPerson{TokenDigest: keptDigest}}
-	result := &statev1.CatalogResult{}
-	if err := protocol.runCall(ctx, router.Call{
-		GroupID: sharding.Catalog, IsQuery: true, Request: &statev1.CatalogQuery{Operation: operation}, Result: result,
-	}); err != nil {
+	person, err := protocol.getPerson(ctx, keptDigest)
+	if err != nil {
 		return err
 	}
-	tokens, err := protocol.readPerson(ctx, result.Person)
+	tokens, err := protocol.readPerson(ctx, person)
 	switch {
 	case apierror.GetReason(err) == apierror.UnknownPatient:
 		// A restore has lost one of the tokens. The merge cannot read any spend until that token is enrolled again.
@@ -151,7 +176,7 @@ func (protocol *Protocol) forwardPriorSpend(ctx context.Context, keptDigest []by
 			return err
 		}
 	}
-	return protocol.chargeKeptToken(ctx, result.Person, tokens, overlapUnits)
+	return protocol.chargeKeptToken(ctx, person, tokens, overlapUnits)
 }
 
 // describeMerge completes the budget of a kept token.

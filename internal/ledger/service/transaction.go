@@ -53,6 +53,9 @@ func (service *Service) ReserveBudget(
 	if err != nil {
 		return nil, err
 	}
+	if err := service.checkKeyHasNoToken(ctx, request.Key); err != nil {
+		return nil, err
+	}
 	timeout := cmp.Or(request.Timeout.AsDuration(), maxTransactionTimeout)
 	if timeout < time.Millisecond || timeout > maxTransactionTimeout {
 		return nil, apierror.New(apierror.InvalidArgument, "timeout is %v, expected %v to %v",

@@ -75,7 +75,7 @@ func (session *session) reconcileAccounts(
 	}
 	tokens := map[client.PatientIndex]client.Token{}
 	if options.tokensPath != "" {
-		addToken := func(token client.Token, index client.PatientIndex) { tokens[index] = token }
+		addToken := func(row resolvedRow) { tokens[row.index] = row.token }
 		if _, err := session.resolveTokenFile(ctx, options.tokensPath, options.column, addToken); err != nil {
 			return nil, err
 		}

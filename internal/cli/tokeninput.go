@@ -112,10 +112,18 @@ func (input *tokenInput) processBatches(ctx context.Context, batchLength int, pr
 
 func getRowToken(row tokenfile.Row) client.Token { return row.Token }
 
-// resolveTokenFile returns the patients of a token file, and calls visit once for each. It fails, with
+// resolvedRow is a row of a token file. isRepeated is true if an earlier row has the same patient.
+type resolvedRow struct {
+	token      client.Token
+	index      client.PatientIndex
+	isRepeated bool
+	line       int
+}
+
+// resolveTokenFile returns the patients of a token file, and calls visit for each row. It fails, with
 // their line numbers, if the caller may not name some of them.
 func (session *session) resolveTokenFile(
-	ctx context.Context, path, column string, visit func(client.Token, client.PatientIndex),
+	ctx context.Context, path, column string, visit func(resolvedRow),
 ) (*patient.Set, error) {
 	input, err := openTokenInput(ctx, path, tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: column}, func(int) {})
 	if err != nil {
@@ -138,9 +146,7 @@ func (session *session) resolveTokenFile(
 			problems.Add(rows[position].Line, errUnknownPatient)
 		}
 		for position, index := range response.GetPatientIndexes() {
-			if patients.CheckedAdd(index) {
-				visit(rows[position].Token, index)
-			}
+			visit(resolvedRow{token: rows[position].Token, index: index, isRepeated: !patients.CheckedAdd(index), line: rows[position].Line})
 		}
 		return nil
 	})

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
@@ -26,6 +27,8 @@ type transactionResult struct {
 	DeniedCount       uint64   `json:"denied_count"`
 	ChargedCount      uint64   `json:"charged_count"`
 	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
+	// DeniedLines has the denied patients' lines in the token file, for a reservation without --admitted.
+	DeniedLines []int `json:"denied_lines,omitempty"`
 	// Costs is set for a reservation.
 	Costs []policyCost `json:"costs,omitempty"`
 }
@@ -34,24 +37,31 @@ func formatOutcomeState(state pomonav1.OutcomeState) string {
 	return health.FormatEnum(state, "OUTCOME_STATE_")
 }
 
-func (app *application) printTransaction(
-	outcome *pomonav1.Outcome, unavailableShards []uint32, costs ...policyCost,
-) error {
-	result := transactionResult{
+func newTransactionResult(outcome *pomonav1.Outcome) transactionResult {
+	return transactionResult{
 		Key: outcome.GetTransaction().GetKey(), State: formatOutcomeState(outcome.GetState()), Reason: outcome.GetReason(),
 		AdmittedCount: outcome.GetAdmittedCount(), DeniedCount: outcome.GetNamedCount() - outcome.GetAdmittedCount(),
-		ChargedCount: outcome.GetChargedCount(), UnavailableShards: unavailableShards, Costs: costs,
+		ChargedCount: outcome.GetChargedCount(),
 	}
+}
+
+func (app *application) printTransaction(result transactionResult) error {
+	const maxPrintedLineCount = 20
 	return app.printResult(result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Transaction:\t%s\nState:\t%s\n", result.Key, result.State)
 		if result.Reason != "" {
 			fmt.Fprintf(writer, "Reason:\t%s\n", result.Reason)
 		}
 		fmt.Fprintf(writer, "Admitted:\t%d\nDenied:\t%d\nCharged:\t%d\n", result.AdmittedCount, result.DeniedCount, result.ChargedCount)
-		if len(unavailableShards) > 0 {
-			fmt.Fprintf(writer, "Shards %v were unavailable, and their patients are denied.\n", unavailableShards)
+		if lineCount := len(result.DeniedLines); lineCount > maxPrintedLineCount {
+			fmt.Fprintf(writer, "Do not use the %d denied lines. To list them, repeat the command with --json or --admitted.\n", lineCount)
+		} else if lineCount > 0 {
+			fmt.Fprintf(writer, "Do not use lines:\t%s\n", strings.Join(convertAll(result.DeniedLines, strconv.Itoa), ", "))
 		}
-		printCosts(writer, costs)
+		if len(result.UnavailableShards) > 0 {
+			fmt.Fprintf(writer, "Shards %v were unavailable, and their patients are denied.\n", result.UnavailableShards)
+		}
+		printCosts(writer, result.Costs)
 	})
 }
 
@@ -69,8 +79,10 @@ func (app *application) newBudgetReserveCommand() *cobra.Command {
 		Long: `Hold the cost of one Gaussian release on each patient of a token file whose budget covers it, and print
 it for each policy. A policy's patients are denied if the cost exceeds its max_allowance_share.
 
-Use only the admitted patients' data, and publish nothing before "budget commit KEY" succeeds. Without
-a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
+Use only the admitted patients' data: --admitted writes their tokens, and without it the result lists the
+lines of the denied ones. Publish nothing before "budget commit KEY" succeeds.
+
+Without a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
 answer until the transaction ends, and an error afterwards. Another request with that key is refused.`,
 		Example: `  pomona budget reserve survey-7 --tokens cohort.csv --noise-multiplier 10 --admitted admitted.csv
   pomona budget commit survey-7`,
@@ -89,11 +101,6 @@ answer until the transaction ends, and an error afterwards. Another request with
 	return command
 }
 
-type resolvedToken struct {
-	token client.Token
-	index client.PatientIndex
-}
-
 func (app *application) reserveBudget(ctx context.Context, session *session, key string, options reserveOptions) error {
 	mechanism, err := options.mechanism.parseMechanism()
 	if err != nil {
@@ -110,12 +117,8 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		}
 		defer output.discard()
 	}
-	var tokens []resolvedToken
-	patients, err := session.resolveTokenFile(ctx, options.tokensPath, options.column, func(token client.Token, index client.PatientIndex) {
-		if output != nil {
-			tokens = append(tokens, resolvedToken{token, index})
-		}
-	})
+	var rows []resolvedRow
+	patients, err := session.resolveTokenFile(ctx, options.tokensPath, options.column, func(row resolvedRow) { rows = append(rows, row) })
 	if err != nil {
 		return err
 	}
@@ -130,29 +133,38 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 	if err != nil {
 		return err
 	}
-	outcome := response.GetTransaction()
-	if output != nil {
-		if err := session.writeAdmittedTokens(output, tokens, response.GetAdmittedPatientSet()); err != nil {
-			return err
-		}
-	}
-	costs, err := computeTransactionCosts(policies, mechanism, outcome)
+	admitted, err := patient.DecodeSet(response.GetAdmittedPatientSet())
 	if err != nil {
 		return err
 	}
-	return app.printTransaction(outcome, response.GetUnavailableShards(), costs...)
+	result := newTransactionResult(response.GetTransaction())
+	result.UnavailableShards = response.GetUnavailableShards()
+	if output == nil {
+		result.DeniedLines = listDeniedLines(rows, admitted)
+	} else if err := session.writeAdmittedTokens(output, rows, admitted); err != nil {
+		return err
+	}
+	if result.Costs, err = computeTransactionCosts(policies, mechanism, response.GetTransaction()); err != nil {
+		return err
+	}
+	return app.printTransaction(result)
 }
 
-func (session *session) writeAdmittedTokens(output *outputFile, tokens []resolvedToken, encodedSet []byte) error {
-	admitted, err := patient.DecodeSet(encodedSet)
-	if err != nil {
-		return err
+func listDeniedLines(rows []resolvedRow, admitted *patient.Set) (lines []int) {
+	for _, row := range rows {
+		if !admitted.Contains(row.index) {
+			lines = append(lines, row.line)
+		}
 	}
+	return lines
+}
+
+func (session *session) writeAdmittedTokens(output *outputFile, rows []resolvedRow, admitted *patient.Set) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintln(writer, tokenfile.DefaultTokenColumn)
-	for _, resolved := range tokens {
-		if admitted.Contains(resolved.index) {
-			fmt.Fprintln(writer, tokenfile.FormatToken(resolved.token, session.manifest.TokenEncoding))
+	for _, row := range rows {
+		if !row.isRepeated && admitted.Contains(row.index) {
+			fmt.Fprintln(writer, tokenfile.FormatToken(row.token, session.manifest.TokenEncoding))
 		}
 	}
 	if err := writer.Flush(); err != nil {
@@ -178,7 +190,7 @@ charges nothing more. If the analysis used more noise than was reserved, --noise
 				return err
 			}
 			if unusedPath != "" {
-				unused, err := session.resolveTokenFile(ctx, unusedPath, column, func(client.Token, client.PatientIndex) {})
+				unused, err := session.resolveTokenFile(ctx, unusedPath, column, func(resolvedRow) {})
 				if err == nil {
 					request.UnchargedPatients = selectPatientSet(unused)
 				} else if !errors.Is(err, tokenfile.ErrNoRows) {
@@ -189,7 +201,7 @@ charges nothing more. If the analysis used more noise than was reserved, --noise
 			if err != nil {
 				return err
 			}
-			return app.printTransaction(response.GetTransaction(), nil)
+			return app.printTransaction(newTransactionResult(response.GetTransaction()))
 		}),
 	}
 	command.Flags().StringVar(&unusedPath, "unused", "",
@@ -210,7 +222,7 @@ func (app *application) newBudgetReleaseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printTransaction(response.GetTransaction(), nil)
+			return app.printTransaction(newTransactionResult(response.GetTransaction()))
 		}),
 	}
 }

@@ -129,14 +129,14 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 
 // testEvaluator also checks that a researcher's metrics are the same for rosters of different sizes.
 func (cluster testCluster) testEvaluator(t *testing.T) {
-	evaluate := func(_ context.Context, _ *client.Model, update *client.Update) error {
-		rows := []client.EvaluationRow{{Loss: 1, Label: 1, Prediction: 0.9}, {Loss: 2, Label: 0, Prediction: 0.6}}
-		for _, patient := range update.GetSampledPatients() {
-			if err := update.AddEvaluation(patient, rows); err != nil {
-				return err
+	// One admitted patient of each client panics, which must not affect the others.
+	evaluate := func(ctx context.Context, _ *client.Model, update *client.Update) error {
+		return update.AddEvaluations(ctx, func(_ context.Context, patient client.PatientIndex) ([]client.EvaluationRow, error) {
+			if update.GetAttemptID().GetRound() > 0 && patient == update.GetAdmittedPatients()[0] {
+				panic("invalid label")
 			}
-		}
-		return nil
+			return []client.EvaluationRow{{Loss: 1, Label: 1, Prediction: 0.9}, {Loss: 2, Label: 0, Prediction: 0.6}}, nil
+		})
 	}
 	var deviations []float64
 	for name, clientCount := range map[string]int{"full": hospitalCount, "partial": hospitalCount - 1} {
@@ -145,7 +145,7 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 		study.participants = study.participants[:clientCount]
 		study.runParticipants(func(ctx context.Context, participant participant) error {
 			evaluator := client.WithEvaluator(participant.patients, evaluate)
-			return participant.agent.Run(ctx, study.approval, nil, addUnitGradients, evaluator)
+			return participant.agent.Run(ctx, study.approval, nil, addUnitGradients, evaluator, client.WithEvaluationRehearsal(evaluate))
 		})
 		models := testutil.Must(study.researcher.ListModels(t.Context(), &pomonav1.ListModelsRequest{Study: name}))
 		page := testutil.Must(study.researcher.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: name}))

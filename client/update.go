@@ -56,6 +56,14 @@ func (update *Update) AddEvaluation(patient PatientIndex, rows []EvaluationRow) 
 	return update.update.AddEvaluation(patient, rows)
 }
 
+// AddEvaluations is [Update.AddGradients] for an evaluation round. evaluatePatient returns one row for each of the
+// patient's records.
+func (update *Update) AddEvaluations(
+	ctx context.Context, evaluatePatient func(ctx context.Context, patient PatientIndex) ([]EvaluationRow, error),
+) error {
+	return update.update.AddEvaluations(ctx, evaluatePatient)
+}
+
 // AddClippedSum adds the sum of the gradients of patientCount sampled patients. The caller must have
 // clipped each to the study's clip norm: the library can check only the norm of the sum.
 func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {

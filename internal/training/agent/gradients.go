@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 // computeFraction is the share of the training window that AddGradients divides among the patients.
@@ -27,10 +28,32 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	// Only a rehearsal can refuse a computeGradient that fails for everybody: the count of failures depends on records. With a
+	hasFullLength := func(gradient []float32) bool { return len(gradient) == update.attempt.feed.spec.ParameterCount }
+	return addEachPatient(ctx, update, computeGradient, hasFullLength, update.AddGradient)
+}
+
+// AddEvaluations is AddGradients for an evaluation round.
+func (update *Update) AddEvaluations(
+	ctx context.Context, evaluatePatient func(context.Context, patient.Index) ([]evaluation.Row, error),
+) error {
+	if err := update.attempt.checkRoundKind(true); err != nil {
+		return err
+	}
+	hasRows := func(rows []evaluation.Row) bool { return len(rows) > 0 }
+	return addEachPatient(ctx, update, evaluatePatient, hasRows, update.AddEvaluation)
+}
+
+func addEachPatient[Result any](
+	ctx context.Context,
+	update *Update,
+	computeResult func(context.Context, patient.Index) (Result, error),
+	isValid func(Result) bool,
+	addResult func(patient.Index, Result) error,
+) error {
+	// Only a rehearsal can refuse a computeResult that fails for everybody: the count of failures depends on records. With a
 	// secret sample it is too late to refuse, and the update of a rehearsal has no session.
 	if update.attempt.trainingTime == 0 && !update.isSampleSecret && update.session != nil {
-		return fmt.Errorf("AddGradients has the patients charged even if every call fails: %w", ErrRehearsalRequired)
+		return fmt.Errorf("the patients would be charged even if the call for each one failed: %w", ErrRehearsalRequired)
 	}
 	workerCount := runtime.GOMAXPROCS(0)
 	callsPerWorker := max(1, (update.maxSampleSize+workerCount-1)/workerCount)
@@ -41,16 +64,16 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 	workers.SetLimit(workerCount)
 	for _, index := range update.sampled {
 		workers.Go(func() error {
-			gradient, err := callWithTimeout(ctx, timeout, index, computeGradient)
+			result, err := callWithTimeout(ctx, timeout, index, computeResult)
 			switch {
 			case ctx.Err() != nil:
 				return ctx.Err()
 			case errors.Is(err, context.DeadlineExceeded):
 				lateCount.Add(1)
-			case err != nil || len(gradient) != update.attempt.feed.spec.ParameterCount:
+			case err != nil || !isValid(result):
 				failedCount.Add(1)
 			default:
-				return update.AddGradient(index, gradient)
+				return addResult(index, result)
 			}
 			return nil
 		})
@@ -58,27 +81,27 @@ func (update *Update) AddGradients(ctx context.Context, computeGradient Gradient
 	err := workers.Wait()
 	if failedCount.Load()+lateCount.Load() > 0 {
 		// The errors are omitted, because they may quote records. A blocked log must not delay the upload.
-		go update.attempt.getLogger().Warn("patients were left out of the sum",
+		go update.attempt.getLogger().Warn("patients were left out of the sum; these counts must not leave the hospital",
 			"failed_count", failedCount.Load(), "late_count", lateCount.Load(), "timeout", timeout)
 	}
 	return err
 }
 
 // callWithTimeout abandons a call that outlasts timeout, and starts none once ctx has ended.
-func callWithTimeout(
-	ctx context.Context, timeout time.Duration, index patient.Index, computeGradient GradientFunction,
-) ([]float32, error) {
+func callWithTimeout[Result any](
+	ctx context.Context, timeout time.Duration, index patient.Index, computeResult func(context.Context, patient.Index) (Result, error),
+) (zero Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return zero, err
 	}
-	var gradient []float32
+	var result Result
 	select {
-	case err := <-startCall(func() (err error) { gradient, err = computeGradient(ctx, index); return err }):
-		return gradient, err
+	case err := <-startCall(func() (err error) { result, err = computeResult(ctx, index); return err }):
+		return result, err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return zero, ctx.Err()
 	}
 }
 

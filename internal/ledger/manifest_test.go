@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -58,4 +59,35 @@ func TestOneSuccessorIsPublishedAndReachesEveryNode(t *testing.T) {
 			testutil.Must(operator.GetManifest(t.Context(), &pomonav1.GetManifestRequest{KnownSequence: knownSequence})),
 			&pomonav1.GetManifestResponse{Sequence: 2, Manifest: expectedManifest})
 	}
+}
+
+func TestManifestKeepsTheTrusteesOfAChargedRound(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	var attempts []*pomonav1.AttemptID
+	for _, study := range []string{"released", "stopped"} {
+		f.startStudy(newStudyRequest(study, 10))
+		attempt := f.openAttempt(study, 1)
+		f.reserveAttempt(attempt, f.indexes...)
+		testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 10)))
+		attempts = append(attempts, attempt)
+	}
+	replaceTrustee := func(index int) *identity.Manifest {
+		old := f.Deployment.GetManifest().Trustees[index]
+		keys, draft := identity.GenerateTrusteeKeys(), f.Deployment.GetManifest().DraftSuccessor(time.Now())
+		testutil.RequireNoError(t, draft.RemoveParty(old.GetPrincipal().String()))
+		testutil.RequireNoError(t, draft.AddEntry(identity.Entry{Trustee: new(keys.ToEntry("spare", old.Hospital, "127.0.0.1:1"))}))
+		for _, signer := range append(slices.Clone(f.Deployment.TrusteeKeys), keys) {
+			testutil.Must(draft.AddSignature(signer))
+		}
+		return testutil.Must(draft.ToManifest())
+	}
+	// Each round has the packages of trustees 0 and 1 only, as if its third signer had been replaced earlier.
+	request := &pomonav1.PublishManifestRequest{Manifest: replaceTrustee(0).EncodeJSON()}
+	checkError(t, getError(f.operator.PublishManifest(f.ctx, request)), apierror.Conflict, `round 1 of study "released"`)
+	testutil.Must(f.aggregator.ReleaseModel(f.ctx, newReleaseRequest(attempts[0], 10)))
+	checkError(t, getError(f.operator.PublishManifest(f.ctx, request)), apierror.Conflict, `round 1 of study "stopped"`)
+	testutil.Must(f.operator.SetStudyState(f.ctx,
+		&pomonav1.SetStudyStateRequest{Study: "stopped", State: pomonav1.StudyState_STUDY_STATE_STOPPED}))
+	checkEqual(t, "sequence", testutil.Must(f.operator.PublishManifest(f.ctx, request)).Sequence, 2)
 }

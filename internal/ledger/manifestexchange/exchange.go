@@ -127,13 +127,19 @@ func (exchange *Exchange) ExchangeManifest(
 }
 
 // PublishManifest records a chain in the catalog, and then gives it to every reachable node.
-func (exchange *Exchange) PublishManifest(ctx context.Context, encoded []byte) (*pomonav1.PublishManifestResponse, error) {
+// It passes a valid manifest to checkOffered first, and changes nothing if that fails.
+func (exchange *Exchange) PublishManifest(
+	ctx context.Context, encoded []byte, checkOffered func(context.Context, *identity.Manifest) error,
+) (*pomonav1.PublishManifestResponse, error) {
 	offered, err := exchange.verifyPublication(encoded, time.Now())
 	if errors.Is(err, identity.ErrForkedChain) {
 		return nil, apierror.New(apierror.Conflict, "%v: draft the change again", err)
 	}
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	if err := checkOffered(ctx, offered); err != nil {
+		return nil, err
 	}
 	digests := make([][]byte, offered.Sequence)
 	for manifest := range offered.IterateChain() {

@@ -44,7 +44,12 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 	}
 	balance.ExcessPriorSpendUnits, balance.PriorSpendUnbounded = shard.readExcess(index)
 	if query.IncludeStatement {
-		balance.Statement, balance.UnreadStudies = shard.readStatement(index, shard.studies.SelectAll())
+		// Every charge is at least one unit, so a patient who has only prior spend is in no study's charge log.
+		var studies []*statev1.ChargingStudyRecord
+		if balance.RemainingUnits+shard.priorSpendUnits[slot] != balance.Policy.CapacityUnits {
+			studies = shard.studies.SelectAll()
+		}
+		balance.Statement, balance.UnreadStudies = shard.readStatement(index, studies)
 	}
 	return &statev1.ShardResult{Balance: balance}
 }

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -23,6 +24,20 @@ func TestStatementDoesNotAllocateForEachRound(t *testing.T) {
 	})
 	if allocationCount >= roundCount {
 		t.Errorf("a statement takes %v allocations, expected fewer than its %d rounds", allocationCount, roundCount)
+	}
+}
+
+func TestStatementOfAnUnchargedPatientReadsNoStudy(t *testing.T) {
+	shard := newWideShard(t, 2)
+	for sequence := range uint64(maxStatementReadBytes/minStudyReadBytes + 1) {
+		shard.mustApply(makeRoundReserve(fmt.Sprint(sequence), sequence, 1, nil, 0))
+		shard.mustApply(makeSettle(sequence, 0, makeCharge(sequence, 1, nil)))
+	}
+	for slot, expectedUnreadCount := range []int{1, 0} {
+		balance := shard.getBalance(&statev1.GetBalance{TokenDigest: makeDigests([]int{slot}), IncludeStatement: true}).Balance
+		if len(balance.UnreadStudies) != expectedUnreadCount || balance.Statement == nil {
+			t.Errorf("slot %d has the balance %v, expected a statement and %d unread studies", slot, balance, expectedUnreadCount)
+		}
 	}
 }
 

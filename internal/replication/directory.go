@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -66,7 +67,9 @@ func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error
 			return
 		}
 		files := blockfile.Open(config.FileSystem, directory.path)
-		directory.engine = storage.OpenEngine(directory.disk, files, storage.DefaultOptions)
+		options := storage.DefaultOptions
+		options.Sleep = time.Sleep
+		directory.engine = storage.OpenEngine(directory.disk, files, options)
 	}); err != nil {
 		return nil, err
 	}

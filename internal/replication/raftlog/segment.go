@@ -106,8 +106,9 @@ func (log *Log) createFile(number uint64) (blockfile.File, error) {
 }
 
 // PrepareSpare fills a file with zeros for the next segment, unless a spare exists. In a file that
-// is only reserved, every sync also has to commit the file system's journal. Calls must not overlap.
-func (log *Log) PrepareSpare() error {
+// is only reserved, every sync also has to commit the file system's journal. It calls pause after each megabyte.
+// Calls must not overlap.
+func (log *Log) PrepareSpare(pause func()) error {
 	// No segment has this number.
 	const spareNumber = 0
 	log.writeMutex.Lock()
@@ -123,6 +124,9 @@ func (log *Log) PrepareSpare() error {
 	zeros := blockfile.Allocate(min(log.options.SegmentBytes, 256<<10))
 	err = file.Reserve(int64(log.options.SegmentBytes))
 	for offset := 0; offset < log.options.SegmentBytes && err == nil; offset += len(zeros) {
+		if offset > 0 && offset%(1<<20) == 0 {
+			pause()
+		}
 		_, err = file.WriteAt(zeros, int64(offset))
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -227,7 +227,7 @@ func (store *BufferedStore) WriteFrozen(batch Batch) {
 		}
 		return true
 	})
-	store.disk.WriteBulk(batch)
+	store.disk.writeBulkWithPauses(batch, store.disk.engine.newPauseFunc())
 	store.frozen.Store(nil)
 	store.releaseReferences(frozen)
 }

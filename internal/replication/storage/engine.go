@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,7 +25,16 @@ type Options struct {
 	Log raftlog.Options
 	// LargeValueBytes is the size from which a value of a key space goes to the value store.
 	LargeValueBytes int
+	// Sleep, unless it is nil, paces the writes for which no command waits: checkpoints and spare segments.
+	Sleep func(time.Duration)
 }
+
+// A burst of writes delays the log's syncs, and a disk with a throughput quota stalls them until its next interval. So a
+// background write pauses after each megabyte. maxPauseCount bounds the time that this adds to a large one.
+const (
+	backgroundWritePause = 30 * time.Millisecond
+	maxPauseCount        = 32
+)
 
 // DefaultOptions suits a real disk.
 var DefaultOptions = Options{
@@ -129,7 +139,17 @@ func (engine *Engine) WriteLog(records ...raftlog.Record) {
 }
 
 // PrepareSpare is [raftlog.Log.PrepareSpare].
-func (engine *Engine) PrepareSpare() { requireSuccess(engine.Log.PrepareSpare()) }
+func (engine *Engine) PrepareSpare() { requireSuccess(engine.Log.PrepareSpare(engine.newPauseFunc())) }
+
+// newPauseFunc returns the function that one background write calls after each megabyte.
+func (engine *Engine) newPauseFunc() func() {
+	pauseCount := 0
+	return func() {
+		if pauseCount++; pauseCount <= maxPauseCount && engine.options.Sleep != nil {
+			engine.options.Sleep(backgroundWritePause)
+		}
+	}
+}
 
 // ReadEntries is [raftlog.Log.ReadEntries].
 func (engine *Engine) ReadEntries(group Group, previousIndex, lastIndex, maxBytes uint64) []*raftpb.Entry {

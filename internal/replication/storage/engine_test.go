@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -99,4 +100,29 @@ func TestUnknownFormatAndGapInLogAreReported(t *testing.T) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
 	}
+}
+
+func TestOnlyBackgroundWritesPause(t *testing.T) {
+	options, pauseCount := storage.DefaultOptions, 0
+	options.Sleep = func(time.Duration) { pauseCount++ }
+	engine := storage.OpenEngine(openDisk(t, vfs.NewMem(), "data"), blockfiletest.NewDirectory(), options)
+	checkPauseCount := func(operation string, expected int) {
+		t.Helper()
+		if pauseCount != expected {
+			t.Errorf("%s paused %d times, expected %d", operation, pauseCount, expected)
+		}
+		pauseCount = 0
+	}
+	value := make([]byte, 1<<20)
+	engine.WriteLog(raftlog.Record{GroupID: 1, State: raftlog.State{LastIndex: 2}, Entries: []*raftpb.Entry{{Data: value}, {Data: value}}})
+	checkPauseCount("a log write", 0)
+	engine.PrepareSpare()
+	checkPauseCount("a spare segment of 8 MiB", 7)
+	store := storage.NewBufferedStore(engine, 1, 0)
+	for key := range byte(40) {
+		store.Set([]byte{key}, value)
+	}
+	store.Freeze()
+	store.WriteFrozen(nil)
+	checkPauseCount("a checkpoint of 40 MiB", 32)
 }

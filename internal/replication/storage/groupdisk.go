@@ -62,21 +62,23 @@ func (engine *Engine) restoreReferences() {
 
 // Write implements [Disk].
 func (disk *GroupDisk) Write(batch Batch, sync bool) {
-	disk.writeSeparated(batch, func(batch Batch, releasesValues bool) {
+	disk.writeSeparated(batch, func() {}, func(batch Batch, releasesValues bool) {
 		disk.engine.disk.Write(batch, sync || releasesValues)
 	})
 }
 
 // WriteBulk implements [Disk].
-func (disk *GroupDisk) WriteBulk(batch Batch) {
-	disk.writeSeparated(batch, func(batch Batch, _ bool) { disk.engine.disk.WriteBulk(batch) })
+func (disk *GroupDisk) WriteBulk(batch Batch) { disk.writeBulkWithPauses(batch, func() {}) }
+
+func (disk *GroupDisk) writeBulkWithPauses(batch Batch, pause func()) {
+	disk.writeSeparated(batch, pause, func(batch Batch, _ bool) { disk.engine.disk.WriteBulk(batch) })
 }
 
 // writeSeparated calls write with references in place of large values. write must sync if releasesValues is set.
-func (disk *GroupDisk) writeSeparated(batch Batch, write func(batch Batch, releasesValues bool)) {
+func (disk *GroupDisk) writeSeparated(batch Batch, pause func(), write func(batch Batch, releasesValues bool)) {
 	disk.writeMutex.Lock()
 	defer disk.writeMutex.Unlock()
-	disk.storeLargeValues(batch)
+	disk.storeLargeValues(batch, pause)
 	var released []valuestore.Reference
 	var referenceRecords Batch
 	removeReference := func(key []byte, isReplaced bool) {
@@ -108,7 +110,7 @@ func (disk *GroupDisk) writeSeparated(batch Batch, write func(batch Batch, relea
 }
 
 // storeLargeValues gives every operation with a large value a retained reference to a durable copy of it.
-func (disk *GroupDisk) storeLargeValues(batch Batch) {
+func (disk *GroupDisk) storeLargeValues(batch Batch, pause func()) {
 	var values [][]byte
 	var indexes []int
 	for index, operation := range batch {
@@ -119,7 +121,7 @@ func (disk *GroupDisk) storeLargeValues(batch Batch) {
 			values, indexes = append(values, operation.Value), append(indexes, index)
 		}
 	}
-	references, err := disk.engine.values.Write(values)
+	references, err := disk.engine.values.WriteWithPauses(values, pause)
 	requireSuccess(err)
 	for position, index := range indexes {
 		batch[index].reference = &references[position]

@@ -106,6 +106,11 @@ func (store *Store) Release(references ...Reference) {
 
 // Write stores values durably, and returns a retained reference to each.
 func (store *Store) Write(values [][]byte) ([]Reference, error) {
+	return store.WriteWithPauses(values, func() {})
+}
+
+// WriteWithPauses is like [Store.Write], but calls pause between two runs of blocks, each of about a megabyte or one value.
+func (store *Store) WriteWithPauses(values [][]byte, pause func()) ([]Reference, error) {
 	if len(values) == 0 {
 		return nil, nil
 	}
@@ -113,6 +118,9 @@ func (store *Store) Write(values [][]byte) ([]Reference, error) {
 	defer writeBuffers.Put(buffer)
 	references := make([]Reference, len(values))
 	for start, end := 0, 0; start < len(values); start = end {
+		if start > 0 {
+			pause()
+		}
 		// Consecutive values share a run of blocks while they fit in one write.
 		length := 0
 		for ; end < len(values) && (end == start || length+len(values[end]) <= writeBytes); end++ {

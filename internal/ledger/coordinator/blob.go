@@ -17,8 +17,9 @@ import (
 const (
 	// maxParallelProposalCount bounds the chunks that one call has in flight.
 	maxParallelProposalCount = 8
-	// maxAttachedBytes bounds the chunks in a command's own log entry. It covers a round of a million parameters.
-	maxAttachedBytes = 6 << 20
+	// maxAttachedBytes bounds the chunks in a command's own log entry. The others have an entry each, so that
+	// small commands can commit between them.
+	maxAttachedBytes = decision.ChunkSize * 3 / 2
 )
 
 // Staging collects the large values that one command refers to. Its zero value is empty.
@@ -42,7 +43,7 @@ func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 }
 
 // ProposeStaged replicates the staged values and command. The last maxAttachedBytes share the command's log
-// entry, so that most calls take one commit.
+// entry, so that a call with small values takes one commit.
 func (protocol *Protocol) ProposeStaged(
 	ctx context.Context, id sharding.GroupID, staging *Staging, command *statev1.DecisionCommand,
 ) (*statev1.DecisionResult, error) {

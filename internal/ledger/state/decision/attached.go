@@ -38,6 +38,14 @@ func splitAttachedChunks(encodedCommand []byte) (chunks []*statev1.StageChunk, e
 	return chunks, encodedOperation, nil
 }
 
+// aliasChunkData replaces the data of chunk, which may be nil, by the equal suffix of encodedCommand. A store then
+// refers to the log entry, and does not write the data again.
+func aliasChunkData(chunk *statev1.StageChunk, encodedCommand []byte) {
+	if data := chunk.GetData(); len(data) >= minAliasedBytes && bytes.HasSuffix(encodedCommand, data) {
+		chunk.Data = encodedCommand[len(encodedCommand)-len(data):]
+	}
+}
+
 // extractField returns the values of a length-delimited field, which alias message, and message without them.
 // otherFields keeps a malformed suffix, so that its decoder fails.
 func extractField(message []byte, fieldNumber protowire.Number) (values [][]byte, otherFields []byte) {

@@ -10,6 +10,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func makeCreationWithChunks(weights []byte) *statev1.DecisionCommand {
@@ -66,4 +68,26 @@ func FuzzSplitAttachedChunks(f *testing.F) {
 			t.Errorf("command is %v with error %v, expected %v with error %v", &actual, err, &expected, expectedErr)
 		}
 	})
+}
+
+// lastValueStore records the slice that the latest Set was given.
+type lastValueStore struct {
+	statestore.MemoryStore
+	lastValue []byte
+}
+
+func (store *lastValueStore) Set(key, value []byte) {
+	store.lastValue = value
+	store.MemoryStore.Set(key, value)
+}
+
+// A copy would be written to disk a second time.
+func TestStagedChunkAliasesItsCommand(t *testing.T) {
+	store := &lastValueStore{MemoryStore: statestore.MemoryStore{}}
+	_, chunks := SplitBlob(7, make([]byte, ChunkSize))
+	encoded := protocodec.MustMarshal(chunks[0])
+	testutil.Must(Open(0, store)).Apply(encoded)
+	if len(store.lastValue) != ChunkSize || &store.lastValue[0] != &encoded[len(encoded)-ChunkSize] {
+		t.Errorf("the stored value of %d bytes is a copy, expected the last %d bytes of the command", len(store.lastValue), ChunkSize)
+	}
 }

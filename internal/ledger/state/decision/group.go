@@ -77,6 +77,7 @@ func (group *Group) Apply(encodedCommand []byte) []byte {
 	if err != nil || protocodec.Unmarshal(encodedOperation, &command, isStorable) != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
 	}
+	aliasChunkData(command.GetStageChunk(), encodedCommand)
 	for _, chunk := range chunks {
 		if result := group.stageChunk(chunk); result.Error != nil {
 			return protocodec.MustMarshal(result)

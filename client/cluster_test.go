@@ -268,26 +268,26 @@ func (cluster testCluster) testDirectTransaction(t *testing.T) {
 	}
 }
 
-// uploadCutter ends each upload's body halfway, and then cancels the call.
-type uploadCutter struct {
+// uploadTruncator ends each upload's body halfway, and then cancels the call.
+type uploadTruncator struct {
 	http.RoundTripper
 	cancel context.CancelFunc
 }
 
-func (cutter uploadCutter) RoundTrip(request *http.Request) (*http.Response, error) {
+func (truncator uploadTruncator) RoundTrip(request *http.Request) (*http.Response, error) {
 	if strings.HasSuffix(roundwire.UploadPattern, request.URL.Path) {
-		defer cutter.cancel()
+		defer truncator.cancel()
 		request = request.Clone(request.Context())
 		request.Body, request.GetBody = io.NopCloser(io.LimitReader(request.Body, request.ContentLength/2)), nil
 	}
-	return cutter.RoundTripper.RoundTrip(request)
+	return truncator.RoundTripper.RoundTrip(request)
 }
 
 // testStages checks a released sum bit for bit, when the first client drops out during its upload.
 func (cluster testCluster) testStages(t *testing.T) {
 	cutCtx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	participants := cluster.addParticipants(t, func(inner http.RoundTripper) http.RoundTripper { return uploadCutter{inner, cancel} })
+	participants := cluster.addParticipants(t, func(inner http.RoundTripper) http.RoundTripper { return uploadTruncator{inner, cancel} })
 	approval := cluster.submitStudy(t, "stages", 1, 1, 5*time.Second)
 	traces := make([]client.Trace, len(participants))
 	var group errgroup.Group

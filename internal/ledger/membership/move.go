@@ -113,7 +113,7 @@ func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, ter
 			return err
 		}
 		if leadership, _, err := manager.Host.WatchLeadership(uint32(id)); err != nil || leadership.Term != term {
-			return errDeposed
+			return errLeadershipChanged
 		}
 	}
 	_, err = manager.proposeChange(

@@ -113,8 +113,8 @@ func (manager *Manager) configureReplica(current *statev1.Placement, id sharding
 	return manager.Host.SetPreferredLeader(uint32(id), group.Voters[0])
 }
 
-// errDeposed ends a leader's work.
-var errDeposed = errors.New("the replica's leadership has changed")
+// errLeadershipChanged ends a leader's work.
+var errLeadershipChanged = errors.New("the replica's leadership has changed")
 
 // runWhileLeading calls work for each term that this node leads, with a context
 // that ends with the term, until ctx ends or the replica stops.

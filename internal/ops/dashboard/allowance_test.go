@@ -117,11 +117,11 @@ func TestExhaustedCountEqualsTheLedgersDenials(t *testing.T) {
 	for _, units := range []uint64{0, 1, reservedUnits - 1, 2 * reservedUnits, policy.CapacityUnits} {
 		indexes = append(indexes, fixture.enrollPatients(policy, 100, units)...)
 	}
-	checkCounts := func(situation string, expectedCounts ...uint64) {
+	checkCounts := func(description string, expectedCounts ...uint64) {
 		t.Helper()
 		total := fixture.collectSnapshot().Allowance[0]
 		counts := []uint64{total.PatientCount, total.ExhaustedCount, total.NearlyExhaustedCount, total.WithdrawnCount}
-		checkEqual(t, "all, exhausted, nearly exhausted and withdrawn patients "+situation, counts, expectedCounts)
+		checkEqual(t, "all, exhausted, nearly exhausted and withdrawn patients "+description, counts, expectedCounts)
 	}
 	fixture.createStudy()
 	checkCounts("before the first round", 500, 300, 100, 0)

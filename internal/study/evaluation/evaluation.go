@@ -151,7 +151,7 @@ func clampToUnit(value float64) float64 {
 	return max(value, 0)
 }
 
-// DecodeMetrics converts the sum of an evaluation round. As in package encoding, a float64 conversion
+// DecodeMetrics converts the sum of an evaluation round. As in package quantization, a float64 conversion
 // around each product forbids a fused multiply-add, so every aggregator computes the same bits.
 func DecodeMetrics(spec *pomonav1.StudySpec, sum quantization.Sum) *pomonav1.Evaluation {
 	settings := spec.GetEvaluation()

@@ -123,12 +123,8 @@ func ListTensors(weights *model.Model) []*pomonav1.TensorSpec {
 	return tensors
 }
 
-// DecodeWeights parses a safetensors file, and checks that it has exactly the study's tensors.
-func (spec *Spec) DecodeWeights(file []byte) (*model.Model, error) {
-	return spec.checkTensors(model.DecodeSafetensors(file))
-}
-
-// ViewWeights is DecodeWeights, but the model may alias file, which must not change afterwards.
+// ViewWeights parses a safetensors file, and checks that it has exactly the study's tensors.
+// The model may alias file, which must not change afterwards.
 func (spec *Spec) ViewWeights(file []byte) (*model.Model, error) {
 	return spec.checkTensors(model.ViewSafetensors(file))
 }

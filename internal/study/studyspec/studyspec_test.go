@@ -120,7 +120,7 @@ func TestCheckInitialWeights(t *testing.T) {
 	if err := newSpec(t, definition).CheckInitialWeights(encodeModel(4, 5)); err != nil {
 		t.Error(err)
 	}
-	if _, err := newSpec(t, definition).DecodeWeights(encodeModel(5, 4)); err == nil {
+	if _, err := newSpec(t, definition).ViewWeights(encodeModel(5, 4)); err == nil {
 		t.Error("weights with another shape were accepted")
 	}
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // publishVersion serves a version 1 whose first weight is firstWeight.
 func (fixture *fixture) publishVersion(firstWeight float32) *pomonav1.ModelVersion {
-	weights := testutil.Must(fixture.spec.DecodeWeights(fixture.weights))
+	weights := testutil.Must(fixture.spec.ViewWeights(slices.Clone(fixture.weights)))
 	weights.GetWeights()[0] = firstWeight
 	file := weights.EncodeSafetensors()
 	fixture.releasedFiles.Store("1", file)

@@ -24,8 +24,8 @@ const (
 	faultAddKeysRefused
 	faultPrepareUnavailable
 	faultRevealUnavailable
-	// faultAccusing reports every client's shares as invalid, repeatedly.
-	faultAccusing
+	// faultFalseShareReports reports every client's shares as invalid, repeatedly.
+	faultFalseShareReports
 	faultWrongSignature
 	faultWrongShares
 )
@@ -67,7 +67,7 @@ func (trustee *faultyTrustee) PrepareRound(
 	switch {
 	case trustee.hasFault(faultPrepareUnavailable):
 		return nil, apierror.New(apierror.Unavailable, "injected by the test")
-	case trustee.hasFault(faultAccusing):
+	case trustee.hasFault(faultFalseShareReports):
 		return &pomonav1.PrepareRoundResponse{BadShareIndexes: []uint32{0, 1, 2, 0, 1, 2, 1 << 31}}, nil
 	case trustee.hasFault(faultWrongSignature):
 		return &pomonav1.PrepareRoundResponse{Signature: make([]byte, 64)}, nil
@@ -141,7 +141,7 @@ func TestTrusteeFaults(t *testing.T) {
 	var spentUnits uint64
 
 	// Two faults leave no quorum. The attempt aborts, and one accuser excludes nobody from the next.
-	setFaults([4]trusteeFault{faultAccusing, faultPrepareUnavailable})
+	setFaults([4]trusteeFault{faultFalseShareReports, faultPrepareUnavailable})
 	announced, _ = study.runAttempt(nil)
 	if outcome := study.waitForOutcome(
 		announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED,
@@ -149,7 +149,7 @@ func TestTrusteeFaults(t *testing.T) {
 		t.Errorf("outcome is %v, expected reason %q", outcome, reasonNoTrusteeQuorum)
 	}
 
-	for _, fault := range []trusteeFault{faultAccusing, faultPrepareUnavailable, faultRevealUnavailable, faultWrongSignature, faultWrongShares, faultSilent} {
+	for _, fault := range []trusteeFault{faultFalseShareReports, faultPrepareUnavailable, faultRevealUnavailable, faultWrongSignature, faultWrongShares, faultSilent} {
 		setFaults([4]trusteeFault{fault})
 		announced, joined = study.runAttempt(announced.GetAttempt())
 		spentUnits += study.waitForRelease(joined)

@@ -52,7 +52,7 @@ func TestAccessLogPagesListEachTransactionOnce(t *testing.T) {
 		group.openTransaction(open)
 		line := fmt.Sprint(index, ",dave,open,,0")
 		if index%2 == 0 {
-			group.abort(&statev1.Abort{Subject: named, Actor: "dave", WallTimeUnixMs: 5})
+			group.abortTransaction(&statev1.Abort{Subject: named, Actor: "dave", WallTimeUnixMs: 5})
 			line = fmt.Sprint(index, ",dave,aborted,dave,0")
 		}
 		expected = append(expected, line)

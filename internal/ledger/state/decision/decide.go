@@ -14,7 +14,7 @@ import (
 
 // admit records shards' answers to Reserve. A shard always repeats its first
 // answer, so concurrent coordinators of one transaction cannot disagree on it.
-func (group *Group) admit(command *statev1.Admit) *statev1.DecisionResult {
+func (group *Group) admitPatients(command *statev1.Admit) *statev1.DecisionResult {
 	group.applyReport(command.Subject, command.Report)
 	key := makeSubjectKey(command.Subject)
 	transaction := group.transactions.Get(key)
@@ -85,7 +85,7 @@ func findShardPatients(sorted []*statev1.ShardPatients, shard uint32) (position 
 
 // commit charges the admitted patients, less the uncharged ones, at a cost no
 // higher than the reserved one. It cannot name a patient outside the holds.
-func (group *Group) commit(command *statev1.Commit) *statev1.DecisionResult {
+func (group *Group) commitTransaction(command *statev1.Commit) *statev1.DecisionResult {
 	group.applyReport(command.Subject, command.Report)
 	transaction := group.transactions.Get(makeSubjectKey(command.Subject))
 	if transaction == nil {
@@ -130,7 +130,7 @@ func (group *Group) commit(command *statev1.Commit) *statev1.DecisionResult {
 		outcome.Certificate, outcome.RosterClientCount, outcome.SurvivorCount = round.Certificate, round.RosterClientCount, round.SurvivorCount
 		group.recordRoundCommit(group.studies.Get(outcome.GetAttempt().Study), round, costUnits)
 	}
-	group.decide(transaction, unchargedByShard, command.RequestDigest)
+	group.recordDecision(transaction, unchargedByShard, command.RequestDigest)
 	group.recordAccess(transaction, unchargedByShard, command)
 	return &statev1.DecisionResult{Outcome: outcome}
 }
@@ -203,7 +203,7 @@ func hashCharges(admitted []*statev1.ShardPatients, unchargedByShard map[uint32]
 	return hash.Sum(nil)
 }
 
-func (group *Group) abort(command *statev1.Abort) *statev1.DecisionResult {
+func (group *Group) abortTransaction(command *statev1.Abort) *statev1.DecisionResult {
 	transaction, found := group.findTransaction(command.Subject)
 	if !found || IsCharged(transaction.Outcome.State) {
 		return group.rejectEnded(command.Subject)
@@ -230,12 +230,12 @@ func (group *Group) endWithoutCharge(transaction *statev1.TransactionRecord, sta
 		admitPresumed(transaction)
 	}
 	transaction.Outcome.State, transaction.Outcome.Reason = state, reason
-	group.decide(transaction, nil, nil)
+	group.recordDecision(transaction, nil, nil)
 }
 
 // decide makes the transaction's outcome final, and queues it for every shard
 // that may have a hold. Only a shard in the admitted set of a commit charges.
-func (group *Group) decide(transaction *statev1.TransactionRecord, unchargedByShard map[uint32][]byte, commitDigest []byte) {
+func (group *Group) recordDecision(transaction *statev1.TransactionRecord, unchargedByShard map[uint32][]byte, commitDigest []byte) {
 	outcome, reservation := transaction.Outcome, transaction.Reservation
 	fullCharge := &statev1.ShardDecision{Sequence: reservation.Sequence, CostUnits: outcome.CostUnits}
 	for _, shard := range reservation.Shards {

@@ -83,7 +83,7 @@ func (group *Group) Apply(encodedCommand []byte) []byte {
 			return protocodec.MustMarshal(result)
 		}
 	}
-	return protocodec.MustMarshal(group.execute(&command))
+	return protocodec.MustMarshal(group.executeCommand(&command))
 }
 
 // isStorable checks what the group keeps of the frequent commands. It is false for any other.
@@ -111,7 +111,7 @@ func hasValidStrings(named *statev1.Subject) bool {
 	return utf8.ValidString(id.GetHospital()) && utf8.ValidString(id.GetKey()) && utf8.ValidString(named.GetAttempt().GetStudy())
 }
 
-func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionResult {
+func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.DecisionResult {
 	switch operation := command.Operation.(type) {
 	case *statev1.DecisionCommand_AdvanceClock:
 		return group.advanceClock(operation.AdvanceClock)
@@ -122,7 +122,7 @@ func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionR
 	case *statev1.DecisionCommand_OpenAttempt:
 		return group.openAttempt(operation.OpenAttempt)
 	case *statev1.DecisionCommand_Admit:
-		return group.admit(operation.Admit)
+		return group.admitPatients(operation.Admit)
 	case *statev1.DecisionCommand_GrantSequences:
 		return group.grantSequences(operation.GrantSequences)
 	case *statev1.DecisionCommand_ReportPresumptions:
@@ -130,9 +130,9 @@ func (group *Group) execute(command *statev1.DecisionCommand) *statev1.DecisionR
 	case *statev1.DecisionCommand_SetSaltKey:
 		return group.setSaltKey(operation.SetSaltKey)
 	case *statev1.DecisionCommand_Commit:
-		return group.commit(operation.Commit)
+		return group.commitTransaction(operation.Commit)
 	case *statev1.DecisionCommand_Abort:
-		return group.abort(operation.Abort)
+		return group.abortTransaction(operation.Abort)
 	case *statev1.DecisionCommand_ConfirmSettlement:
 		return group.confirmSettlement(operation.ConfirmSettlement)
 	case *statev1.DecisionCommand_RenewLease:
@@ -158,10 +158,10 @@ func (group *Group) Query(encodedQuery []byte) []byte {
 	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
 	}
-	return protocodec.MustMarshal(group.answer(&query))
+	return protocodec.MustMarshal(group.answerQuery(&query))
 }
 
-func (group *Group) answer(query *statev1.DecisionQuery) *statev1.DecisionResult {
+func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionResult {
 	switch operation := query.Operation.(type) {
 	case *statev1.DecisionQuery_GetOutcome:
 		return group.getOutcome(operation.GetOutcome)

@@ -53,13 +53,13 @@ var (
 // empty for a new group.
 func Open(id uint32, store statestore.Store) (*Group, error) {
 	group := &Group{id: id, store: store, undecided: map[uint64]struct{}{}}
-	if err := group.load(); err != nil {
+	if err := group.loadState(); err != nil {
 		return nil, fmt.Errorf("open decision group %d: %w", id, err)
 	}
 	return group, nil
 }
 
-func (group *Group) load() error {
+func (group *Group) loadState() error {
 	header := &statev1.DecisionGroupRecord{FormatVersion: formatVersion}
 	if encoded, found := group.store.Get([]byte(headerKey)); found {
 		if err := proto.Unmarshal(encoded, header); err != nil {

@@ -12,9 +12,9 @@ import (
 const (
 	// minTrusteeCount is the size of the smallest committee.
 	minTrusteeCount = 4
-	// One fault in longFaultOdds outlasts every lease and reservation, and one in pairOdds has a
+	// One fault in faultsPerLongFault outlasts every lease and reservation, and one in faultsPerPair has a
 	// simultaneous fault in another role.
-	longFaultOdds, pairOdds = 8, 4
+	faultsPerLongFault, faultsPerPair = 8, 4
 	// A lost decision group stops about half of the studies of a local cluster, so a whole group is a
 	// target only if min_fault_on_time_fraction is below this.
 	maxWholeGroupOnTimeFraction = 0.5
@@ -64,7 +64,7 @@ func DrawFaults(definition *workload.Workload, seed uint64) []workload.Fault {
 	for at := drawer.drawSeconds(5, 15); ; {
 		first := drawer.drawFault(at, kinds)
 		batch := []workload.Fault{first}
-		if drawer.drawIndex(pairOdds) == 0 && !first.Target.IsWholeGroup() {
+		if drawer.drawIndex(faultsPerPair) == 0 && !first.Target.IsWholeGroup() {
 			otherKinds := replicaKinds
 			if isLedgerTarget(first.Target) {
 				otherKinds = nonLedgerKinds
@@ -118,7 +118,7 @@ func (drawer *faultDrawer) drawFault(at workload.Seconds, kinds []workload.Targe
 		actions = diskPreservingActions
 	}
 	duration := drawer.drawSeconds(5, 25)
-	if drawer.drawIndex(longFaultOdds) == 0 {
+	if drawer.drawIndex(faultsPerLongFault) == 0 {
 		duration = drawer.drawSeconds(61, 75)
 	}
 	return workload.Fault{

@@ -130,12 +130,6 @@ func (enrollment *Enrollment) CountSignal(ledgerIndexes []patient.Index) (counts
 	return counts
 }
 
-// GetLedgerIndex is the inverse of GetPosition.
-func (enrollment *Enrollment) GetLedgerIndex(position uint32) patient.Index {
-	shard := enrollment.GetShard(position)
-	return patient.MakeIndex(uint32(shard), position-enrollment.ShardOffsets[shard])
-}
-
 func (enrollment *Enrollment) listHospitals(position uint32) []uint16 {
 	return enrollment.hospitals[enrollment.hospitalOffsets[position]:enrollment.hospitalOffsets[position+1]]
 }

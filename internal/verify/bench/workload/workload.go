@@ -73,7 +73,7 @@ type Workload struct {
 	// ModelGroups numbers the models consecutively, in the order of the groups.
 	ModelGroups []ModelGroup `json:"model_groups"`
 	// ClientDropoutRate is the probability that a client leaves a round: before joining, after admission, halfway
-	// through its upload or after it, with equal odds.
+	// through its upload or after it, with equal probability.
 	ClientDropoutRate float64 `json:"client_dropout_rate"`
 	// HospitalDropoutRate is the same for all clients of a hospital at once.
 	HospitalDropoutRate float64 `json:"hospital_dropout_rate"`

@@ -88,7 +88,7 @@ func (workload *workload) startAggregator() {
 			aggregator.mode = pomonav1.LeaseMode_LEASE_MODE_DRAINING
 		}
 		for group := range uint32(decisionGroupCount) {
-			aggregator.runWhenAwake(func() { aggregator.renewLease(group) })
+			aggregator.runAfterPause(func() { aggregator.renewLease(group) })
 		}
 		hasEnded := aggregator.hasCrashed || aggregator.mode == pomonav1.LeaseMode_LEASE_MODE_ENDED
 		if hasEnded {
@@ -98,8 +98,8 @@ func (workload *workload) startAggregator() {
 	})
 }
 
-// runWhenAwake continues after a pause as if the lease were still held.
-func (aggregator *aggregator) runWhenAwake(step func()) {
+// runAfterPause continues after a pause as if the lease were still held.
+func (aggregator *aggregator) runAfterPause(step func()) {
 	aggregator.run.Schedule(max(0, aggregator.pauseEnd-aggregator.run.GetTime()), func() {
 		if !aggregator.hasCrashed {
 			step()
@@ -115,7 +115,7 @@ func (aggregator *aggregator) renewLease(group uint32) {
 			return
 		}
 		aggregator.busyEnds[group] = now + roundTimeout
-		aggregator.runWhenAwake(func() {
+		aggregator.runAfterPause(func() {
 			if study := result.Studies[0]; study.ReleasePending {
 				aggregator.releaseRound(group, study.CurrentRound)
 			} else if !aggregator.isDraining() {
@@ -139,13 +139,13 @@ func (aggregator *aggregator) runAttempt(group uint32) {
 			}
 			trainingTime := run.DrawDuration(0, 800*time.Millisecond)
 			run.Schedule(trainingTime, func() {
-				aggregator.runWhenAwake(func() {
+				aggregator.runAfterPause(func() {
 					if aggregator.drawClientFault("attempt_aborted", 1) {
 						aggregator.proposeDecision(group, &statev1.Abort{Subject: decision.MakeSubject(reserved.Outcome)}, ignoreResult)
 						return
 					}
 					aggregator.commitReservation(group, reserved, func() {
-						aggregator.runWhenAwake(func() { aggregator.releaseRound(group, attempt.Round) })
+						aggregator.runAfterPause(func() { aggregator.releaseRound(group, attempt.Round) })
 					})
 				})
 			})
@@ -160,7 +160,7 @@ func (aggregator *aggregator) releaseRound(group uint32, round uint64) {
 			return
 		}
 		aggregator.run.Fail(aggregator.account.groups[group].study.checkSealedSum(result.CommittedRound))
-		aggregator.runWhenAwake(func() {
+		aggregator.runAfterPause(func() {
 			if aggregator.drawClientFault("unmask_failure", 0.5) {
 				aggregator.proposeDecision(group, &statev1.FailRound{Attempt: result.CommittedRound.Attempt}, ignoreResult)
 			} else {

@@ -9,14 +9,11 @@ import (
 
 // allocator counts the references to each block of the file. Counting by block
 // lets a part of a value outlive the rest without being copied.
-//
-// It allocates next-fit, so that writes sweep the file in order.
 type allocator struct {
 	referenceCounts []uint16
 	// isUsed has the blocks whose count is positive.
 	isUsed    bitset.BitSet
 	usedCount int
-	nextBlock int
 }
 
 func (allocator *allocator) getBlockCount() int { return len(allocator.referenceCounts) }
@@ -40,13 +37,19 @@ func (allocator *allocator) findRun(firstBlock, count int) int {
 	}
 }
 
-// findFree returns a run of count free blocks, which extends past the file's end only if no other exists.
-func (allocator *allocator) findFree(count int) (firstBlock int) {
-	if firstBlock = allocator.findRun(allocator.nextBlock, count); firstBlock+count > allocator.getBlockCount() {
-		firstBlock = allocator.findRun(0, count)
+// findFree returns a run of at least minCount free blocks, preferably from startBlock on. It extends past the
+// file's end only if no other exists.
+func (allocator *allocator) findFree(startBlock, minCount int) (firstBlock, count int) {
+	if firstBlock = allocator.findRun(startBlock, minCount); firstBlock+minCount > allocator.getBlockCount() {
+		firstBlock = allocator.findRun(0, minCount)
 	}
-	allocator.nextBlock = firstBlock + count
-	return firstBlock
+	if endBlock, isBounded := allocator.isUsed.NextSet(uint(firstBlock)); isBounded {
+		return firstBlock, int(endBlock) - firstBlock
+	}
+	if count = allocator.getBlockCount() - firstBlock; count >= minCount {
+		return firstBlock, count
+	}
+	return firstBlock, math.MaxInt32
 }
 
 func (allocator *allocator) retain(firstBlock, endBlock int) {

@@ -42,6 +42,8 @@ type Store struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	blocks allocator
+	// nextBlock follows the blocks of the latest Write.
+	nextBlock int
 	// cache has recently used values. A value leaves it no later than its reference is released.
 	cache       *simplelru.LRU[Reference, []byte]
 	cachedBytes int
@@ -104,57 +106,74 @@ func (store *Store) Release(references ...Reference) {
 	}
 }
 
-// Write stores values durably, and returns a retained reference to each.
+// Write stores values durably, and returns a retained reference to each. It suits log entries, which are released
+// in order: it continues after the previous Write, and so sweeps the file.
 func (store *Store) Write(values [][]byte) ([]Reference, error) {
-	return store.WriteWithPauses(values, func() {})
+	return store.writeValues(values, &store.nextBlock, func() {})
 }
 
-// WriteWithPauses is like [Store.Write], but calls pause between two runs of blocks, each of about a megabyte or one value.
+// WriteWithPauses is like [Store.Write], but suits a checkpoint. It calls pause after about every megabyte or larger value.
+// It searches from the start of the file, so that it fills the short gaps that earlier checkpoints' values have left.
 func (store *Store) WriteWithPauses(values [][]byte, pause func()) ([]Reference, error) {
+	return store.writeValues(values, new(0), pause)
+}
+
+// writeValues searches for free blocks from *nextBlock on, which it advances under mutex.
+func (store *Store) writeValues(values [][]byte, nextBlock *int, pause func()) ([]Reference, error) {
 	if len(values) == 0 {
 		return nil, nil
 	}
 	buffer := writeBuffers.Get().(*[writeBytes]byte)
 	defer writeBuffers.Put(buffer)
 	references := make([]Reference, len(values))
-	for start, end := 0, 0; start < len(values); start = end {
-		if start > 0 {
-			pause()
-		}
-		// Consecutive values share a run of blocks while they fit in one write.
-		length := 0
-		for ; end < len(values) && (end == start || length+len(values[end]) <= writeBytes); end++ {
-			references[end] = MakeReference(int64(length), values[end])
-			length += len(values[end])
-		}
-		if err := store.allocateRun(references[start:end], length); err != nil {
+	for index, value := range values {
+		references[index] = MakeReference(0, value)
+	}
+	var unpausedBytes int64
+	for start := 0; start < len(values); {
+		valueCount, err := store.allocateRun(references[start:], nextBlock)
+		if err != nil {
 			return nil, err
+		}
+		end := start + valueCount
+		runBytes := references[end-1].GetEnd() - references[start].Offset
+		if unpausedBytes += runBytes; start > 0 && unpausedBytes > writeBytes {
+			unpausedBytes = runBytes
+			pause()
 		}
 		if err := store.writeRun(references[start].Offset, values[start:end], buffer[:0]); err != nil {
 			return nil, err
 		}
+		start = end
 	}
 	return references, store.file.Sync()
 }
 
-// allocateRun finds length free bytes, moves references from offset zero to them, and retains those.
-func (store *Store) allocateRun(references []Reference, length int) error {
-	blockCount := blockfile.RoundUp(length, store.blockBytes) / store.blockBytes
+// allocateRun finds free blocks for the first of references, and adds the following ones while they fit there and in
+// one write. It moves those references from offset zero to their blocks, retains them, and returns their count.
+func (store *Store) allocateRun(references []Reference, nextBlock *int) (valueCount int, err error) {
+	blockBytes := int64(store.blockBytes)
+	_, blockCount := store.getBlocks(references[0])
 	store.mutex.Lock()
-	firstBlock, grownBytes := store.blocks.findFree(blockCount), int64(0)
-	if endBlock := firstBlock + blockCount; endBlock > store.blocks.getBlockCount() {
-		store.blocks.grow(endBlock + endBlock/growthDivisor)
-		grownBytes = int64(store.blocks.getBlockCount()) * int64(store.blockBytes)
+	fileBlockCount := store.blocks.getBlockCount()
+	firstBlock, freeCount := store.blocks.findFree(*nextBlock, blockCount)
+	for length, maxLength := int64(0), min(int64(freeCount)*blockBytes, writeBytes); valueCount < len(references); valueCount++ {
+		reference, offset := &references[valueCount], int64(firstBlock)*blockBytes+length
+		if length += reference.GetEnd(); valueCount > 0 && length > maxLength {
+			break
+		}
+		reference.Offset = offset
+		store.blocks.retain(store.getBlocks(*reference))
 	}
-	for index := range references {
-		references[index].Offset += int64(firstBlock) * int64(store.blockBytes)
-		store.blocks.retain(store.getBlocks(references[index]))
+	_, endBlock := store.getBlocks(references[valueCount-1])
+	grownBlockCount := endBlock + endBlock/growthDivisor
+	if *nextBlock = endBlock; endBlock <= fileBlockCount {
+		store.mutex.Unlock()
+		return valueCount, nil
 	}
+	store.blocks.grow(grownBlockCount)
 	store.mutex.Unlock()
-	if grownBytes == 0 {
-		return nil
-	}
-	return store.file.Reserve(grownBytes)
+	return valueCount, store.file.Reserve(int64(grownBlockCount) * blockBytes)
 }
 
 // writeRun writes values consecutively from offset, through buffer.

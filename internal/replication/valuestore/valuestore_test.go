@@ -3,6 +3,7 @@ package valuestore
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -51,5 +52,21 @@ func TestRetainedPartsSurviveConcurrentReuse(t *testing.T) {
 	writers.Wait()
 	if usedBytes := store.GetUsedBytes(); usedBytes != 0 {
 		t.Errorf("%d bytes are in use after every reference was released", usedBytes)
+	}
+}
+
+func TestCheckpointFillsShortGaps(t *testing.T) {
+	store := testutil.Must(Open(blockfile.Open(vfs.NewMem(), "")))
+	defer store.Close()
+	values := slices.Repeat([][]byte{make([]byte, 8*blockfile.BlockBytes)}, 64)
+	for index, reference := range testutil.Must(store.WriteWithPauses(values, func() {})) {
+		if index%2 == 0 {
+			store.Release(reference)
+		}
+	}
+	expectedBytes := testutil.Must(store.file.GetSize())
+	testutil.Must(store.WriteWithPauses(values[:32], func() {}))
+	if fileBytes := testutil.Must(store.file.GetSize()); fileBytes != expectedBytes {
+		t.Errorf("the file has %d bytes after every second value was replaced, expected %d", fileBytes, expectedBytes)
 	}
 }

@@ -35,7 +35,7 @@ func (replica *Replica) tickCheckpointer() {
 		replica.checkpointer.busyTickCount++
 	}
 	if replica.tickCount%trimTicks == 0 {
-		segmentCount := replica.storage.Log.GetSegmentNumber() - replica.retention.getLatest().segmentNumber
+		segmentCount := replica.storage.Log.GetSegmentNumber() - replica.retention.checkpoint.segmentNumber
 		replica.checkpointer.isOld = !replica.checkpointer.isRunning &&
 			replica.hasReached(segmentCount, replica.limits.CheckpointSegmentCount)
 		replica.trimDiskLog()
@@ -107,7 +107,7 @@ func (replica *Replica) writeCheckpoint(buffer []byte) {
 		})
 		store, position = applier.store, applier.applied
 	}, func() {
-		mark := logMark{position, replica.log.getOffset(position.Index), replica.storage.Log.GetSegmentNumber()}
+		mark := replica.makeMark(position)
 		replica.checkpointer = checkpointer{isRunning: true}
 		checkpoint := storage.Checkpoint{
 			Position: position, Membership: replica.log.getMembership(position.Index), Generation: replica.checkpoint.Generation,
@@ -117,7 +117,7 @@ func (replica *Replica) writeCheckpoint(buffer []byte) {
 		replica.submit(QueueCheckpoint, func() { store.WriteFrozen(batch) }, func() {
 			replica.checkpoint, replica.checkpointer.isRunning = checkpoint, false
 			replica.counters.Checkpoints++
-			replica.retention.checkpoints = append(replica.retention.checkpoints, mark)
+			replica.retention.checkpoint = mark
 			replica.trimDiskLog()
 			replica.trimMemoryLog(0)
 		})

@@ -135,8 +135,11 @@ func New(config Config) *Replica {
 	replica.log.replaceSuffix(checkpoint.Position.Index, entries)
 	replica.hardState = state.HardState
 	if state.Previous != checkpoint.Position {
-		latest := replica.retention.getLatest()
-		replica.retention.checkpoints = []logMark{{Position: state.Previous, segmentNumber: latest.segmentNumber}, latest}
+		// The size of the log before the checkpoint is unknown, and counts as one checkpoint limit. Only differences
+		// between marks are used, so the subtractions may wrap around.
+		mark, limits := replica.retention.checkpoint, replica.limits
+		start := logMark{state.Previous, mark.offset - limits.CheckpointBytes, mark.segmentNumber - limits.CheckpointSegmentCount}
+		replica.retention.marks = []logMark{start, mark}
 	}
 	if lastIndex := replica.log.getLast().Index; replica.hardState.CommitIndex > lastIndex {
 		storage.Fail("log of group %d is corrupt: commit index %d exceeds last index %d",
@@ -156,7 +159,7 @@ func (replica *Replica) resetToCheckpoint(checkpoint storage.Checkpoint) {
 	replica.log = newMemoryLog(checkpoint.Position, checkpoint.Membership)
 	replica.checkpointer = checkpointer{}
 	mark := logMark{Position: checkpoint.Position, segmentNumber: replica.storage.Log.GetSegmentNumber()}
-	replica.retention = retention{checkpoints: []logMark{mark}}
+	replica.retention = retention{marks: []logMark{mark}, checkpoint: mark}
 }
 
 // AddSeedPeers adds nodes to ask for the membership during recovery.

@@ -15,6 +15,9 @@ const (
 	// up to these multiples of CheckpointBytes.
 	memoryRetentionFactor = 2
 	diskRetentionFactor   = 16
+	// Otherwise the disk keeps windowFactor times each checkpoint limit, and advances by 1/markDivisor of a limit.
+	windowFactor = 2
+	markDivisor  = 16
 )
 
 // logMark is a position in the log, with the total size of the entries up to it.
@@ -29,21 +32,19 @@ type logMark struct {
 // which have left the memory copies them from a peer's disk, and needs a snapshot
 // only if they have left that too.
 type retention struct {
-	// checkpoints has the latest checkpoints, oldest first. The log on disk starts at the first.
-	checkpoints []logMark
+	// marks has the applied positions at which the log on disk may start, oldest first. It starts at the first.
+	marks []logMark
+	// checkpoint is the latest durable checkpoint, which the log on disk must reach back to.
+	checkpoint logMark
 	// nextTrimIndex is the applied index at the last trim.
 	nextTrimIndex uint64
 }
 
-func (retention *retention) getDiskStart() wire.Position { return retention.checkpoints[0].Position }
-
-func (retention *retention) getLatest() logMark {
-	return retention.checkpoints[len(retention.checkpoints)-1]
-}
+func (retention *retention) getDiskStart() wire.Position { return retention.marks[0].Position }
 
 // countBytesSinceCheckpoint returns the size of the entries after the checkpoint, up to lastIndex.
 func (replica *Replica) countBytesSinceCheckpoint(lastIndex uint64) uint64 {
-	return replica.log.getOffset(lastIndex) - replica.retention.getLatest().offset
+	return replica.log.getOffset(lastIndex) - replica.retention.checkpoint.offset
 }
 
 // visitFollowerIndexes calls visit with the last index of each active follower, if this replica leads.
@@ -75,23 +76,41 @@ func (replica *Replica) trimMemoryLog(trimIndex uint64) {
 	replica.log.discardPrefix(trimIndex)
 }
 
-// trimDiskLog keeps what peers still need. It also keeps the log since the previous checkpoint, so that
-// a follower that restarts needs no snapshot, unless that would keep too many segments in use.
+// makeMark returns the mark of a position that is in memory.
+func (replica *Replica) makeMark(position wire.Position) logMark {
+	return logMark{position, replica.log.getOffset(position.Index), replica.storage.Log.GetSegmentNumber()}
+}
+
+// measureDistance returns the log from start to end in units of 1/markDivisor of the checkpoint limit that it is nearest to.
+func (replica *Replica) measureDistance(start, end logMark) uint64 {
+	return max(
+		markDivisor*(end.offset-start.offset)/replica.limits.CheckpointBytes,
+		markDivisor*(end.Index-start.Index)/replica.limits.CheckpointEntryCount,
+		markDivisor*(end.segmentNumber-start.segmentNumber)/replica.limits.CheckpointSegmentCount,
+	)
+}
+
+// trimDiskLog keeps what the checkpoint and the peers still need. It also keeps a window of the latest entries, so
+// that a follower that restarts needs no snapshot. The window slides, instead of advancing at each checkpoint, because
+// the node's files do not shrink: they would grow whenever more groups' logs than before were at their longest together.
 func (replica *Replica) trimDiskLog() {
 	// The installation of a transfer must be the only write to the log.
 	if replica.receiver != nil {
 		return
 	}
-	checkpoints, keptCount := replica.retention.checkpoints, 1
-	previous := checkpoints[max(0, len(checkpoints)-2)]
-	if replica.storage.Log.GetSegmentNumber()-previous.segmentNumber < 2*replica.limits.CheckpointSegmentCount {
-		keptCount = 2
+	retention, applied := &replica.retention, replica.makeMark(replica.applied)
+	if last := retention.marks[len(retention.marks)-1]; applied.Index > last.Index && replica.measureDistance(last, applied) > 0 {
+		retention.marks = append(retention.marks, applied)
 	}
-	droppedCount, lastOffset := max(0, len(checkpoints)-keptCount), replica.retention.getLatest().offset
+	marks, droppedCount := retention.marks, 0
+	for droppedCount+1 < len(marks) && marks[droppedCount+1].Index <= retention.checkpoint.Index &&
+		replica.measureDistance(marks[droppedCount], applied) >= windowFactor*markDivisor {
+		droppedCount++
+	}
 	retainAfter := func(index uint64) {
-		for position, start := range checkpoints[:droppedCount] {
-			if index >= start.Index && index < checkpoints[position+1].Index &&
-				lastOffset-start.offset <= diskRetentionFactor*replica.limits.CheckpointBytes {
+		for position, start := range marks[:droppedCount] {
+			if index >= start.Index && index < marks[position+1].Index &&
+				retention.checkpoint.offset-start.offset <= diskRetentionFactor*replica.limits.CheckpointBytes {
 				droppedCount = position
 			}
 		}
@@ -103,6 +122,6 @@ func (replica *Replica) trimDiskLog() {
 		}
 	}
 	if droppedCount > 0 {
-		replica.retention.checkpoints, replica.pendingWrite.isNeeded = checkpoints[droppedCount:], true
+		retention.marks, replica.pendingWrite.isNeeded = marks[droppedCount:], true
 	}
 }

@@ -21,8 +21,8 @@ import (
 
 // A store draws its memtable size from minMemtableBytes up to maxMemtableBytes. Replicas receive the same
 // writes, so with one size a whole quorum would flush at once. The sizes are small because every write
-// waits while Pebble allocates a memtable.
-const minMemtableBytes, maxMemtableBytes = 16 << 20, 24 << 20
+// waits while Pebble allocates a memtable, and because checkpoints of minIngestedBytes or more bypass it.
+const minMemtableBytes, maxMemtableBytes = 4 << 20, 6 << 20
 
 var errCorrupt = errors.New("stored data is corrupt")
 
@@ -44,6 +44,8 @@ type Disk struct {
 // that depends on it, blocks until the process exits.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal func(error)) (*Disk, error) {
 	events := eventLogger{logger: logger, reportFatal: reportFatal}
+	cache := newBlockCache()
+	defer cache.Unref()
 	options := &pebble.Options{
 		FS:                 tableFileSystem{vfs.OnDiskFull(fileSystem, func() { events.Fatalf("no space left on device") })},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -54,13 +56,11 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 				reportFatal(fmt.Errorf("%w in %s", errCorrupt, info.Path))
 			},
 		},
-		// Pebble subtracts its memtables, usually two or three, from the cache. The
-		// rest must hold the bloom filters and the indexes.
-		CacheSize: 296 << 20,
+		Cache: cache.Cache,
 		// A write stall delays every group's log, so the limits that cause one
 		// leave room for several checkpoints at once.
 		MemTableSize:                minMemtableBytes + rand.Uint64N(maxMemtableBytes-minMemtableBytes),
-		MemTableStopWritesThreshold: 20,
+		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       200,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -87,7 +87,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 		return nil, redactError(err)
 	}
 	options.EnsureDefaults()
-	disk := &Disk{reader: reader{database}, database: database, options: options, directory: directory}
+	disk := &Disk{reader: reader{database, cache}, database: database, options: options, directory: directory}
 	if err := disk.removeUningestedTables(); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
@@ -140,14 +140,17 @@ func (disk *Disk) Write(operations storage.Batch, sync bool) {
 
 // OpenSnapshot implements [storage.Disk].
 func (disk *Disk) OpenSnapshot() storage.Snapshot {
-	return snapshot{reader{disk.database.NewSnapshot()}}
+	return snapshot{reader{disk.database.NewSnapshot(), disk.cache}}
 }
 
 type snapshot struct{ reader }
 
 func (snapshot snapshot) Close() { checkError("close snapshot", snapshot.source.Close()) }
 
-type reader struct{ source pebble.Reader }
+type reader struct {
+	source pebble.Reader
+	cache  *blockCache
+}
 
 func (reader reader) iterate(options *pebble.IterOptions, use func(iterator *pebble.Iterator)) {
 	iterator, err := reader.source.NewIter(options)
@@ -169,6 +172,7 @@ func (reader reader) Get(key []byte) (value []byte, found bool) {
 		if found = iterator.SeekPrefixGE(key); found {
 			value = copyValue(iterator)
 		}
+		reader.cache.recordLookup(iterator)
 	})
 	return value, found
 }

@@ -10,6 +10,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/kernel"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
@@ -113,6 +114,7 @@ func (attempt *attempt) recordUpload(member *participant, plaintext []uint32) (i
 	isUnacknowledged := member.Upload == history.UploadUnacknowledged
 	if isUnacknowledged && !attempt.isResolved {
 		member.unacknowledgedVector = plaintext
+		attempt.study.generator.unansweredBytes.Add(int64(roundwire.WordSize * len(plaintext)))
 		return true
 	}
 	if member.Upload == history.UploadAccepted || isUnacknowledged && attempt.survivors[member.name] {
@@ -227,6 +229,7 @@ func (attempt *attempt) resolveSurvivors(survivors map[string]bool) {
 			if survivors[member.name] {
 				attempt.addToSum(member, member.unacknowledgedVector)
 			}
+			attempt.study.generator.unansweredBytes.Add(-int64(roundwire.WordSize * len(member.unacknowledgedVector)))
 			member.unacknowledgedVector = nil
 		}
 	}

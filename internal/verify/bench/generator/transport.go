@@ -27,7 +27,7 @@ type requestTrace struct {
 	capturedPaths []string
 	// stopAfterHalf, if set, cuts the upload in half, and is then called to prevent a retry.
 	stopAfterHalf context.CancelFunc
-	// hasUnansweredUpload means that a try may have been added to the sum without the client learning so.
+	// hasUnansweredUpload means that a try was sent whole, and may have been added to the sum without the client learning so.
 	hasUnansweredUpload bool
 	isUploadAccepted    atomic.Bool
 	// isDuplicate is set while a submitted upload is being sent a second time.
@@ -70,11 +70,42 @@ func (transport *tracingTransport) RoundTrip(request *http.Request) (*http.Respo
 			return nil, errors.Join(err, request.Body.Close())
 		}
 	}
+	if !isUpload(request) {
+		return transport.sendCounted(request, request.ContentLength)
+	}
+	isBodySent := watchBody(request)
 	response, err := transport.sendCounted(request, request.ContentLength)
-	if isRefused := err == nil && response.StatusCode/100 == 4; isUpload(request) && !isRefused {
+	if isRefused := err == nil && response.StatusCode/100 == 4; isBodySent.Load() && !isRefused {
 		trace.hasUnansweredUpload = true
 	}
 	return response, err
+}
+
+// watchBody returns a flag that is set once request's body, or a copy from its GetBody, has been read to the last byte.
+func watchBody(request *http.Request) *atomic.Bool {
+	isRead, byteCount := new(atomic.Bool), request.ContentLength
+	request.Body = &watchedBody{request.Body, byteCount, isRead}
+	if getBody := request.GetBody; getBody != nil {
+		request.GetBody = func() (io.ReadCloser, error) {
+			body, err := getBody()
+			return &watchedBody{body, byteCount, isRead}, err
+		}
+	}
+	return isRead
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	remainingBytes int64
+	isRead         *atomic.Bool
+}
+
+func (body *watchedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := body.ReadCloser.Read(buffer)
+	if body.remainingBytes -= int64(byteCount); body.remainingBytes <= 0 {
+		body.isRead.Store(true)
+	}
+	return byteCount, err
 }
 
 func (transport *tracingTransport) sendCounted(request *http.Request, sentBytes int64) (*http.Response, error) {

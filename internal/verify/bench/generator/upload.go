@@ -18,8 +18,8 @@ const (
 	uploadPermitTimeout = 250 * time.Millisecond
 	// On a saturated machine a reply takes tens of milliseconds, so fewer permits would limit the upload rate.
 	uploadPermitsPerCPU = 12
-	// unansweredBytesPerPermit, times the number of seal permits, bounds the vectors of the uploads that await
-	// a reply. Past it, an overloaded run lags, and so is invalid, instead of exhausting the memory.
+	// unansweredBytesPerPermit, times the number of seal permits, bounds the vectors of the uploads that await a reply,
+	// or got none and await the survivors. Past it, an overloaded run lags, and so is invalid, instead of exhausting the memory.
 	unansweredBytesPerPermit = 1 << 30
 	unansweredPollInterval   = 10 * time.Millisecond
 )

@@ -4,17 +4,60 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sync"
 )
 
 // Bitmap is a dense block of a [PackedSet]: [BlockSlotCount] bits in little-endian order. A loop
 // over millions of members is faster on the bitmaps than on lists of indexes.
 type Bitmap [bitmapSize]byte
 
-// HasBitmaps reports whether the set has a block that is stored as a bitmap.
-func (set PackedSet) HasBitmaps() bool {
-	return slices.ContainsFunc(set.containers, container.isBitmap)
+// GetBit returns 1 if offset is a member, and otherwise 0.
+func (bitmap *Bitmap) GetBit(offset uint16) uint64 {
+	return uint64(bitmap[offset/8]) >> (offset % 8) & 1
 }
+
+// SetPrefix adds the offsets below count.
+func (bitmap *Bitmap) SetPrefix(count int) {
+	for start := 0; start < count; start += 64 {
+		binary.LittleEndian.PutUint64(bitmap[start/8:], bitmap.getWord(start/64)|(1<<min(count-start, 64)-1))
+	}
+}
+
+func (bitmap *Bitmap) getWord(index int) uint64 {
+	return binary.LittleEndian.Uint64(bitmap[8*index : 8*index+8])
+}
+
+// SetDifference stores the members of first that are not in second, and returns their number. Either may be bitmap.
+func (bitmap *Bitmap) SetDifference(first, second *Bitmap) (count int) {
+	for index := range bitmapSize / 8 {
+		word := first.getWord(index) &^ second.getWord(index)
+		binary.LittleEndian.PutUint64(bitmap[8*index:8*index+8], word)
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// SetIntersection stores the members of both first and second.
+func (bitmap *Bitmap) SetIntersection(first, second *Bitmap) {
+	for index := range bitmapSize / 8 {
+		binary.LittleEndian.PutUint64(bitmap[8*index:8*index+8], first.getWord(index)&second.getWord(index))
+	}
+}
+
+// AppendOffsetsExcept appends the offsets of a [PackedSet.GetBlockData] result that are not in excluded.
+func AppendOffsetsExcept(offsets []uint16, encodedOffsets []byte, excluded *Bitmap) []uint16 {
+	count := uint64(len(offsets))
+	offsets = slices.Grow(offsets, len(encodedOffsets)/2)
+	offsets = offsets[:cap(offsets)]
+	for start := 0; start+2 <= len(encodedOffsets); start += 2 {
+		offset := binary.LittleEndian.Uint16(encodedOffsets[start : start+2])
+		offsets[count] = offset
+		count += 1 - excluded.GetBit(offset)
+	}
+	return offsets[:count]
+}
+
+// GetFirstBlockIndex returns the index at offset zero of the first block. The set must not be empty.
+func (set PackedSet) GetFirstBlockIndex() Index { return Index(set.containers[0].key) << keyShift }
 
 // GetBlockData returns the read-only members of a set of at most one block: either as ascending little-endian
 // 16-bit offsets, or as a bitmap.
@@ -35,55 +78,6 @@ func (set PackedSet) GetBlockData() (offsets []byte, bitmap *Bitmap) {
 // GetBitmap returns the members in the block of index as a read-only bitmap, however they are stored.
 func (set PackedSet) GetBitmap(index Index) *Bitmap {
 	return set.viewBitmap(set.findBlock(uint16(index>>keyShift)), new(Bitmap))
-}
-
-// OmitBitmaps returns the members of the blocks that are not bitmaps.
-func (set PackedSet) OmitBitmaps() PackedSet {
-	if set.HasBitmaps() {
-		set.containers = slices.DeleteFunc(slices.Clone(set.containers), container.isBitmap)
-	}
-	return set
-}
-
-// parallelBlockCount is the blocks that one goroutine filters, in about a millisecond.
-const parallelBlockCount = 16
-
-// FilterBitmaps calls clearBits with a copy of each bitmap, and returns the set without the members that it
-// cleared. Calls for different blocks may be concurrent.
-func (set PackedSet) FilterBitmaps(clearBits func(firstIndex Index, bitmap *Bitmap)) PackedSet {
-	if !set.HasBitmaps() {
-		return set
-	}
-	filtered := OpenPackedSet(set.Encode())
-	var running sync.WaitGroup
-	ownCount := min(parallelBlockCount, len(filtered.containers))
-	for parts := range slices.Chunk(filtered.containers[ownCount:], parallelBlockCount) {
-		running.Go(func() { PackedSet{filtered.encoded, parts}.filterInPlace(clearBits) })
-	}
-	PackedSet{filtered.encoded, filtered.containers[:ownCount]}.filterInPlace(clearBits)
-	running.Wait()
-	filtered.containers = slices.DeleteFunc(filtered.containers, func(part container) bool { return part.count == 0 })
-	return filtered
-}
-
-// filterInPlace can leave containers without members.
-func (set PackedSet) filterInPlace(clearBits func(firstIndex Index, bitmap *Bitmap)) {
-	var members []Index
-	for position, part := range set.containers {
-		if !part.isBitmap() {
-			continue
-		}
-		data := set.getData(part)
-		clearBits(Index(part.key)<<keyShift, (*Bitmap)(data))
-		if set.containers[position].count = countBits(data); !set.containers[position].isBitmap() {
-			// The format requires an array, which fits where the bitmap was.
-			members = set.appendMembers(members[:0], part)
-			for offset, index := range members {
-				binary.LittleEndian.PutUint16(data[2*offset:], uint16(index))
-			}
-			set.containers[position].end = part.start + 2*uint32(len(members))
-		}
-	}
 }
 
 func countBits(bitmap []byte) (bitCount uint32) {

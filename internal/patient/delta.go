@@ -33,6 +33,7 @@ const (
 type deltaBuffers struct {
 	bitmap, baseBitmap           Bitmap
 	members, baseMembers, merged []uint16
+	encoded                      []byte
 }
 
 var deltaBufferPool = sync.Pool{New: func() any { return new(deltaBuffers) }}

@@ -383,29 +383,48 @@ func (set PackedSet) Subtract(removed *Set) PackedSet {
 	return PackSet(difference)
 }
 
-// RemoveMembers is [PackedSet.Subtract] for an ascending list of members.
-func (set PackedSet) RemoveMembers(removed []Index) PackedSet {
+// EncodeWithout is [PackedSet.Encode] after [PackedSet.Subtract], for an ascending list of members.
+func (set PackedSet) EncodeWithout(removed []Index) []byte {
 	if len(removed) == 0 {
-		return set
+		return set.Encode()
 	}
-	if set.HasRuns() || set.HasBitmaps() {
-		return set.Subtract(NewSet(removed...))
+	if set.HasRuns() {
+		return set.Subtract(NewSet(removed...)).Encode()
 	}
-	rest := PackedSet{make([]byte, 0, set.EstimateEncodedSize()), make([]container, 0, len(set.containers))}
+	buffers := deltaBufferPool.Get().(*deltaBuffers)
+	defer deltaBufferPool.Put(buffers)
+	rest := PackedSet{buffers.encoded[:0], make([]container, 0, len(set.containers))}
 	for _, part := range set.containers {
-		data, start, copiedCount := set.getData(part), len(rest.encoded), 0
-		for position := 0; len(removed) > 0 && removed[0]>>keyShift == Index(part.key); position++ {
-			if readUint16(data, position) == removed[0]%BlockSlotCount {
-				rest.encoded = append(rest.encoded, data[2*copiedCount:2*position]...)
-				removed, copiedCount = removed[1:], position+1
-			}
+		data, start := set.getData(part), len(rest.encoded)
+		removedCount := sort.Search(len(removed), func(index int) bool { return removed[index]>>keyShift > Index(part.key) })
+		buffers.members = buffers.members[:0]
+		for _, index := range removed[:removedCount] {
+			buffers.members = append(buffers.members, uint16(index))
 		}
-		if rest.encoded = append(rest.encoded, data[2*copiedCount:]...); len(rest.encoded) > start {
-			part.start, part.end, part.count = uint32(start), uint32(len(rest.encoded)), uint32(len(rest.encoded)-start)/2
+		if removed = removed[removedCount:]; part.isBitmap() {
+			rest.encoded, _ = buffers.appendBitmapContainer(rest.encoded, data, buffers.members)
+		} else {
+			rest.encoded = appendArrayWithout(rest.encoded, data, buffers.members)
+		}
+		if part.count -= uint32(removedCount); part.count > 0 {
+			part.start, part.end = uint32(start), uint32(len(rest.encoded))
 			rest.containers = append(rest.containers, part)
 		}
 	}
-	return rest
+	buffers.encoded = rest.encoded
+	return rest.Encode()
+}
+
+// appendArrayWithout appends an array container without removedOffsets, which are an ascending list of its members.
+func appendArrayWithout(encoded, data []byte, removedOffsets []uint16) []byte {
+	for _, offset := range removedOffsets {
+		position := 0
+		for readUint16(data, position) != uint32(offset) {
+			position++
+		}
+		encoded, data = append(encoded, data[:2*position]...), data[2*position+2:]
+	}
+	return append(encoded, data...)
 }
 
 // FindExtra returns the lowest member that is not in superset.

@@ -80,23 +80,13 @@ func TestPackedSetMatchesLibrary(t *testing.T) {
 		if !packed.Subtract(other).Unpack().Equals(difference) {
 			t.Fatal("Subtract differs from AndNot")
 		}
-		cleared, keptByteCounts := NewSet(), map[Index]int{}
-		for firstIndex, block := range packed.SplitByBlock() {
-			if !block.HasBitmaps() {
-				continue
+		// A set without runs takes another path.
+		for _, whole := range []PackedSet{packed, PackSet(NewSet(set.ToArray()...))} {
+			removed := roaring.And(set, other).ToArray()
+			if !bytes.Equal(whole.EncodeWithout(removed), whole.Subtract(NewSet(removed...)).Encode()) {
+				t.Fatal("EncodeWithout differs from Subtract")
 			}
-			keptByteCounts[firstIndex] = []int{0, 100, 4000, bitmapSize}[random.IntN(4)]
-			cleared.AddRange(uint64(firstIndex)+uint64(8*keptByteCounts[firstIndex]), uint64(firstIndex)+BlockSlotCount)
 		}
-		filtered := packed.FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) { clear(bitmap[keptByteCounts[firstIndex]:]) })
-		comparePackedSet(t, filtered, roaring.AndNot(set, cleared))
-		for firstIndex, block := range packed.SplitByBlock() {
-			if !block.HasBitmaps() {
-				continue
-			}
-			cleared.AddRange(uint64(firstIndex), uint64(firstIndex)+BlockSlotCount)
-		}
-		comparePackedSet(t, packed.OmitBitmaps(), roaring.AndNot(set, cleared))
 		if index, found := packed.FindExtra(PackSet(other)); found == difference.IsEmpty() || found && index != difference.Minimum() {
 			t.Fatalf("FindExtra returned %d and %t for a difference of %d members", index, found, difference.GetCardinality())
 		}
@@ -174,23 +164,5 @@ func BenchmarkParseRuns(b *testing.B) {
 				}
 			}
 		})
-	}
-}
-
-func TestFilterBitmapsVisitsEachOfManyBlocksOnce(t *testing.T) {
-	var visitCounts [2*parallelBlockCount + 1]int
-	set, expected := NewSet(), NewSet()
-	for index := Index(0); int(index) < len(visitCounts)*BlockSlotCount; index += 2 {
-		if set.Add(index); index%BlockSlotCount < 800*(index/BlockSlotCount) {
-			expected.Add(index)
-		}
-	}
-	filtered := PackSet(set).FilterBitmaps(func(firstIndex Index, bitmap *Bitmap) {
-		visitCounts[firstIndex/BlockSlotCount]++
-		clear(bitmap[100*(firstIndex/BlockSlotCount):])
-	})
-	if !filtered.Unpack().Equals(expected) || slices.Min(visitCounts[:]) != 1 || slices.Max(visitCounts[:]) != 1 {
-		t.Errorf("%d members remain after visits %v, expected %d after one of each block",
-			filtered.CountMembers(), visitCounts, expected.GetCardinality())
 	}
 }

@@ -1,8 +1,8 @@
 package budget
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
@@ -11,34 +11,88 @@ import (
 
 // This file has the passes over the balances, which take one block of slots at a time.
 
-// debit subtracts each patient's cost where it is positive and fits, and returns those patients.
-func (shard *Shard) debit(patients patient.PackedSet, costUnits []uint64) patient.PackedSet {
-	shard.markDirty(patients)
-	shard.adviseColumns(patients)
-	named := patients
-	if patients.HasBitmaps() {
-		patients = patients.FilterBitmaps(func(firstIndex patient.Index, bitmap *patient.Bitmap) {
-			var costs kernel.CostTable
-			copy(costs[:], costUnits)
-			firstSlot := patient.GetSlot(firstIndex)
-			shard.creditDeferredBlock(firstIndex, shard.remainingUnits[firstSlot:])
-			kernel.DebitBalances(shard.remainingUnits[firstSlot:], shard.policyIDs[firstSlot:], &costs, bitmap[:])
-		})
-		shard.finishDeferredRefunds(named)
-	}
+// minStreamedCount is the number of patients in one block from which a vector pass is faster than a loop over them.
+const minStreamedCount = blockSlotCount / 8
 
+// debitHold subtracts the cost of added from each of its patients where it is positive and fits. It returns the other
+// patients in ascending order, in a buffer that the next call reuses.
+func (shard *Shard) debitHold(added *hold) (denied []patient.Index) {
+	shard.markDirty(added.admitted)
+	shard.adviseColumns(added.admitted)
 	var costs kernel.CostTable
-	copy(costs[:], costUnits)
-	denied := shard.deniedBuffer[:0]
-	for batch := range named.OmitBitmaps().IterateBatches(&shard.batchBuffer) {
-		denied = shard.debitBatch(&costs, batch, denied)
-	}
-	if slices.ContainsFunc(denied, func(index patient.Index) bool { return shard.getDeferredUnits(index) > 0 }) {
-		shard.applyDeferredRefunds()
-		denied = shard.debitBatch(&costs, denied, nil)
+	copy(costs[:], added.record.CostUnits)
+	denied = shard.deniedBuffer[:0]
+	for firstIndex, members := range added.admitted.SplitByBlock() {
+		var deferred *patient.Bitmap
+		if members.CountMembers() >= shard.MinDeferredCount {
+			deferred = shard.deferDebit(added, getBlock(firstIndex), &costs)
+		}
+		denied = shard.debitBlock(members, deferred, &costs, denied)
 	}
 	shard.deniedBuffer = denied
-	return patients.RemoveMembers(denied)
+	return denied
+}
+
+// deferDebit lists the debit of added in the block's prepayment, and returns the patients whom that covers, if any.
+func (shard *Shard) deferDebit(added *hold, block uint32, costs *kernel.CostTable) *patient.Bitmap {
+	prepaid := shard.coverDebit(block, costs)
+	if prepaid == nil {
+		return nil
+	}
+	if added.deferredDebit == nil {
+		added.deferredDebit = &balanceChange{held: added.admitted}
+		for policyID, units := range costs {
+			added.deferredDebit.heldUnits[policyID] = -units
+		}
+	}
+	prepaid.changes = append(prepaid.changes, added.deferredDebit)
+	return &prepaid.members
+}
+
+// selectImmediate returns the members, which are of one block, that are not in deferred, which may be nil. They are
+// in one of the shard's buffers: a bitmap if they are many, and otherwise a list.
+func (shard *Shard) selectImmediate(members patient.PackedSet, deferred *patient.Bitmap) ([]uint16, *patient.Bitmap) {
+	deferred = cmp.Or(deferred, &emptyBitmap)
+	encodedOffsets, bitmap := members.GetBlockData()
+	if bitmap == nil {
+		shard.offsetBuffer = patient.AppendOffsetsExcept(shard.offsetBuffer[:0], encodedOffsets, deferred)
+		return shard.offsetBuffer, nil
+	}
+	count := shard.bitmapBuffer.SetDifference(bitmap, deferred)
+	if count >= minStreamedCount {
+		return nil, &shard.bitmapBuffer
+	}
+	shard.offsetBuffer = kernel.AppendSetBits(shard.offsetBuffer[:0], shard.bitmapBuffer[:], count)
+	return shard.offsetBuffer, nil
+}
+
+var emptyBitmap patient.Bitmap
+
+// debitBlock debits the members, which are of one block, except those in deferred, and appends the denied ones to denied.
+func (shard *Shard) debitBlock(
+	members patient.PackedSet, deferred *patient.Bitmap, costs *kernel.CostTable, denied []patient.Index,
+) []patient.Index {
+	firstIndex := members.GetFirstBlockIndex()
+	balances, policyIDs := shard.getBlockColumns(getBlock(firstIndex))
+	offsets, bitmap := shard.selectImmediate(members, deferred)
+	if bitmap != nil {
+		shard.offsetBuffer = debitBitmap(balances, policyIDs, costs, bitmap, shard.offsetBuffer[:0])
+		offsets = shard.offsetBuffer
+	} else {
+		preloadColumns(balances, policyIDs, offsets)
+		offsets = debitOffsets(balances, policyIDs, costs, offsets)
+	}
+	// A prepaid patient was denied for only a lower bound of the balance.
+	if deferred == nil && slices.ContainsFunc(offsets, func(offset uint16) bool {
+		return shard.isPrepaid(firstIndex+patient.Index(offset)) && costs[policyIDs[offset]] > 0
+	}) {
+		shard.endPrepayment(getBlock(firstIndex))
+		offsets = debitOffsets(balances, policyIDs, costs, offsets)
+	}
+	for _, offset := range offsets {
+		denied = append(denied, firstIndex+patient.Index(offset))
+	}
+	return denied
 }
 
 // minAdvisedCount is the size from which a debit has enough TLB misses to call [Shard.AdviseColumns].
@@ -53,64 +107,67 @@ func (shard *Shard) adviseColumns(debited patient.PackedSet) {
 	}
 }
 
-// debitBatch appends the denied patients to denied. A separate loop collects them, because a store whose address
-// depended on a balance would keep the processor from loading the following balances in parallel.
-func (shard *Shard) debitBatch(costs *kernel.CostTable, batch, denied []patient.Index) []patient.Index {
-	var deniedWords [16]uint64
-	for group := range slices.Chunk(batch, 64*len(deniedWords)) {
-		preloadColumns(shard.remainingUnits, shard.policyIDs, group)
-		debitIndexes(shard.remainingUnits, shard.policyIDs, costs, group, &deniedWords)
-		for wordIndex, word := range deniedWords[:(len(group)+63)/64] {
-			for ; word != 0; word &= word - 1 {
-				denied = append(denied, group[64*wordIndex+bits.TrailingZeros64(word)])
-			}
-		}
-	}
-	return denied
+// debitBitmap appends the denied offsets to denied.
+func debitBitmap(balances []uint64, policyIDs []uint8, costs *kernel.CostTable, named *patient.Bitmap, denied []uint16) []uint16 {
+	bitmap := *named
+	kernel.DebitBalances(balances, policyIDs, costs, bitmap[:])
+	deniedCount := bitmap.SetDifference(named, &bitmap)
+	return kernel.AppendSetBits(denied, bitmap[:], deniedCount)
 }
 
-// preloadColumns brings the patients' columns into the cache. Its short loops keep more misses in flight than the
+// preloadColumns brings the patients' columns into the cache. Its short loop keeps more misses in flight than a
 // debit's would. The result only keeps the compiler from removing the loads.
 //
 //go:noinline
-func preloadColumns(balances []uint64, policyIDs []uint8, indexes []patient.Index) (sum uint64) {
-	for _, index := range indexes {
-		sum += balances[patient.GetSlot(index)]
-	}
-	for _, index := range indexes {
-		sum += uint64(policyIDs[patient.GetSlot(index)])
+func preloadColumns(balances []uint64, policyIDs []uint8, offsets []uint16) (sum uint64) {
+	policyIDs = policyIDs[:len(balances)]
+	for _, offset := range offsets {
+		sum += balances[offset] + uint64(policyIDs[offset])
 	}
 	return sum
 }
 
-// debitIndexes sets the bit at the position of each denied patient. It is a function of its own so that its
-// variables stay in registers.
+// debitOffsets returns the denied offsets, in the memory of offsets.
 //
 //go:noinline
-func debitIndexes(
-	balances []uint64, policyIDs []uint8, costs *kernel.CostTable, indexes []patient.Index, deniedWords *[16]uint64,
-) {
+func debitOffsets(balances []uint64, policyIDs []uint8, costs *kernel.CostTable, offsets []uint16) []uint16 {
 	policyIDs = policyIDs[:len(balances)]
-	for start := 0; start < len(indexes); start += 64 {
-		var deniedBits uint64
-		for position, index := range indexes[start:min(start+64, len(indexes))] {
-			slot := patient.GetSlot(index)
-			deniedBits |= (1 - kernel.DebitBalance(&balances[slot], costs[policyIDs[slot]])) << (uint(position) % 64)
-		}
-		deniedWords[start/64] = deniedBits
+	var deniedCount uint64
+	for _, offset := range offsets {
+		offsets[deniedCount] = offset
+		deniedCount += 1 - kernel.DebitBalance(&balances[offset], costs[policyIDs[offset]])
+	}
+	return offsets[:deniedCount]
+}
+
+// creditBlock adds units to the members, which are of at most one block, except those in deferred.
+func (shard *Shard) creditBlock(members patient.PackedSet, deferred *patient.Bitmap, units *kernel.CostTable) {
+	if members.IsEmpty() {
+		return
+	}
+	balances, policyIDs := shard.getBlockColumns(getBlock(members.GetFirstBlockIndex()))
+	offsets, bitmap := shard.selectImmediate(members, deferred)
+	if bitmap != nil {
+		kernel.CreditBalances(balances, policyIDs, units, bitmap[:])
+	}
+	for _, offset := range offsets {
+		balances[offset] += units[policyIDs[offset]]
 	}
 }
 
-// creditMembers adds units to the members, which are of one block. The columns start at its first slot.
-func creditMembers(members patient.PackedSet, balances []uint64, policyIDs []uint8, units *kernel.CostTable) {
+// creditSelected adds units to the members, which are of at most one block, that are in selected. Unlike creditBlock it
+// expects the columns in the cache.
+func creditSelected(members patient.PackedSet, selected *patient.Bitmap, balances []uint64, policyIDs []uint8, units *kernel.CostTable) {
 	offsets, bitmap := members.GetBlockData()
 	if bitmap != nil {
-		kernel.CreditBalances(balances, policyIDs, units, bitmap[:])
+		var credited patient.Bitmap
+		credited.SetIntersection(bitmap, selected)
+		kernel.CreditBalances(balances, policyIDs, units, credited[:])
 	}
 	policyIDs = policyIDs[:len(balances)]
 	for start := 0; start+2 <= len(offsets); start += 2 {
 		offset := binary.LittleEndian.Uint16(offsets[start : start+2])
-		balances[offset] += units[policyIDs[offset]]
+		balances[offset] += units[policyIDs[offset]] & -selected.GetBit(offset)
 	}
 }
 

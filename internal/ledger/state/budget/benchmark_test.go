@@ -10,54 +10,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
-	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
-
-// BenchmarkBalancePasses applies a round of 3M of 14M patients, of whom 6% have no budget left, to
-// four shards: the reservation, the refund of the excess, and the release of 5%.
-func BenchmarkBalancePasses(b *testing.B) {
-	const shardCount, slotCount = 4, 3_500_000
-	random := rand.New(rand.NewPCG(1, 0))
-	var shards [shardCount]Shard
-	named, admitted, uncharged := patient.NewSet(), patient.NewSet(), patient.NewSet()
-	for index := range shards {
-		shards[index].policyIDs, shards[index].remainingUnits = make([]uint8, slotCount), make([]uint64, slotCount)
-		shards[index].withExcess = patient.NewSet()
-	}
-	for slot := range uint32(slotCount) {
-		hasBudget, isNamed := random.IntN(100) >= 6, random.IntN(14) < 3
-		for index := range shards {
-			if shards[index].policyIDs[slot] = 1; hasBudget {
-				shards[index].remainingUnits[slot] = 1 << 60
-			}
-		}
-		if isNamed {
-			if named.Add(slot); hasBudget {
-				if admitted.Add(slot); random.IntN(20) == 0 {
-					uncharged.Add(slot)
-				}
-			}
-		}
-	}
-	packedNamed, packedUncharged := patient.PackSet(named), patient.PackSet(uncharged)
-	held := newHold(&statev1.Reserve{CostUnits: []uint64{0, 10}}, patient.PackSet(admitted))
-	for name, run := range map[string]func(*Shard){
-		"debit": func(shard *Shard) { shard.debit(packedNamed, held.record.CostUnits) },
-		"refund and debit": func(shard *Shard) {
-			shard.refundHold(held, []uint64{0, 9}, packedUncharged)
-			shard.debit(packedNamed, held.record.CostUnits)
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				for index := range shards {
-					run(&shards[index])
-				}
-			}
-		})
-	}
-}
 
 // BenchmarkRound reserves and settles one shard's part of a study's rounds of 3M patients, of whom a tenth change
 // in each round, 6% have no budget left and 2.5% are uncharged. Run it for a multiple of pageFoldInterval rounds.

@@ -37,6 +37,7 @@ type shardModel struct {
 	patients                   []modelPatient
 	holds                      []modelHold
 	nextSequence, nextPosition uint64
+	drawCostUnits              func() uint64
 	// caseCounts is how often each named case was drawn.
 	caseCounts map[string]uint64
 }
@@ -95,7 +96,7 @@ func (model *shardModel) reserveBudget() {
 	held := modelHold{sequence: model.nextSequence}
 	model.nextSequence++
 	for range modelPolicyCount {
-		held.costUnits = append(held.costUnits, model.random.Uint64N(25))
+		held.costUnits = append(held.costUnits, model.drawCostUnits())
 	}
 	namedSlots, namedSet := model.drawSubset("reserved", makeRange(modelPatientCount))
 	var withdrawnCount, deniedCount uint64
@@ -176,7 +177,16 @@ func (model *shardModel) runStep(step int) {
 	default:
 		model.reserveBudget()
 	}
+	model.compareBalances(step)
+}
+
+func (model *shardModel) compareBalances(step int) {
 	balances := model.shard.readBalances(0, len(model.patients))
+	for slot := step; slot < len(balances); slot += 97 {
+		if units := model.shard.readBalance(patient.MakeIndex(testShardID, uint32(slot))); units != balances[slot] {
+			model.shard.t.Fatalf("step %d: slot %d has %d units when read alone, and %d in a list", step, slot, units, balances[slot])
+		}
+	}
 	for slot, account := range model.patients {
 		if remainingUnits := balances[slot]; remainingUnits != account.remainingUnits {
 			model.shard.t.Fatalf("step %d: slot %d has %d remaining units, expected %d", step, slot, remainingUnits, account.remainingUnits)
@@ -189,6 +199,7 @@ func TestBalancesMatchPerPatientModelForEveryContainerType(t *testing.T) {
 	for seed := range uint64(modelSeedCount) {
 		t.Logf("seed %d", seed)
 		model := &shardModel{shard: newTestShard(t, 0), random: rand.New(rand.NewPCG(seed, 0)), caseCounts: caseCounts}
+		model.drawCostUnits = func() uint64 { return model.random.Uint64N(25) }
 		model.enrollPatients()
 		for step := range modelStepCount {
 			model.runStep(step)

@@ -50,7 +50,7 @@ func (shard *Shard) declarePriorSpend(declarer *hospital, slot uint32, units uin
 		}
 	}
 	defer declarer.patients.Add(index)
-	if isSingleValue && chargedUnits == 0 && units <= shard.remainingUnits[slot] {
+	if isSingleValue && chargedUnits == 0 && units <= *shard.getMutableBalance(slot) {
 		shard.chargePriorSpend(index, units)
 		return declarationResult{isRaised: true}
 	}
@@ -131,9 +131,10 @@ func sumPriorSpend(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbou
 // chargePriorSpend sets the patient's charged prior spend to as much of totalUnits as the allowance covers.
 func (shard *Shard) chargePriorSpend(index patient.Index, totalUnits uint64) {
 	slot := patient.GetSlot(index)
-	availableUnits := shard.priorSpendUnits[slot] + shard.remainingUnits[slot]
+	balance := shard.getMutableBalance(slot)
+	availableUnits := shard.priorSpendUnits[slot] + *balance
 	shard.priorSpendUnits[slot] = min(totalUnits, availableUnits)
-	shard.remainingUnits[slot] = availableUnits - shard.priorSpendUnits[slot]
+	*balance = availableUnits - shard.priorSpendUnits[slot]
 	shard.dirtyPages[slot/pageSlotCount], shard.dirtyPatientPages[slot/pageSlotCount] = true, true
 	if totalUnits > availableUnits {
 		if shard.withExcess.CheckedAdd(index) {

@@ -35,7 +35,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 	balance := &statev1.Balance{
 		PatientIndex:     index,
 		Policy:           shard.policies[policyID],
-		RemainingUnits:   shard.remainingUnits[slot] + shard.getDeferredUnits(index),
+		RemainingUnits:   shard.readBalance(index),
 		ConsentWithdrawn: shard.withdrawn.Contains(index),
 	}
 	for _, held := range shard.holdIndex.listHolds(index) {

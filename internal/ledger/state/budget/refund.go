@@ -3,55 +3,48 @@ package budget
 import (
 	"slices"
 
-	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// A pass over the balances is bound by memory bandwidth. So the refund of a dense set is deferred until the next
-// debit of a dense set, which credits each block just before it debits it, while the block is in the cache.
-//
-// A patient's balance is Shard.remainingUnits plus the patient's part of Shard.deferredRefunds. No result and no
-// stored byte depends on which refunds are deferred: queries add them, a debit applies them before it denies one of
-// their patients, and Flush and all commands but Reserve and Settle apply them first.
-
-const (
-	// A dense set has more than one member in denseSlotCount slots, at which a full block becomes a bitmap.
-	denseSlotCount = 16
-	// maxDeferredRefundCount bounds the sets that are kept in memory, and the time to apply them.
-	maxDeferredRefundCount = 4
-)
-
-// refund returns excessUnits to each held patient, and actualUnits in addition to each uncharged one.
-type refund struct {
-	held, uncharged          patient.PackedSet
-	excessUnits, actualUnits kernel.CostTable
-	hasExcess                bool
-}
-
 // refundHold returns to each held patient what was reserved and is not charged.
 func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged patient.PackedSet) {
-	returned := refund{
-		held: ended.admitted, uncharged: uncharged, hasExcess: !slices.Equal(ended.record.CostUnits, actualCostUnits),
-	}
-	copy(returned.excessUnits[:], ended.record.CostUnits)
-	for policyID := range copy(returned.actualUnits[:], actualCostUnits) {
-		returned.excessUnits[policyID] -= actualCostUnits[policyID]
-	}
 	hasExcessPatient := shard.takeExcessCheck(ended)
-	if !returned.hasExcess && uncharged.IsEmpty() {
+	isChargedInFull := slices.Equal(ended.record.CostUnits, actualCostUnits)
+	if isChargedInFull && uncharged.IsEmpty() {
 		return
+	}
+	refund := balanceChange{held: ended.admitted, uncharged: uncharged}
+	copy(refund.heldUnits[:], ended.record.CostUnits)
+	for policyID := range copy(refund.unchargedUnits[:], actualCostUnits) {
+		refund.heldUnits[policyID] -= actualCostUnits[policyID]
 	}
 	shard.markDirty(ended.admitted)
-	isDense := denseSlotCount*int(ended.admitted.CountMembers()) > len(shard.remainingUnits)
-	if isDense && !hasExcessPatient {
-		shard.deferredRefunds = append(shard.deferredRefunds, returned)
-		if len(shard.deferredRefunds) > maxDeferredRefundCount {
-			shard.applyDeferredRefunds()
+
+	// A small refund allocates nothing, so prepayments list a copy.
+	var deferredRefund *balanceChange
+	for firstIndex, members := range ended.admitted.SplitByBlock() {
+		var deferred *patient.Bitmap
+		switch prepaid := shard.prepayments[getBlock(firstIndex)]; {
+		case prepaid == nil:
+		case ended.deferredDebit != nil && slices.Contains(prepaid.changes, ended.deferredDebit):
+			deferred = &prepaid.members
+		case members.CountMembers() >= shard.MinDeferredCount && len(prepaid.changes) < getChangeLimit(getBlock(firstIndex)):
+			if deferredRefund == nil {
+				deferredRefund = new(refund)
+			}
+			prepaid.changes, deferred = append(prepaid.changes, deferredRefund), &prepaid.members
 		}
-		return
+		if !isChargedInFull {
+			shard.creditBlock(members, deferred, &refund.heldUnits)
+		}
+		shard.creditBlock(uncharged.SelectBlock(firstIndex), deferred, &refund.unchargedUnits)
 	}
-	for firstIndex := range ended.admitted.SplitByBlock() {
-		returned.creditBlock(firstIndex, shard.remainingUnits[patient.GetSlot(firstIndex):], shard.policyIDs)
+	// Wherever the debit is still listed, it now includes the refund.
+	if debit := ended.deferredDebit; debit != nil {
+		debit.uncharged, debit.unchargedUnits = uncharged, refund.unchargedUnits
+		for policyID, units := range refund.heldUnits[:] {
+			debit.heldUnits[policyID] += units
+		}
 	}
 	if hasExcessPatient {
 		shard.chargeExcess(ended.admitted)
@@ -73,61 +66,4 @@ func (shard *Shard) takeExcessCheck(ended *hold) bool {
 	}
 	defer delete(shard.earlierHolds, ended)
 	return shard.earlierHolds[ended] && ended.admitted.Unpack().Intersects(shard.withExcess)
-}
-
-// creditBlock adds the refund of one block to balances, which start at its first slot. policyIDs is the whole column.
-func (returned *refund) creditBlock(firstIndex patient.Index, balances []uint64, policyIDs []uint8) {
-	policyIDs = policyIDs[patient.GetSlot(firstIndex):]
-	if returned.hasExcess {
-		creditMembers(returned.held.SelectBlock(firstIndex), balances, policyIDs, &returned.excessUnits)
-	}
-	creditMembers(returned.uncharged.SelectBlock(firstIndex), balances, policyIDs, &returned.actualUnits)
-}
-
-// creditDeferredBlock adds every deferred refund of one block to balances, which start at its first slot.
-func (shard *Shard) creditDeferredBlock(firstIndex patient.Index, balances []uint64) {
-	for position := range shard.deferredRefunds {
-		shard.deferredRefunds[position].creditBlock(firstIndex, balances, shard.policyIDs)
-	}
-}
-
-func (shard *Shard) applyDeferredRefunds() { shard.finishDeferredRefunds(patient.PackedSet{}) }
-
-// finishDeferredRefunds applies the deferred refunds, except in the blocks in which credited has a bitmap.
-func (shard *Shard) finishDeferredRefunds(credited patient.PackedSet) {
-	if len(shard.deferredRefunds) == 0 {
-		return
-	}
-	for firstSlot := 0; firstSlot < len(shard.remainingUnits); firstSlot += blockSlotCount {
-		if firstIndex := patient.MakeIndex(shard.id, uint32(firstSlot)); !credited.SelectBlock(firstIndex).HasBitmaps() {
-			shard.creditDeferredBlock(firstIndex, shard.remainingUnits[firstSlot:])
-		}
-	}
-	shard.deferredRefunds = slices.Delete(shard.deferredRefunds, 0, len(shard.deferredRefunds))
-}
-
-// getDeferredUnits returns the patient's part of the deferred refunds.
-func (shard *Shard) getDeferredUnits(index patient.Index) (units uint64) {
-	for position := range shard.deferredRefunds {
-		if returned := &shard.deferredRefunds[position]; returned.held.Contains(index) {
-			policyID := shard.policyIDs[patient.GetSlot(index)]
-			if units += returned.excessUnits[policyID]; returned.uncharged.Contains(index) {
-				units += returned.actualUnits[policyID]
-			}
-		}
-	}
-	return units
-}
-
-// readBalances returns the balances from firstSlot up to, and not including, endSlot. They are read-only.
-func (shard *Shard) readBalances(firstSlot, endSlot int) []uint64 {
-	if len(shard.deferredRefunds) == 0 {
-		return shard.remainingUnits[firstSlot:endSlot]
-	}
-	start, end := firstSlot/blockSlotCount*blockSlotCount, (endSlot+blockSlotCount-1)/blockSlotCount*blockSlotCount
-	balances := slices.Clone(shard.remainingUnits[start:min(end, len(shard.remainingUnits))])
-	for offset := 0; offset < len(balances); offset += blockSlotCount {
-		shard.creditDeferredBlock(patient.MakeIndex(shard.id, uint32(start+offset)), balances[offset:])
-	}
-	return balances[firstSlot-start : endSlot-start]
 }

@@ -10,11 +10,10 @@ import (
 )
 
 // Dense and sparse holds alternate, and each reserves so much that it fits only after the earlier refunds.
-func TestDeferredRefundsChangeNoResult(t *testing.T) {
+func TestEachRefundIsAvailableToTheNextHold(t *testing.T) {
 	const patientCount = blockSlotCount + 10_000
 	shard, random := newTestShard(t, patientCount), rand.New(rand.NewPCG(1, 2))
 	expected := slices.Repeat([]uint64{100}, patientCount)
-	deferredCount := 0
 	for sequence := range uint64(120) {
 		reservedUnits, actualUnits := 60+random.Uint64N(30), 1+random.Uint64N(2)
 		fractions := []float64{0, 0.002, 0.7}
@@ -38,7 +37,7 @@ func TestDeferredRefundsChangeNoResult(t *testing.T) {
 			t.Fatalf("hold %d admits other patients than the %d with enough budget", sequence, len(admitted))
 		}
 		shard.mustApply(makeSettle(sequence, 0, makeCharge(sequence, actualUnits, makeSet(uncharged...))))
-		if deferredCount += len(shard.deferredRefunds); sequence%16 == 0 {
+		if sequence%16 == 0 {
 			shard.restart()
 		}
 
@@ -61,8 +60,18 @@ func TestDeferredRefundsChangeNoResult(t *testing.T) {
 			t.Fatalf("after hold %d, patient_counts is %v, expected %v", sequence, counts, expectedCounts)
 		}
 	}
-	if deferredCount == 0 {
-		t.Error("no refund was deferred")
+}
+
+func TestPriorSpendIsChargedFromPrepaidUnits(t *testing.T) {
+	shard := newTestShard(t, 1)
+	shard.MinDeferredCount = 1
+	shard.mustApply(makeReserve(0, 3, makeSet(0)))
+	enroll := makeEnroll("north", testPolicy, []int{0}, []uint64{90})
+	enroll.GetEnroll().MergesPriorSpend = true
+	shard.mustApply(enroll)
+	shard.mustApply(makeReserve(1, 8, makeSet(0)))
+	if balance := shard.queryBalance("", 0).Balance; balance.RemainingUnits != 7 || balance.ExcessPriorSpendUnits != 0 {
+		t.Errorf("the balance is %v, expected 7 units and no excess", balance)
 	}
 }
 

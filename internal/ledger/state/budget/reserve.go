@@ -21,6 +21,8 @@ type hold struct {
 	admitted patient.PackedSet
 	// admittedSHA256 is the hash of record.PatientSet, if record.StoresDelta is set.
 	admittedSHA256 []byte
+	// deferredDebit is set if a prepayment has listed the hold's debit.
+	deferredDebit *balanceChange
 	// indexPosition belongs to the shard's holdIndex.
 	indexPosition int
 }
@@ -67,13 +69,16 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 		return rejection
 	}
 
+	added := newHold(command, named.Subtract(shard.withdrawn))
+	denied := shard.debitHold(added)
 	// The hold's set shares memory with its record.
-	held, admitted := named, shard.debit(named.Subtract(shard.withdrawn), command.CostUnits)
-	if command.StoresDelta || admitted.CountMembers() != named.CountMembers() {
-		command.PatientSet = admitted.Encode()
-		held = patient.OpenPackedSet(command.PatientSet)
+	if command.StoresDelta || added.admitted.CountMembers()-uint64(len(denied)) != named.CountMembers() {
+		command.PatientSet = added.admitted.EncodeWithout(denied)
+		named = patient.OpenPackedSet(command.PatientSet)
 	}
-	added := newHold(command, held)
+	if added.admitted = named; added.deferredDebit != nil {
+		added.deferredDebit.held = named
+	}
 	shard.holds.Set(key, added)
 	shard.holdIndex.addHold(added, &shard.batchBuffer)
 	if command.StoresDelta {

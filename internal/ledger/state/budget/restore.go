@@ -161,8 +161,9 @@ func (shard *Shard) retireNextSlot() {
 
 // chargeGap charges as much of units as the patient's allowance covers.
 func (shard *Shard) chargeGap(slot uint32, units uint64) {
-	chargedUnits := min(units, shard.remainingUnits[slot])
-	shard.remainingUnits[slot] -= chargedUnits
+	balance := shard.getMutableBalance(slot)
+	chargedUnits := min(units, *balance)
+	*balance -= chargedUnits
 	shard.dirtyPages[slot/pageSlotCount] = true
 	if units > chargedUnits && shard.withExcess.Contains(patient.MakeIndex(shard.id, slot)) {
 		// An unbounded prior spend is returned when it is restated, so the charge must displace it.

@@ -44,6 +44,9 @@ type Shard struct {
 	// reallocation. It may tune their paging, and must neither block nor access their elements.
 	AdviseColumns   func(balances []uint64, policyIDs []uint8)
 	advisedCapacity int
+	// MinDeferredCount is the number of a debit's patients in one block from which it uses a prepayment. It affects only
+	// speed, so it may differ between replicas.
+	MinDeferredCount uint64
 
 	id    uint32
 	store statestore.Store
@@ -53,8 +56,8 @@ type Shard struct {
 	policyIDs       []uint8
 	priorSpendUnits []uint64
 	remainingUnits  []uint64
-	// deferredRefunds are not yet in remainingUnits. See refund.go.
-	deferredRefunds []refund
+	// prepayments has, for each block, the part of its balances that is not in remainingUnits. See prepayment.go.
+	prepayments [patient.MaxSlotCount / blockSlotCount]*prepayment
 
 	policies          [MaxPolicyCount]*pomonav1.Policy
 	withdrawn         *patient.Set
@@ -82,6 +85,8 @@ type Shard struct {
 
 	// Commands reuse these buffers.
 	batchBuffer, deniedBuffer []patient.Index
+	offsetBuffer              []uint16
+	bitmapBuffer              patient.Bitmap
 }
 
 // Apply executes a marshalled ShardCommand and returns a marshalled ShardResult.
@@ -102,9 +107,6 @@ func isStorable(command *statev1.ShardCommand) bool {
 }
 
 func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult {
-	if command.GetReserve() == nil && command.GetSettle() == nil {
-		shard.applyDeferredRefunds()
-	}
 	switch operation := command.Operation.(type) {
 	case *statev1.ShardCommand_Enroll:
 		return shard.enroll(operation.Enroll)

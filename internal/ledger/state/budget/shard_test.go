@@ -243,7 +243,7 @@ func TestRunWithDeniedPatientsIsDebitedOnce(t *testing.T) {
 		t.Errorf("%d patients are admitted, expected %d", admittedCount, patientCount/2)
 	}
 	shard.mustApply(makeSettle(0, 1, makeCharge(0, 20, nil)))
-	shard.applyDeferredRefunds()
+	shard.endAllPrepayments()
 	if expectedUnits := []uint64{10, 20, 10, 80}; !slices.Equal(shard.remainingUnits, slices.Repeat(expectedUnits, patientCount/4)) {
 		t.Errorf("the remaining units start with %v, expected repetitions of %v", shard.remainingUnits[:4], expectedUnits)
 	}

@@ -96,7 +96,7 @@ var studyCodec = statestore.NewMessageCodec('s', statestore.AppendStringKey, (*s
 
 // Open loads the shard with the given number from store, which is empty for a new shard.
 func Open(id uint32, store statestore.Store) (*Shard, error) {
-	shard := &Shard{id: id, store: store}
+	shard := &Shard{id: id, store: store, MinDeferredCount: DefaultMinDeferredCount}
 	if err := shard.load(); err != nil {
 		return nil, fmt.Errorf("open budget shard %d: %w", id, err)
 	}
@@ -190,7 +190,7 @@ func (shard *Shard) GetFlushBytes() (byteCount int) {
 
 // FlushWithBuffer implements [statestore.BufferedFlusher].
 func (shard *Shard) FlushWithBuffer(buffer []byte) {
-	shard.applyDeferredRefunds()
+	shard.endAllPrepayments()
 	patientCount := len(shard.remainingUnits)
 	header := &statev1.ShardRecord{
 		FormatVersion:       formatVersion,

@@ -41,7 +41,15 @@ func MakeConfig(seed uint64) simulation.Config {
 		config.FaultDuration = time.Minute
 	}
 	for shard := range uint32(shardCount) {
-		addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(shard, store) })
+		openCount := 0
+		addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) {
+			machine, err := budget.Open(shard, store)
+			// Every other replica uses prepayments for these small sets too, and must still have the state of the rest.
+			if openCount++; err == nil && openCount%2 == 0 {
+				machine.MinDeferredCount = 1 + seed%3
+			}
+			return machine, err
+		})
 	}
 	for group := range uint32(decisionGroupCount) {
 		addGroup(&config, func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(group, store) })

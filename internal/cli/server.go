@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -37,19 +36,19 @@ func (app *application) newServerCommands() []*cobra.Command {
 // The heap settings of an aggregator and a trustee.
 const (
 	serverGCPercent         = 100
-	serverBallastBytes      = 64 << 20
+	serverExtraBytes        = 64 << 20
 	aggregatorHugePageBytes = 4 << 30
 )
 
 func runAggregator(ctx context.Context, configuration *config.Config) error {
-	defer runtime.KeepAlive(memory.TuneGarbageCollector(serverGCPercent, serverBallastBytes))
-	memory.UseHugePages(aggregatorHugePageBytes)
-	memory.LimitHeapHeadroom(serverGCPercent)
+	memory.TuneHeap(memory.HeapOptions{
+		MaxGCPercent: serverGCPercent, MaxExtraBytes: serverExtraBytes, HugePageBytes: aggregatorHugePageBytes,
+	})
 	return aggregator.Run(ctx, configuration)
 }
 
 func runTrustee(ctx context.Context, configuration *config.Config) error {
-	defer runtime.KeepAlive(memory.TuneGarbageCollector(serverGCPercent, serverBallastBytes))
+	memory.TuneHeap(memory.HeapOptions{MaxGCPercent: serverGCPercent, MaxExtraBytes: serverExtraBytes})
 	return trustee.Run(ctx, configuration)
 }
 

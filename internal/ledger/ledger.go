@@ -34,7 +34,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -127,9 +126,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 // Run serves until ctx ends, and then returns nil. It returns an error at once
 // if the node's storage fails.
 func Run(ctx context.Context, configuration *config.Config) error {
-	defer runtime.KeepAlive(memory.TuneGarbageCollector(gcPercent, ballastBytes))
-	memory.UseHugePages(hugePageBytes)
-	memory.LimitHeapHeadroom(gcPercent)
+	memory.TuneHeap(heapOptions)
 	timeslice.RequestShortSlices()
 	timeslice.SlowMonitorThread()
 	return RunWithLogger(ctx, configuration, slog.Default())

@@ -5,29 +5,78 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 const (
-	// A collection's cost follows the bytes that can hold pointers. The heap grows by scannedBytesFactor times
+	// A collection's cost follows the bytes that can hold pointers. A large heap grows by scannedBytesFactor times
 	// those between collections, and by at least minHeadroomBytes and minHeadroomPercent of the live heap.
 	scannedBytesFactor = 3
 	minHeadroomBytes   = 256 << 20
 	minHeadroomPercent = 20
+	// A small heap gets extra headroom until its collections are this far apart.
+	targetCollectionInterval = 4 * time.Second
+	// The runtime multiplies this by the percentage too, and takes the larger target.
+	runtimeMinHeapBytes = 4 << 20
+	// minHugeHeapBytes is the heap's target from which it uses huge pages. Below it they would mostly hold unused memory.
+	minHugeHeapBytes = 128 << 20
+	// startupBytes is the allocation that no process exceeds merely by starting.
+	startupBytes = 64 << 20
 )
 
-// LimitHeapHeadroom lowers the collector's target from maxGCPercent while the live heap consists mostly of
-// vectors, which cost a collection nothing. It does nothing if GOGC is set.
-func LimitHeapHeadroom(maxGCPercent int) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), maxGCPercent))
-	runtime.AddCleanup(new(*byte), LimitHeapHeadroom, maxGCPercent)
+// HeapOptions describes a process's heap.
+type HeapOptions struct {
+	// MaxGCPercent bounds the growth between two collections, in percent of the live heap.
+	MaxGCPercent uint64
+	// MaxExtraBytes is added to that bound while the process allocates quickly. Without it, a process with little state and
+	// many messages would collect many times a second.
+	MaxExtraBytes uint64
+	// HugePageBytes, if positive, is passed to [UseHugePages] once the heap is large or busy.
+	HugePageBytes uint64
 }
 
-func computeGCPercent(liveBytes, scannedBytes uint64, maxGCPercent int) int {
-	headroomBytes := max(minHeadroomBytes, scannedBytesFactor*scannedBytes)
-	return int(min(max(100*headroomBytes/max(liveBytes, 1), minHeadroomPercent), uint64(maxGCPercent)))
+// heapTuner is passed from one collection's cleanup to the next, so one goroutine uses it at a time.
+type heapTuner struct {
+	HeapOptions
+	// The last adjustment's time, and the bytes allocated before it.
+	adjustmentTime time.Time
+	allocatedBytes uint64
+}
+
+// TuneHeap sets the collector's target after each collection: low in an idle process, and in one whose live heap consists
+// mostly of vectors, which cost a collection nothing. If GOGC is set, it only asks for huge pages.
+func TuneHeap(options HeapOptions) {
+	if os.Getenv("GOGC") != "" {
+		UseHugePages(options.HugePageBytes)
+		return
+	}
+	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, &heapTuner{HeapOptions: options, adjustmentTime: time.Now()})
+}
+
+func (tuner *heapTuner) adjustTarget() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	liveBytes := max(samples[0].Value.Uint64(), runtimeMinHeapBytes)
+	allocatedBytes, now := samples[2].Value.Uint64(), time.Now()
+	var bytesPerSecond float64
+	if allocatedBytes > startupBytes {
+		bytesPerSecond = float64(allocatedBytes-tuner.allocatedBytes) / max(now.Sub(tuner.adjustmentTime), time.Millisecond).Seconds()
+	}
+	tuner.allocatedBytes, tuner.adjustmentTime = allocatedBytes, now
+
+	headroomBytes := tuner.computeHeadroom(liveBytes, samples[1].Value.Uint64(), bytesPerSecond)
+	if tuner.HugePageBytes > 0 && liveBytes+headroomBytes >= minHugeHeapBytes {
+		// No collection may count the advised blocks as live.
+		debug.SetGCPercent(-1)
+		UseHugePages(tuner.HugePageBytes)
+		tuner.HugePageBytes = 0
+	}
+	debug.SetGCPercent(int(100 * headroomBytes / liveBytes))
+	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, tuner)
+}
+
+func (options HeapOptions) computeHeadroom(liveBytes, scannedBytes uint64, bytesPerSecond float64) uint64 {
+	extraBytes := min(uint64(bytesPerSecond*targetCollectionInterval.Seconds()), options.MaxExtraBytes)
+	largeHeapBytes := max(minHeadroomBytes, scannedBytesFactor*scannedBytes, liveBytes*minHeadroomPercent/100)
+	return min(largeHeapBytes, liveBytes*options.MaxGCPercent/100+extraBytes)
 }

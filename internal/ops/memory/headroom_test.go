@@ -2,14 +2,20 @@ package memory
 
 import "testing"
 
-func TestHeadroomFollowsScannedBytes(t *testing.T) {
-	for _, testCase := range []struct {
-		liveMiB, scannedMiB uint64
-		expectedPercent     int
-	}{{0, 0, 100}, {100, 10, 100}, {512, 10, 50}, {1000, 100, 30}, {1000, 500, 100}, {10_000, 100, 20}} {
-		percent := computeGCPercent(testCase.liveMiB<<20, testCase.scannedMiB<<20, 100)
-		if percent != testCase.expectedPercent {
-			t.Errorf("%+v: percent is %d", testCase, percent)
+func TestHeadroomFollowsScannedBytesAndAllocationRate(t *testing.T) {
+	options := HeapOptions{MaxGCPercent: 100, MaxExtraBytes: 64 << 20}
+	for _, testCase := range []struct{ liveMiB, scannedMiB, mibPerSecond, expectedMiB uint64 }{
+		{4, 1, 0, 4},
+		{4, 1, 1, 8},
+		{4, 1, 1000, 68},
+		{512, 10, 1000, 256},
+		{1000, 100, 0, 300},
+		{1000, 500, 0, 1000},
+		{10_000, 100, 1000, 2000},
+	} {
+		headroomBytes := options.computeHeadroom(testCase.liveMiB<<20, testCase.scannedMiB<<20, float64(testCase.mibPerSecond<<20))
+		if headroomBytes != testCase.expectedMiB<<20 {
+			t.Errorf("%+v: headroom is %d bytes", testCase, headroomBytes)
 		}
 	}
 }

@@ -3,26 +3,13 @@
 package memory
 
 import (
-	"os"
 	"runtime"
-	"runtime/debug"
 	"unsafe"
 )
 
-// TuneGarbageCollector sets the collector's target, unless GOGC is set, and returns a ballast that
-// the caller keeps alive. The ballast counts as live heap; without it, a process with little state and
-// many messages would collect many times a second. Nothing writes to it, so it takes only address space.
-func TuneGarbageCollector(gcPercent, ballastBytes int) (ballast []byte) {
-	if os.Getenv("GOGC") != "" {
-		return nil
-	}
-	debug.SetGCPercent(gcPercent)
-	return make([]byte, ballastBytes)
-}
-
 // UseHugePages asks the kernel to back the heap's further growth with huge pages, up to maxBytes and a quarter
 // of the machine's memory. That spares most page faults and TLB misses, which cost several times more in a
-// virtual machine. Memory is still committed only on first use. Call it after TuneGarbageCollector.
+// virtual machine. Memory is still committed only on first use.
 // It does nothing if the process may not map twice that size.
 //
 // The runtime has no such setting. But it never unmaps its heap and reuses the lowest free address

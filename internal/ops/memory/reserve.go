@@ -39,8 +39,6 @@ func ReserveHeap(maxBytes uint64) {
 
 // maintainHeapGoal sets the collector's target to heapBytes, now and after each collection.
 func maintainHeapGoal(heapBytes uint64) {
-	// The runtime multiplies this by the percentage too, and takes the larger target.
-	const runtimeMinHeapBytes = 4 << 20
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/scan/stack:bytes"},

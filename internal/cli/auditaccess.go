@@ -27,12 +27,13 @@ func (app *application) newAuditAccessCommand() *cobra.Command {
 time, oldest first. TOKEN selects one patient's records. With --json, each record is one line, and lists
 its patients by index. Only an auditor may run this command.`,
 		Example: `  pomona audit access "$TOKEN"
+  pomona audit access -   # reads the token from standard input, so that no process list shows it
   pomona audit access --json > access.jsonl`,
 		Args: allowArgument("TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
 			var token []byte
 			if len(arguments) == 1 {
-				if token, err = session.parseTokenArgument(arguments[0]); err != nil {
+				if token, err = session.parseTokenArgument("TOKEN", arguments[0]); err != nil {
 					return err
 				}
 			}

@@ -83,10 +83,11 @@ func (app *application) newBudgetShowCommand() *cobra.Command {
 		Long: `Print one patient's budget, as Rényi values at the order of the patient's policy, and the committed
 spend as epsilon at the policy's delta. The spend is also divided by purpose, and for an auditor by study.
 Rényi values add up; epsilons do not. The read is recorded in the access log.`,
-		Example: `  pomona budget show "$TOKEN" --json`,
+		Example: `  pomona budget show "$TOKEN" --json
+  pomona budget show -   # reads the token from standard input, so that no process list shows it`,
 		Args:    requireArguments("TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			token, err := session.parseTokenArgument(arguments[0])
+			token, err := session.parseTokenArgument("TOKEN", arguments[0])
 			if err != nil {
 				return err
 			}

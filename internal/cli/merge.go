@@ -9,7 +9,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
 
 // mergeSummary is pomonav1.MergeSummary.
@@ -43,16 +42,16 @@ difference is charged too.
 
 The command waits for the reservations on both tokens. If it is interrupted, both may be denied until it is
 repeated. It exits with code 1 if the merged spend exceeds the allowance.`,
-		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"`,
+		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"
+  pomona patients merge - -   # reads both from standard input, so that no process list shows them`,
 		Args:    requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
-			var tokens [2]client.Token
-			for index, name := range []string{"KEPT_TOKEN", "DUPLICATE_TOKEN"} {
-				if tokens[index], err = tokenfile.ParseToken(arguments[index], session.manifest.TokenEncoding); err != nil {
-					return newUsageError("argument %s: %w", name, err)
-				}
+			if request.KeptToken, err = session.parseTokenArgument("KEPT_TOKEN", arguments[0]); err != nil {
+				return err
 			}
-			request.KeptToken, request.DuplicateToken = tokens[0][:], tokens[1][:]
+			if request.DuplicateToken, err = session.parseTokenArgument("DUPLICATE_TOKEN", arguments[1]); err != nil {
+				return err
+			}
 			return app.mergePatients(ctx, session, request)
 		}),
 	}

@@ -163,11 +163,18 @@ func selectPatientSet(patients *patient.Set) *pomonav1.PatientSelection {
 	return &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(patients)}}
 }
 
-// parseTokenArgument decodes the argument TOKEN in the manifest's encoding.
-func (session *session) parseTokenArgument(text string) ([]byte, error) {
+// parseTokenArgument decodes the argument called name in the manifest's encoding. For "-" it reads the next word of
+// standard input, which keeps the token out of the process list and the shell's history.
+func (session *session) parseTokenArgument(name, text string) ([]byte, error) {
+	if text == "-" {
+		const maxInputBytes = 1 << 10
+		if _, err := fmt.Fscan(io.LimitReader(os.Stdin, maxInputBytes), &text); err != nil {
+			return nil, newUsageError("argument %s is -, but standard input has no token: %w", name, err)
+		}
+	}
 	token, err := tokenfile.ParseToken(text, session.manifest.TokenEncoding)
 	if err != nil {
-		return nil, newUsageError("argument TOKEN: %w", err)
+		return nil, newUsageError("argument %s: %w", name, err)
 	}
 	return token[:], nil
 }

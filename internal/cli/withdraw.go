@@ -31,6 +31,7 @@ The whole file is checked before anyone is withdrawn, and the command is safe to
 
 A reservation that already holds the patient's allowance may still be charged.`,
 		Example: `  pomona patients withdraw "$TOKEN"
+  pomona patients withdraw -   # reads the token from standard input, so that no process list shows it
   pomona patients withdraw --tokens opt-outs.csv`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if tokensPath != "" {
@@ -42,7 +43,7 @@ A reservation that already holds the patient's allowance may still be charged.`,
 			if tokensPath != "" {
 				return app.withdrawTokenFile(ctx, session, tokensPath, column)
 			}
-			token, err := session.parseTokenArgument(arguments[0])
+			token, err := session.parseTokenArgument("TOKEN", arguments[0])
 			if err != nil {
 				return err
 			}

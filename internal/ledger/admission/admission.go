@@ -178,7 +178,9 @@ func newTicket(ctx context.Context, request Request) *ticket {
 	case request.Priority < PriorityFinishing:
 		timeout = min(timeLeft/2, maxQueueDelay)
 	case request.Stage == StageReserve:
-		timeout, dueDelay = timeLeft/2, timeLeft/2
+		// If some reservations must be shed, it is those of the studies that have lost the fewest slots.
+		timeout = timeLeft / 2
+		dueDelay = (timeout + timeout/time.Duration(max(request.Round.Attempt, 1))) / 2
 	case request.Stage == StageCommit:
 		dueDelay += min(request.Round.applyDefaults().NextSlotDelay, timeLeft) / 2
 	}

@@ -245,10 +245,11 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 				cost, minReleaseCount = roundCost/10, slowSlotCount
 			}
 			running.Go(func() {
-				releaseCount := 0
+				releaseCount, attempt := 0, uint32(0)
 				for slot := uint64(1); slot <= slotCount; slot++ {
 					time.Sleep(time.Until(startTime.Add(time.Duration(slot)*period + time.Duration(index)*period/studyCount)))
-					round := Round{Study: fmt.Sprint(index), Slot: slot, Period: period, EstimatedCost: cost}
+					attempt++
+					round := Round{Study: fmt.Sprint(index), Attempt: attempt, Slot: slot, Period: period, EstimatedCost: cost}
 					refusal := node.AdmitRound(round)
 					if refusal != nil {
 						if slot < firstSlowSlot || slot > firstSlowSlot+slowSlotCount+1 {
@@ -256,6 +257,7 @@ func TestRoundsAreShedWholeAndInTurn(t *testing.T) {
 						}
 						continue
 					}
+					attempt = 0
 					time.Sleep(period / 2)
 					err := node.runCall(Request{Priority: PriorityRound, Cost: cost}, 25*time.Second)
 					node.AddRoundCost(fmt.Sprint(index), cost, true)

@@ -35,6 +35,8 @@ const (
 // Round describes a round that is open or about to open.
 type Round struct {
 	Study string
+	// Attempt counts the round's attempts from 1, shed ones included.
+	Attempt uint32
 	// Slot and Period are zero for a study whose rounds run back to back.
 	Slot   uint64
 	Period time.Duration
@@ -79,12 +81,14 @@ type studyDemand struct {
 	// Until hasReservationCost is set by the study's first call, roundCost includes assumedReservationCost.
 	hasReservationCost     bool
 	assumedReservationCost float64
+	lastCallTime           time.Time
 	// isOpen is set from the admission of a round until its release or the next decision.
 	isOpen bool
 	// credit grows by the admitted fraction in each slot, and an admitted round takes 1 of it.
 	credit float64
 	// The latest decision, which holds for all attempts in its slot.
 	slot         uint64
+	attempt      uint32
 	decisionTime time.Time
 	isShed       bool
 }
@@ -123,8 +127,10 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 	study := controller.rounds.getStudy(round)
 	isNewSlot := study.isNewSlot(round)
 	if isNewSlot {
-		study.slot, study.decisionTime = round.Slot, time.Now()
-		study.credit += controller.rounds.computeAdmittedFraction(study)
+		// The slots that another node has shed, as an earlier leader, earn their credit here.
+		slotCount := max(float64(round.Attempt)-float64(study.attempt), 1)
+		study.slot, study.attempt, study.decisionTime = round.Slot, round.Attempt, time.Now()
+		study.credit += min(slotCount*controller.rounds.computeAdmittedFraction(study), 1)
 		if study.isShed = study.credit < 1; !study.isShed {
 			study.credit--
 		}
@@ -169,7 +175,7 @@ func (controller *Controller) AddRoundCost(studyName string, cost float64, isLas
 		study.roundCost += cost - study.assumedReservationCost
 		study.hasReservationCost, gate.lastReservationCost = true, cost
 	}
-	study.isOpen = !isLastCall
+	study.isOpen, study.lastCallTime = !isLastCall, time.Now()
 	study.openCost += cost
 	if isLastCall && study.openCost > cost {
 		study.roundCost = study.openCost
@@ -235,10 +241,12 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
 	// yet, and by the time it is, the clients have trained.
 	var pendingRate float64
 	for _, other := range gate.studies {
-		if time.Since(other.decisionTime) > 2*other.period {
-			continue
+		// A study is part of the demand until it omits a slot. The eighth allows for a slow opening.
+		age := time.Since(other.decisionTime)
+		if min(age, time.Since(other.lastCallTime)) <= other.period+other.period/8 {
+			rates = append(rates, other.getRate())
 		}
-		if rates = append(rates, other.getRate()); other.isOpen && other != study {
+		if other.isOpen && other != study && age <= 2*other.period {
 			pendingRate += max(other.roundCost-other.openCost, 0) / other.period.Seconds()
 		}
 	}

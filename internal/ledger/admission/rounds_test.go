@@ -37,7 +37,7 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, round Round, stage Rou
 	cost, megabytes, timeout := 500.0, 4.0, 25*time.Second
 	switch stage {
 	case StageReserve:
-		cost, timeout = 950, min(timeout, time.Until(slotEnd)-round.Period/10)
+		cost, timeout = 375, min(timeout, time.Until(slotEnd)-round.Period/10)
 	case StageCommit:
 		cost, megabytes = 550, 5
 	case StageRelease:
@@ -85,13 +85,15 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 		offset := time.Duration(random.Int64N(int64(period)))
 		go func() {
 			defer finishedStudyCount.Add(1)
+			var attempt uint32
 			for slot := range uint64(slotCount) {
 				slotTime := startTime.Add(offset + time.Duration(slot)*period)
 				if time.Since(slotTime) > period/10 {
 					continue
 				}
 				time.Sleep(time.Until(slotTime))
-				round := Round{Study: study, Slot: slot + 1, Period: period, EstimatedCost: 1000}
+				attempt++
+				round := Round{Study: study, Attempt: attempt, Slot: slot + 1, Period: period, EstimatedCost: 1000}
 				if leader.AdmitRound(round) != nil {
 					shedCount.Add(1)
 					continue
@@ -106,6 +108,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 				time.Sleep(max(time.Until(slotTime.Add(period*6/10)), period/4))
 				leader.runRoundCall(t, round, StageCommit, slotTime.Add(period))
 				leader.runRoundCall(t, round, StageRelease, slotTime.Add(period))
+				attempt = 0
 				releaseCounts[index]++
 				if time.Since(slotTime) <= period {
 					onTimeCount.Add(1)
@@ -216,7 +219,8 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 		var startedIndexes []int
 		for index, request := range []Request{
 			{Stage: StageReserve},
-			{Stage: StageCommit, Round: Round{Period: time.Minute, NextSlotDelay: 20 * time.Second}},
+			{Stage: StageReserve, Round: Round{Attempt: 3}},
+			{Stage: StageCommit, Round: Round{Period: 30 * time.Second, NextSlotDelay: 12 * time.Second}},
 			{Stage: StageCommit, Round: Round{Period: 5 * time.Second, NextSlotDelay: 2 * time.Second}},
 			{Stage: StageRelease},
 		} {
@@ -230,7 +234,7 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 			synctest.Wait()
 		}
 		finishFirstCall()
-		if synctest.Wait(); !slices.Equal(startedIndexes, []int{3, 2, 1, 0}) {
+		if synctest.Wait(); !slices.Equal(startedIndexes, []int{4, 3, 2, 1, 0}) {
 			t.Errorf("the calls started in the order %v, expected the reverse of their arrival", startedIndexes)
 		}
 	})
@@ -260,5 +264,23 @@ func TestLateReservationShedsItsSlotAndKeepsItsTurn(t *testing.T) {
 				t.Error("another study's round was admitted at a capacity of zero")
 			}
 		})
+	}
+}
+
+func TestNewLeaderCreditsTheSlotsThatAnotherHasShed(t *testing.T) {
+	controller := NewController()
+	for range measurementDuration / UpdateInterval {
+		controller.AddRoundCost("", 0.1, true)
+		controller.rounds.finishSample(true)
+	}
+	shedCountsByAttempt := map[uint32]int{}
+	for index := range uint32(40) {
+		round := Round{Study: fmt.Sprint(index), Attempt: 1 + 9*(index%2), Slot: 10, Period: time.Minute, EstimatedCost: 3}
+		if controller.AdmitRound(round) != nil {
+			shedCountsByAttempt[round.Attempt]++
+		}
+	}
+	if shedCountsByAttempt[1] <= 4*shedCountsByAttempt[10] {
+		t.Errorf("the shed rounds by attempt are %v, expected nearly all at attempt 1", shedCountsByAttempt)
 	}
 }

@@ -34,6 +34,9 @@ const (
 	scanCost = 64
 	// roundCallCost is the cost of a round's call, apart from its bytes.
 	roundCallCost = 8
+	// roundSetCostFactor discounts the patients of a round, whose set is logged as a delta. At their full cost, a node
+	// that is short of disk would measure twice the capacity during reservations as during commits, and oscillate.
+	roundSetCostFactor = 0.5
 )
 
 // methodClass is how a method is admitted. An unlisted one has PriorityNew.
@@ -163,18 +166,20 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 	case *pomonav1.ReserveBudgetRequest:
 		call.Cost += computeSetCost(message.GetPatients().GetPatientSet())
 	case *pomonav1.ReserveAttemptRequest:
-		call.Cost += computeSetCost(message.GetPatientSet())
+		call.Cost = max(call.Cost, roundSetCostFactor*computeSetCost(message.GetPatientSet()))
 	case *pomonav1.GetBudgetRequest:
 		call.Cost += getStatementCost(message)
 	case *pomonav1.GetModelRequest:
 		service.addDownloadCost(&call, message)
 	}
 	if class.priority == admission.PriorityRound {
-		study, err := service.findStudy(ctx, message.(roundRequest).GetAttempt().GetStudy())
+		attempt := message.(roundRequest).GetAttempt()
+		study, err := service.findStudy(ctx, attempt.GetStudy())
 		if err != nil {
 			return 0, err
 		}
 		call.Round = study.describeRound(study.getCurrentSlot())
+		call.Round.Attempt = attempt.GetAttempt()
 	}
 	state.finishCall, err = service.admission.AdmitCall(ctx, call)
 	return call.Cost, err

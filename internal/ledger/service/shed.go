@@ -53,6 +53,7 @@ func (service *Service) openOrShedAttempt(
 	if opened.GetOutcome().GetOpenTimeUnixMs() != open.WallTimeUnixMs {
 		return service.router.ProposeDecision(ctx, study.group, command)
 	}
+	round.Attempt = opened.OpenedAttempt.GetAttempt().GetAttempt()
 	refusal := service.admission.AdmitRound(round)
 	if refusal == nil {
 		return opened, nil

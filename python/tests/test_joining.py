@@ -70,6 +70,16 @@ def test_row_limit_keeps_a_round_with_a_secret_sample_on_time(clock, seconds_per
     assert declared.prepare_rounds().required_seconds > 20
 
 
+def test_row_limit_applies_to_batches():
+    dataset, owners = TensorDataset(torch.randn(100, 4), torch.randn(100, 1)), np.arange(100) % 20
+    model, options = nn.Linear(4, 1), {"sampling_rate": 0.5, "min_window_seconds": 1e-6}
+    trainer = LocalTrainer(model, dataset, owners, nn.MSELoss(), **options)
+    trainer.prepare_rounds()
+    first_rows = LocalTrainer(model, dataset, owners[:20], nn.MSELoss())
+    assert (trainer.get_strategy(), trainer.engine.max_row_count) == ("rows", 1)
+    assert trainer.run_round() == pytest.approx(first_rows.run_round())
+
+
 def test_no_row_is_left_out_without_a_secret_sample(clock):
     dataset = TensorDataset(torch.randn(2000, 4), torch.ones(2000, 1))
     arguments = create_slow_model(clock, 1 / 128), dataset, np.arange(2000) % 20, nn.MSELoss()

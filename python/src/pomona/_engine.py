@@ -256,12 +256,22 @@ class Engine:
         """Return a row count that fits the window if every patient has it, and its time. One row takes `seconds`."""
         window_seconds = _PLANNED_WINDOW_SHARE * self._options.min_window_seconds
         max_seconds, row_count = (window_seconds - self._add_margins(0)) / _DURATION_MARGIN, 1
-        while seconds < max_seconds and 2 * row_count <= self._get_max_timed_row_count():
+        # Batches of single rows take a time proportional to the rows. Further timing would only delay the first join.
+        is_linear = 2 in self.plan.formats and self.plan.formats[2].rows_per_slot == 1 and not self._sequential_share
+        while not is_linear and seconds < max_seconds and 2 * row_count <= self._get_max_timed_row_count():
             if (doubled_seconds := self._estimate_compute_seconds([2 * row_count])) > max_seconds:
                 return row_count, seconds
             row_count, seconds = 2 * row_count, max(seconds, doubled_seconds)
-        max_row_count = int(row_count * max_seconds / seconds) if 0 < seconds < max_seconds else row_count
-        return max_row_count, seconds * max_row_count / row_count
+        if not 0 < seconds < max_seconds:
+            return row_count, seconds
+        seconds_per_row = seconds / row_count
+        # A patient with many rows has separate calls, which a timing of batches does not include.
+        call_count = self.sample_size / max(self.pool.process_count, 1) if is_linear else 0
+        call_seconds = call_count * self.patient_limit.typical_seconds
+        if (row_count := int((max_seconds - call_seconds) / seconds_per_row)) > _MAX_TIMED_ROW_COUNT:
+            return row_count, row_count * seconds_per_row + call_seconds
+        row_count = min(int(max_seconds / seconds_per_row), _MAX_TIMED_ROW_COUNT)
+        return row_count, row_count * seconds_per_row
 
     def _scale_and_time_round(self, row_counts: Sequence[int]) -> float:
         """Start as many processes as a synthetic round with `row_counts` can use, and return its time."""

@@ -286,48 +286,62 @@ func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedul
 	generator.startTime = addMonotonicReading(schedule.StartTime)
 	ctx, cancel := context.WithDeadline(ctx, generator.startTime.Add(connectTimeout))
 	defer cancel()
+	aggregators := make([]string, len(schedule.Approvals))
+	if err := generator.visitStudies(ctx, parallelRequestCount, func(study *study, ctx context.Context) (err error) {
+		aggregators[study.Index], err = callWithRetry(ctx, generator.findAggregator, study.name)
+		return err
+	}); err != nil {
+		return err
+	}
 	type route struct {
 		client     population.ClientID
 		aggregator string
 	}
 	isConnected := map[route]bool{}
-	type opening struct {
-		approval    client.Approval
-		mustConnect bool
-	}
-	openingsByClient := map[population.ClientID][]opening{}
+	openingsByClient := map[population.ClientID][]studyOpening{}
 	for _, study := range generator.studies {
 		study.approval = schedule.Approvals[study.Index]
-		aggregator, err := callWithRetry(ctx, generator.findAggregator, study.name)
-		if err != nil {
-			return err
-		}
+		aggregator := aggregators[study.Index]
 		for _, id := range study.Clients {
 			mustConnect := id.Index == 0 || !isConnected[route{id, aggregator}]
 			if generator.Share.hasHospital(id.Hospital) && (mustConnect || generator.HasSeparateAgents) {
 				isConnected[route{id, aggregator}] = true
-				openingsByClient[id] = append(openingsByClient[id], opening{study.approval, mustConnect})
+				openingsByClient[id] = append(openingsByClient[id], studyOpening{study.approval, mustConnect})
 			}
 		}
 	}
-	// One client opens its studies consecutively, so few separate agents have connections to the ledger at once.
+	// A separate agent opens its studies consecutively, so that few of them have connections to the ledger at once.
+	// Any other opens them concurrently, because each takes several round trips.
+	sequenceLength := 1
+	if generator.HasSeparateAgents {
+		sequenceLength = len(generator.studies)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelRequestCount * runtime.GOMAXPROCS(0))
 	for id, openings := range openingsByClient {
-		group.Go(func() error {
-			for _, opening := range openings {
-				handle, err := generator.agents[id].OpenStudy(ctx, opening.approval)
-				if err == nil && opening.mustConnect {
-					err = transport.Retry(ctx, transport.RetryPolicy{}, handle.Connect)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		for sequence := range slices.Chunk(openings, sequenceLength) {
+			group.Go(func() error { return generator.openStudies(ctx, id, sequence) })
+		}
 	}
 	return group.Wait()
+}
+
+type studyOpening struct {
+	approval    client.Approval
+	mustConnect bool
+}
+
+func (generator *Generator) openStudies(ctx context.Context, id population.ClientID, openings []studyOpening) error {
+	for _, opening := range openings {
+		handle, err := generator.agents[id].OpenStudy(ctx, opening.approval)
+		if err == nil && opening.mustConnect {
+			err = transport.Retry(ctx, transport.RetryPolicy{}, handle.Connect)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (generator *Generator) findAggregator(ctx context.Context, studyName string) (name string, err error) {

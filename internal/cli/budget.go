@@ -85,7 +85,7 @@ spend as epsilon at the policy's delta. The spend is also divided by purpose, an
 Rényi values add up; epsilons do not. The read is recorded in the access log.`,
 		Example: `  pomona budget show "$TOKEN" --json
   pomona budget show -   # reads the token from standard input, so that no process list shows it`,
-		Args:    requireArguments("TOKEN"),
+		Args: requireArguments("TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 			token, err := session.parseTokenArgument("TOKEN", arguments[0])
 			if err != nil {

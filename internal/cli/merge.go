@@ -44,7 +44,7 @@ The command waits for the reservations on both tokens. If it is interrupted, bot
 repeated. It exits with code 1 if the merged spend exceeds the allowance.`,
 		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"
   pomona patients merge - -   # reads both from standard input, so that no process list shows them`,
-		Args:    requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
+		Args: requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
 			if request.KeptToken, err = session.parseTokenArgument("KEPT_TOKEN", arguments[0]); err != nil {
 				return err

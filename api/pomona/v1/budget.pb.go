@@ -1401,9 +1401,11 @@ type ListBudgetsResponse struct {
 	// Of the whole shard.
 	PatientCount uint32 `protobuf:"varint,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
 	// Of the whole shard.
-	HoldCount     uint32 `protobuf:"varint,5,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldCount uint32 `protobuf:"varint,5,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	// A patient set: the listed patients whom every reservation denies, whatever their remaining_units.
+	WithdrawnPatientSet []byte `protobuf:"bytes,6,opt,name=withdrawn_patient_set,json=withdrawnPatientSet,proto3" json:"withdrawn_patient_set,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListBudgetsResponse) Reset() {
@@ -1469,6 +1471,13 @@ func (x *ListBudgetsResponse) GetHoldCount() uint32 {
 		return x.HoldCount
 	}
 	return 0
+}
+
+func (x *ListBudgetsResponse) GetWithdrawnPatientSet() []byte {
+	if x != nil {
+		return x.WithdrawnPatientSet
+	}
+	return nil
 }
 
 type GetEnrollmentRequest struct {
@@ -2670,7 +2679,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xc0\x01\n" +
+	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xf4\x01\n" +
 	"\x13ListBudgetsResponse\x12\x1d\n" +
 	"\n" +
 	"policy_ids\x18\x01 \x01(\fR\tpolicyIds\x12'\n" +
@@ -2679,7 +2688,8 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"held_units\x18\x03 \x03(\x04R\theldUnits\x12#\n" +
 	"\rpatient_count\x18\x04 \x01(\rR\fpatientCount\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x05 \x01(\rR\tholdCount\"x\n" +
+	"hold_count\x18\x05 \x01(\rR\tholdCount\x122\n" +
+	"\x15withdrawn_patient_set\x18\x06 \x01(\fR\x13withdrawnPatientSet\"x\n" +
 	"\x14GetEnrollmentRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12.\n" +

@@ -186,6 +186,19 @@ func TestBurstBesideAnotherTenantStartsSlowly(t *testing.T) {
 	})
 }
 
+func TestBurstOfDownloadsDoesNotDelaySmallCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newControllerForCores(8)
+		_, _ = controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
+		_, _ = controller.AdmitCall(t.Context(), Request{Tenant: "downloads", Cost: 1e4})
+		for index := range 500 {
+			if _, err := controller.AdmitCall(t.Context(), Request{Tenant: fmt.Sprint(index % 10), Cost: 1}); err != nil {
+				t.Fatalf("small call %d has the error %v, expected to start at once", index, err)
+			}
+		}
+	})
+}
+
 func TestRefusalNamesItsResourceAndIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()

@@ -41,14 +41,15 @@ func (usage tenantUsage) sumCosts() (totalCost float64) {
 	return totalCost
 }
 
-// recordUsage restarts the limits from their minimum if, while several tenants are active, more cost is offered
-// between two updates than in the seconds before. No measurement has tested the idle limit, and a burst that filled
+// recordUsage restarts the limit of request's pool from its minimum if a dominant tenant offers more cost between two
+// updates than all tenants did in the seconds before. No measurement has tested the idle limit, and a burst that filled
 // it would delay the other tenants for a second. The caller holds the mutex.
 func (controller *Controller) recordUsage(request Request) {
 	controller.usage[request.Tenant] += request.Cost
 	if controller.burstAllowance -= request.Cost; controller.burstAllowance >= 0 || len(controller.usage) == 1 {
 		return
 	}
-	controller.smallPool.limit.value, controller.largePool.limit.value = minCostLimit, minCostLimit
-	controller.dominantTenant = controller.usage.findDominantTenant()
+	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant == request.Tenant {
+		controller.selectPool(request).limit.value = minCostLimit
+	}
 }

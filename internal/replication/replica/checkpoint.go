@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -64,45 +63,19 @@ func (replica *Replica) flushCheckpoint() {
 		return
 	}
 	replica.checkpointer.isRunning = true
-	var buffer []byte
-	replica.submit(QueueCheckpoint, func() { buffer = replica.allocateFlushBuffer() }, func() {
-		// A snapshot transfer that has begun meanwhile replaces the checkpoint.
-		if replica.checkpointer.isRunning = replica.node != nil; replica.checkpointer.isRunning {
-			replica.writeCheckpoint(buffer)
-		}
-	})
-}
-
-// allocateFlushBuffer returns the state machine's buffer with its page faults already taken.
-func (replica *Replica) allocateFlushBuffer() []byte {
-	const minPageBytes = 4 << 10
-	byteCount := 0
-	replica.ReadMachine(func(machine statestore.StateMachine) {
-		if flusher, isBuffered := machine.(statestore.BufferedFlusher); isBuffered {
-			byteCount = flusher.GetFlushBytes()
-		}
-	})
-	buffer := make([]byte, byteCount)
-	for offset := 0; offset < byteCount; offset += minPageBytes {
-		buffer[offset] = 1
-	}
-	return buffer
+	replica.writeCheckpoint()
 }
 
 // writeCheckpoint freezes the buffered writes between two entries, and then
 // writes them while later entries are applied. The same atomic write saves the
 // applied index, and the log on disk is truncated no earlier than that.
-func (replica *Replica) writeCheckpoint(buffer []byte) {
+func (replica *Replica) writeCheckpoint() {
 	var store *storage.BufferedStore
 	var position wire.Position
 	replica.submit(QueueApply, func() {
 		applier := &replica.applier
 		applier.runExclusively(func() {
-			if flusher, isBuffered := applier.machine.(statestore.BufferedFlusher); isBuffered {
-				flusher.FlushWithBuffer(buffer)
-			} else {
-				applier.machine.Flush()
-			}
+			applier.machine.Flush()
 			applier.store.Freeze()
 		})
 		store, position = applier.store, applier.applied

@@ -50,16 +50,21 @@ type StateMachine interface {
 	Flush()
 }
 
-// BufferedFlusher is a [StateMachine] whose Flush copies many megabytes. The
-// first use of new memory can take ten times as long as the copy, so the caller
-// prepares a buffer while commands are still being applied.
-type BufferedFlusher interface {
-	// GetFlushBytes returns the size of the buffer that a flush would use now.
-	// It runs like Query.
-	GetFlushBytes() int
-	// FlushWithBuffer is like Flush. It takes ownership of buffer, which may
-	// have any size and content.
-	FlushWithBuffer(buffer []byte)
+// LazyStore is a [Store] that can encode a value after the Flush that set it, while commands are applied.
+type LazyStore interface {
+	// SetLazily is like Set for the sizeBytes bytes that encode returns. Any goroutine may call encode, at most once.
+	SetLazily(key []byte, sizeBytes int, encode func() []byte)
+}
+
+// SetLazily stores the sizeBytes bytes that appendValue appends to an empty buffer. It calls appendValue at once, unless
+// store is a [LazyStore].
+func SetLazily(store Store, key []byte, sizeBytes int, appendValue func(buffer []byte) []byte) {
+	encode := func() []byte { return appendValue(make([]byte, 0, sizeBytes)) }
+	if lazyStore, isLazy := store.(LazyStore); isLazy {
+		lazyStore.SetLazily(key, sizeBytes, encode)
+	} else {
+		store.Set(key, encode())
+	}
 }
 
 // CriticalTableLister is a [StateMachine] with large tables that every comparison

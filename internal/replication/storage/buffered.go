@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/google/btree"
@@ -38,14 +39,33 @@ type bufferedWrite struct {
 	key, value []byte
 	// reference, if set, replaces value. The buffer retains it.
 	reference *valuestore.Reference
+	// lazy, if set, replaces value.
+	lazy      *lazyValue
 	isDeleted bool
 	// wasSet marks a deletion that replaced a buffered write, so that the key
 	// is probably not on disk.
 	wasSet bool
 }
 
+// lazyValue is encoded by the first call of getValue.
+type lazyValue struct {
+	sizeBytes int
+	getValue  func() []byte
+}
+
+// getValue returns nil for a reference.
+func (write bufferedWrite) getValue() []byte {
+	if write.lazy != nil {
+		return write.lazy.getValue()
+	}
+	return write.value
+}
+
 func (write bufferedWrite) estimateSize() uint64 {
 	const overheadBytes = 96
+	if write.lazy != nil {
+		return uint64(overheadBytes + len(write.key) + write.lazy.sizeBytes)
+	}
 	return uint64(overheadBytes + len(write.key) + len(write.value))
 }
 
@@ -97,6 +117,11 @@ func (store *BufferedStore) Set(key, value []byte) {
 	store.put(write)
 }
 
+// SetLazily implements [statestore.LazyStore].
+func (store *BufferedStore) SetLazily(key []byte, sizeBytes int, encode func() []byte) {
+	store.put(bufferedWrite{key: key, lazy: &lazyValue{sizeBytes, sync.OnceValue(encode)}})
+}
+
 // findPart is [bytes.Index], but needs no search if part is a nonempty slice of whole.
 func findPart(whole, part []byte) int {
 	offset := cap(whole) - cap(part)
@@ -131,7 +156,7 @@ func (store *BufferedStore) Get(key []byte) ([]byte, bool) {
 		if write, found := buffer.Get(bufferedWrite{key: key}); write.reference != nil {
 			return store.disk.readCachedValue(*write.reference), true
 		} else if found {
-			return write.value, !write.isDeleted
+			return write.getValue(), !write.isDeleted
 		}
 	}
 	return store.space.Get(key)
@@ -170,7 +195,7 @@ func (store *BufferedStore) overlayBuffer(buffer *writeBuffer, scanLower scanFun
 			if next.reference != nil {
 				next.value = store.disk.readValue(*next.reference)
 			}
-			isRunning = next.isDeleted || visit(next.key, next.value)
+			isRunning = next.isDeleted || visit(next.key, next.getValue())
 			seek(next.key, false)
 		}
 		seek(start, true)
@@ -221,7 +246,7 @@ func (store *BufferedStore) WriteFrozen(batch Batch) {
 	frozen.Ascend(func(write bufferedWrite) bool {
 		key := slices.Concat(store.space.prefix, write.key)
 		if !write.isDeleted {
-			batch = append(batch, Operation{Kind: OperationSet, Key: key, Value: write.value, reference: write.reference})
+			batch = append(batch, Operation{Kind: OperationSet, Key: key, Value: write.getValue(), reference: write.reference})
 		} else if !write.wasSet || hasKey(store.disk.engine.disk, key) {
 			batch.add(OperationDelete, key, nil)
 		}

@@ -61,7 +61,11 @@ func TestBufferedStoreMatchesMemoryStore(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := keys.Draw(t, "key"), keys.Draw(t, "value")
-				store.Set(key, value)
+				if len(value)%2 == 0 {
+					store.Set(key, value)
+				} else {
+					store.SetLazily(key, len(value), func() []byte { return value })
+				}
 				expected.Set(key, value)
 			},
 			"delete": func(t *rapid.T) {

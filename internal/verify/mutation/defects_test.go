@@ -71,7 +71,10 @@ var defects = []defect{
 	{"charge_dropped", "ledger/state/budget/settle.go", []string{
 		"refundHold(ended, decision.CostUnits, ", "refundHold(ended, nil, ",
 	}, []check{reconciliation}},
-	{"prepayment_lost_at_checkpoint", "ledger/state/budget/storage.go", []string{"shard.endAllPrepayments()", ""}, ledgerChecks},
+	{"prepayment_lost_at_checkpoint", "ledger/state/budget/pages.go", []string{
+		"prepaid.changes = slices.Clone(prepaid.changes)", "prepaid.changes = nil",
+	}, ledgerChecks},
+	{"checkpoint_sees_later_debit", "ledger/state/budget/prepayment.go", []string{"shard.detachSnapshots(block)", ""}, []check{shardTests}},
 	{"missing_fsync", "replication/raftlog/segment.go", []string{"segment.file.Sync()", "nil"}, ledgerChecks},
 	{"commit_before_value_is_durable", "replication/valuestore/valuestore.go", []string{"store.file.Sync()", "nil"}, ledgerChecks},
 	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, ledgerChecks},

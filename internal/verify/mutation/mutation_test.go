@@ -46,6 +46,7 @@ var (
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
+	shardTests   = newTestCheck("a shard test", "../../ledger/state/budget", `--- FAIL: \w+`, "-test.run=^TestLaterCommands")
 	trusteeTests = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
 	benchmarkRun = check{
 		"pomona-bench run", [][]string{{"build", "../../../cmd/pomona-bench"}, {"build", "../../../cmd/pomona"}},

@@ -73,7 +73,7 @@ func (shard *Shard) debitBlock(
 	members patient.PackedSet, deferred *patient.Bitmap, costs *kernel.CostTable, denied []patient.Index,
 ) []patient.Index {
 	firstIndex := members.GetFirstBlockIndex()
-	balances, policyIDs := shard.getBlockColumns(getBlock(firstIndex))
+	balances, policyIDs := shard.getMutableBlock(getBlock(firstIndex))
 	offsets, bitmap := shard.selectImmediate(members, deferred)
 	if bitmap != nil {
 		shard.offsetBuffer = debitBitmap(balances, policyIDs, costs, bitmap, shard.offsetBuffer[:0])
@@ -145,7 +145,7 @@ func (shard *Shard) creditBlock(members patient.PackedSet, deferred *patient.Bit
 	if members.IsEmpty() {
 		return
 	}
-	balances, policyIDs := shard.getBlockColumns(getBlock(members.GetFirstBlockIndex()))
+	balances, policyIDs := shard.getMutableBlock(getBlock(members.GetFirstBlockIndex()))
 	offsets, bitmap := shard.selectImmediate(members, deferred)
 	if bitmap != nil {
 		kernel.CreditBalances(balances, policyIDs, units, bitmap[:])

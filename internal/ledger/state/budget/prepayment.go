@@ -17,8 +17,8 @@ import (
 // and applies the list, while the block is in the cache. All other patients are debited and refunded at once.
 //
 // Shard.remainingUnits is therefore a lower bound of a prepaid patient's balance, and the balance of any other
-// patient. No result and no stored byte depends on prepayments: queries add the difference, and a prepayment ends before
-// a debit denies one of its patients, before prior spend is charged to one, and before a flush.
+// patient. No result and no stored byte depends on prepayments: queries and flushes add the difference, and a prepayment
+// ends before a debit denies one of its patients, and before prior spend is charged to one.
 
 const (
 	// DefaultMinDeferredCount is the number of a set's patients in one block from which their cache misses cost more than
@@ -31,7 +31,7 @@ const (
 )
 
 // balanceChange adds heldUnits to the balance of each held patient, and unchargedUnits in addition to that of each
-// uncharged one. Addition is modulo 2^64, so a debit has negated costs.
+// uncharged one. Addition is modulo 2^64, so a debit has negated costs. A change is immutable after the command that made it.
 type balanceChange struct {
 	held, uncharged           patient.PackedSet
 	heldUnits, unchargedUnits kernel.CostTable
@@ -39,6 +39,7 @@ type balanceChange struct {
 
 // prepayment belongs to one block. For each policy, its debits cost at most units - unusedUnits.
 type prepayment struct {
+	firstIndex patient.Index
 	// members has the patients from whom units were taken.
 	members            patient.Bitmap
 	units, unusedUnits kernel.CostTable
@@ -52,10 +53,15 @@ func getChangeLimit(block uint32) int {
 	return minChangeLimit + int(block)*changeLimitStride%minChangeLimit
 }
 
-// getBlockColumns returns the block's part of the columns that a debit reads.
-func (shard *Shard) getBlockColumns(block uint32) (balances []uint64, policyIDs []uint8) {
-	firstSlot := int(block) * blockSlotCount
-	endSlot := min(firstSlot+blockSlotCount, len(shard.remainingUnits))
+func (shard *Shard) getBlockBounds(block uint32) (firstSlot, endSlot int) {
+	firstSlot = int(block) * blockSlotCount
+	return firstSlot, min(firstSlot+blockSlotCount, len(shard.remainingUnits))
+}
+
+// getMutableBlock returns the block's part of remainingUnits, which the caller may change, and of policyIDs.
+func (shard *Shard) getMutableBlock(block uint32) (balances []uint64, policyIDs []uint8) {
+	shard.detachSnapshots(block)
+	firstSlot, endSlot := shard.getBlockBounds(block)
 	return shard.remainingUnits[firstSlot:endSlot], shard.policyIDs[firstSlot:endSlot]
 }
 
@@ -84,14 +90,14 @@ func (shard *Shard) coverDebit(block uint32, costs *kernel.CostTable) *prepaymen
 
 // startPrepayment prepays no patient of a policy whose cost is zero, or whose multiple overflows.
 func (shard *Shard) startPrepayment(block uint32, costs *kernel.CostTable) *prepayment {
-	prepaid, multiple := new(prepayment), uint64(getChangeLimit(block))
+	prepaid, multiple := &prepayment{firstIndex: patient.MakeIndex(shard.id, block*blockSlotCount)}, uint64(getChangeLimit(block))
 	for policyID, units := range costs {
 		if units <= math.MaxUint64/multiple {
 			prepaid.units[policyID] = multiple * units
 		}
 	}
 	prepaid.unusedUnits = prepaid.units
-	balances, policyIDs := shard.getBlockColumns(block)
+	balances, policyIDs := shard.getMutableBlock(block)
 	prepaid.members.SetPrefix(len(balances))
 	kernel.DebitBalances(balances, policyIDs, &prepaid.units, prepaid.members[:])
 	shard.prepayments[block] = prepaid
@@ -101,15 +107,8 @@ func (shard *Shard) startPrepayment(block uint32, costs *kernel.CostTable) *prep
 // endPrepayment does nothing if the block has none.
 func (shard *Shard) endPrepayment(block uint32) {
 	if shard.prepayments[block] != nil {
-		balances, _ := shard.getBlockColumns(block)
-		shard.addPrepaidUnits(block, balances)
+		shard.prepayments[block].restoreBalances(shard.getMutableBlock(block))
 		shard.prepayments[block] = nil
-	}
-}
-
-func (shard *Shard) endAllPrepayments() {
-	for block := range uint32(len(shard.prepayments)) {
-		shard.endPrepayment(block)
 	}
 }
 
@@ -118,22 +117,25 @@ func (shard *Shard) isPrepaid(index patient.Index) bool {
 	return prepaid != nil && prepaid.members.GetBit(uint16(index)) == 1
 }
 
-// getMutableBalance returns the patient's element of remainingUnits, after making it the whole balance.
+// getMutableBalance returns the patient's element of remainingUnits, after making it the whole balance. The caller
+// may also change the patient's prior spend.
 func (shard *Shard) getMutableBalance(slot uint32) *uint64 {
 	if index := patient.MakeIndex(shard.id, slot); shard.isPrepaid(index) {
 		shard.endPrepayment(getBlock(index))
 	}
+	shard.detachSnapshots(slot / blockSlotCount)
 	return &shard.remainingUnits[slot]
 }
 
-// addPrepaidUnits turns the block's part of remainingUnits, or a copy of it, into the balances.
-func (shard *Shard) addPrepaidUnits(block uint32, balances []uint64) {
-	prepaid, firstIndex := shard.prepayments[block], patient.MakeIndex(shard.id, block*blockSlotCount)
-	_, policyIDs := shard.getBlockColumns(block)
+// restoreBalances turns the block's part of remainingUnits, or a copy of it, into the balances. prepaid may be nil.
+func (prepaid *prepayment) restoreBalances(balances []uint64, policyIDs []uint8) {
+	if prepaid == nil {
+		return
+	}
 	kernel.CreditBalances(balances, policyIDs, &prepaid.units, prepaid.members[:])
 	for _, change := range prepaid.changes {
-		creditSelected(change.held.SelectBlock(firstIndex), &prepaid.members, balances, policyIDs, &change.heldUnits)
-		creditSelected(change.uncharged.SelectBlock(firstIndex), &prepaid.members, balances, policyIDs, &change.unchargedUnits)
+		creditSelected(change.held.SelectBlock(prepaid.firstIndex), &prepaid.members, balances, policyIDs, &change.heldUnits)
+		creditSelected(change.uncharged.SelectBlock(prepaid.firstIndex), &prepaid.members, balances, policyIDs, &change.unchargedUnits)
 	}
 }
 
@@ -159,9 +161,7 @@ func (shard *Shard) readBalances(firstSlot, endSlot int) []uint64 {
 	start, end := firstSlot/blockSlotCount*blockSlotCount, (endSlot+blockSlotCount-1)/blockSlotCount*blockSlotCount
 	balances, block := slices.Clone(shard.remainingUnits[start:min(end, len(shard.remainingUnits))]), uint32(start/blockSlotCount)
 	for blockBalances := range slices.Chunk(balances, blockSlotCount) {
-		if shard.prepayments[block] != nil {
-			shard.addPrepaidUnits(block, blockBalances)
-		}
+		shard.prepayments[block].restoreBalances(blockBalances, shard.policyIDs[block*blockSlotCount:])
 		block++
 	}
 	return balances[firstSlot-start : endSlot-start]

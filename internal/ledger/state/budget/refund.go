@@ -20,31 +20,27 @@ func (shard *Shard) refundHold(ended *hold, actualCostUnits []uint64, uncharged 
 	}
 	shard.markDirty(ended.admitted)
 
-	// A small refund allocates nothing, so prepayments list a copy.
-	var deferredRefund *balanceChange
+	// A prepayment that still lists the debit gets netChange in its place, and any other gets listedRefund.
+	var netChange, listedRefund *balanceChange
+	if ended.deferredDebit != nil {
+		netChange, listedRefund = new(refund), new(refund)
+		for policyID, units := range refund.unchargedUnits[:] {
+			netChange.heldUnits[policyID] = -units
+		}
+	}
 	for firstIndex, members := range ended.admitted.SplitByBlock() {
 		var deferred *patient.Bitmap
-		switch prepaid := shard.prepayments[getBlock(firstIndex)]; {
-		case prepaid == nil:
-		case ended.deferredDebit != nil && slices.Contains(prepaid.changes, ended.deferredDebit):
-			deferred = &prepaid.members
-		case members.CountMembers() >= shard.MinDeferredCount && len(prepaid.changes) < getChangeLimit(getBlock(firstIndex)):
-			if deferredRefund == nil {
-				deferredRefund = new(refund)
+		if prepaid := shard.prepayments[getBlock(firstIndex)]; prepaid != nil && ended.deferredDebit != nil {
+			if index := slices.Index(prepaid.changes, ended.deferredDebit); index >= 0 {
+				prepaid.changes[index], deferred = netChange, &prepaid.members
+			} else if len(prepaid.changes) < getChangeLimit(getBlock(firstIndex)) {
+				prepaid.changes, deferred = append(prepaid.changes, listedRefund), &prepaid.members
 			}
-			prepaid.changes, deferred = append(prepaid.changes, deferredRefund), &prepaid.members
 		}
 		if !isChargedInFull {
 			shard.creditBlock(members, deferred, &refund.heldUnits)
 		}
 		shard.creditBlock(uncharged.SelectBlock(firstIndex), deferred, &refund.unchargedUnits)
-	}
-	// Wherever the debit is still listed, it now includes the refund.
-	if debit := ended.deferredDebit; debit != nil {
-		debit.uncharged, debit.unchargedUnits = uncharged, refund.unchargedUnits
-		for policyID, units := range refund.heldUnits[:] {
-			debit.heldUnits[policyID] += units
-		}
 	}
 	if hasExcessPatient {
 		shard.chargeExcess(ended.admitted)

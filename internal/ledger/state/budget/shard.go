@@ -78,6 +78,8 @@ type Shard struct {
 	// earlierHolds has the holds that may be older than some patient's excess. Nil stands for all holds.
 	earlierHolds map[*hold]bool
 
+	// snapshots has, for each block, those that may still share memory with a column. See pages.go.
+	snapshots [patient.MaxSlotCount / blockSlotCount][]*columnSnapshot
 	// These three locate the column pages that differ from the store.
 	flushedPatientCount int
 	dirtyPatientPages   [patient.MaxSlotCount / pageSlotCount]bool

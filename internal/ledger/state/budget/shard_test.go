@@ -243,7 +243,7 @@ func TestRunWithDeniedPatientsIsDebitedOnce(t *testing.T) {
 		t.Errorf("%d patients are admitted, expected %d", admittedCount, patientCount/2)
 	}
 	shard.mustApply(makeSettle(0, 1, makeCharge(0, 20, nil)))
-	shard.endAllPrepayments()
+	shard.restart()
 	if expectedUnits := []uint64{10, 20, 10, 80}; !slices.Equal(shard.remainingUnits, slices.Repeat(expectedUnits, patientCount/4)) {
 		t.Errorf("the remaining units start with %v, expected repetitions of %v", shard.remainingUnits[:4], expectedUnits)
 	}
@@ -359,24 +359,44 @@ func TestRestartPreservesColumnsAroundPageBoundaries(t *testing.T) {
 	}
 }
 
-func TestFlushWithBufferOfAnySizeEqualsFlush(t *testing.T) {
+// lazyStore encodes its lazy values only when the test asks for it.
+type lazyStore struct {
+	statestore.MemoryStore
+	encoders map[string]func() []byte
+}
+
+func (store *lazyStore) SetLazily(key []byte, _ int, encode func() []byte) {
+	store.encoders[string(key)] = encode
+}
+
+func TestLaterCommandsDoNotChangeFlushedPages(t *testing.T) {
 	const patientCount = 2*pageSlotCount + 7
-	const expectedBytes = patientCount * balanceRecordSize
+	patients := makeSet(0, pageSlotCount+1, patientCount-1)
 	newDirtyShard := func() *testShard {
 		shard := newTestShard(t, patientCount)
-		shard.mustApply(makeReserve(0, 3, makeSet(0, pageSlotCount+1, patientCount-1)))
+		shard.MinDeferredCount = 2
+		shard.mustApply(makeReserve(0, 3, patients))
 		return shard
 	}
 	expected := newDirtyShard()
-	if byteCount := expected.GetFlushBytes(); byteCount != expectedBytes {
-		t.Errorf("GetFlushBytes is %d, expected %d", byteCount, expectedBytes)
-	}
 	expected.Flush()
-	for _, bufferBytes := range []int{1, expectedBytes / 2, expectedBytes - 1, expectedBytes, expectedBytes + 1} {
+	priorSpend := makeEnroll("north", testPolicy, []int{0, patientCount - 1, patientCount}, []uint64{5, 5, 5})
+	priorSpend.GetEnroll().MergesPriorSpend = true
+	for name, command := range map[string]*statev1.ShardCommand{
+		"debit": makeReserve(1, 2, patients), "refund": makeSettle(0, 0, makeCharge(0, 1, makeSet(0))), "prior spend": priorSpend,
+	} {
 		shard := newDirtyShard()
-		shard.FlushWithBuffer(slices.Repeat([]byte{0xff}, bufferBytes))
-		if !reflect.DeepEqual(shard.store, expected.store) || shard.GetFlushBytes() != 0 {
-			t.Errorf("a buffer of %d bytes gives another state than Flush", bufferBytes)
+		store := &lazyStore{shard.store, map[string]func() []byte{}}
+		shard.Shard.store = store
+		shard.Flush()
+		shard.mustApply(command)
+		for firstSlot := 0; firstSlot < patientCount; firstSlot += pageSlotCount {
+			for _, prefix := range []byte{patientPagePrefix, balancePagePrefix} {
+				key := makePageKey(prefix, firstSlot)
+				if page, _ := expected.store.Get(key); !slices.Equal(store.encoders[string(key)](), page) {
+					t.Errorf("a later %s changed the page at key %q", name, key)
+				}
+			}
 		}
 	}
 }

@@ -176,21 +176,7 @@ func (shard *Shard) loadColumns(patientCount int) error {
 }
 
 // Flush writes the header, and the rows and pages that changed since the previous flush.
-func (shard *Shard) Flush() { shard.FlushWithBuffer(nil) }
-
-// GetFlushBytes implements [statestore.BufferedFlusher]. The buffer holds the balance pages.
-func (shard *Shard) GetFlushBytes() (byteCount int) {
-	for firstSlot := 0; firstSlot < len(shard.remainingUnits); firstSlot += pageSlotCount {
-		if shard.dirtyPages[firstSlot/pageSlotCount] {
-			byteCount += min(pageSlotCount, len(shard.remainingUnits)-firstSlot) * balanceRecordSize
-		}
-	}
-	return byteCount
-}
-
-// FlushWithBuffer implements [statestore.BufferedFlusher].
-func (shard *Shard) FlushWithBuffer(buffer []byte) {
-	shard.endAllPrepayments()
+func (shard *Shard) Flush() {
 	patientCount := len(shard.remainingUnits)
 	header := &statev1.ShardRecord{
 		FormatVersion:       formatVersion,
@@ -212,43 +198,12 @@ func (shard *Shard) FlushWithBuffer(buffer []byte) {
 	shard.cursors.Flush()
 	shard.studies.Flush()
 
-	for firstSlot := 0; firstSlot < patientCount; firstSlot += pageSlotCount {
-		endSlot := min(firstSlot+pageSlotCount, patientCount)
-		if endSlot > shard.flushedPatientCount || shard.dirtyPatientPages[firstSlot/pageSlotCount] {
-			shard.store.Set(makePageKey(patientPagePrefix, firstSlot), shard.encodePatientPage(firstSlot, endSlot))
-		}
-		if shard.dirtyPages[firstSlot/pageSlotCount] {
-			page := shard.encodeBalancePage(buffer, firstSlot, endSlot)
-			buffer = buffer[min(len(page), len(buffer)):]
-			shard.store.Set(makePageKey(balancePagePrefix, firstSlot), page)
-		}
+	for block := uint32(0); int(block)*blockSlotCount < patientCount; block++ {
+		shard.flushPages(block)
 	}
 	shard.flushedPatientCount = patientCount
 	clear(shard.dirtyPages[:])
 	clear(shard.dirtyPatientPages[:])
-}
-
-func (shard *Shard) encodePatientPage(firstSlot, endSlot int) []byte {
-	page := make([]byte, 0, (endSlot-firstSlot)*patientRecordSize)
-	for slot := firstSlot; slot < endSlot; slot++ {
-		page = append(page, shard.directory.digests[slot][:]...)
-		page = append(page, shard.policyIDs[slot])
-		page = binary.LittleEndian.AppendUint64(page, shard.priorSpendUnits[slot])
-	}
-	return page
-}
-
-// encodeBalancePage uses the start of buffer if the page fits.
-func (shard *Shard) encodeBalancePage(buffer []byte, firstSlot, endSlot int) []byte {
-	pageBytes := (endSlot - firstSlot) * balanceRecordSize
-	if len(buffer) < pageBytes {
-		buffer = make([]byte, pageBytes)
-	}
-	page := buffer[:0:pageBytes]
-	for _, units := range shard.remainingUnits[firstSlot:endSlot] {
-		page = binary.LittleEndian.AppendUint64(page, units)
-	}
-	return page
 }
 
 func makePageKey(prefix byte, firstSlot int) []byte {

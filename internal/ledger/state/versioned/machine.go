@@ -119,23 +119,6 @@ func (machine *Machine) enterVersion(version uint32) {
 	}
 }
 
-// GetFlushBytes implements [statestore.BufferedFlusher].
-func (machine *Machine) GetFlushBytes() int {
-	if flusher, found := machine.StateMachine.(statestore.BufferedFlusher); found {
-		return flusher.GetFlushBytes()
-	}
-	return 0
-}
-
-// FlushWithBuffer implements [statestore.BufferedFlusher].
-func (machine *Machine) FlushWithBuffer(buffer []byte) {
-	if flusher, found := machine.StateMachine.(statestore.BufferedFlusher); found {
-		flusher.FlushWithBuffer(buffer)
-	} else {
-		machine.Flush()
-	}
-}
-
 // ListCriticalTables implements [statestore.CriticalTableLister].
 func (machine *Machine) ListCriticalTables() []byte {
 	if lister, found := machine.StateMachine.(interface{ ListCriticalTables() []byte }); found {

@@ -13,22 +13,28 @@ func listSetBitsSIMD(positions []uint16, bitmap []byte) (isDone bool) {
 	if activeSet != avx512VAES || !archsimd.X86.AVX512VBMI2() {
 		return false
 	}
-	listSetBitsAVX512(positions, viewArrays[[4]byte](bitmap))
+	listSetBitsAVX512(positions, viewArrays[[8]byte](bitmap))
 	archsimd.ClearAVXUpperBits()
 	return true
 }
 
-var firstPositions = [32]uint16{
-	0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15,
-	16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31,
-}
+var bitNumbers = func() (numbers [64]uint8) {
+	for index := range numbers {
+		numbers[index] = uint8(index)
+	}
+	return numbers
+}()
 
 //go:noinline
-func listSetBitsAVX512(positions []uint16, words [][4]byte) {
-	candidates, step, end := archsimd.LoadUint16x32(&firstPositions), archsimd.BroadcastUint16x32(32), 0
+func listSetBitsAVX512(positions []uint16, words [][8]byte) {
+	candidates, first, step, end := archsimd.LoadUint8x64(&bitNumbers), archsimd.BroadcastUint16x32(0), archsimd.BroadcastUint16x32(64), 0
 	for index := range words {
-		word := binary.LittleEndian.Uint32(words[index][:])
-		candidates.Compress(archsimd.Mask16x32FromBits(word)).Store((*[32]uint16)(positions[end : end+32]))
-		candidates, end = candidates.Add(step), end+bits.OnesCount32(word)
+		word := binary.LittleEndian.Uint64(words[index][:])
+		setBits, count := candidates.Compress(archsimd.Mask8x64FromBits(word)), bits.OnesCount64(word)
+		setBits.GetLo().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end : end+32]))
+		if count > 32 {
+			setBits.GetHi().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end+32 : end+64]))
+		}
+		first, end = first.Add(step), end+count
 	}
 }

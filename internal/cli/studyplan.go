@@ -14,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
 	"github.com/pomona-consortium/pomona/internal/study/studyplan"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -188,7 +189,7 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 	})
 }
 
-// visitBudgets calls visit for every enrolled patient.
+// visitBudgets calls visit for every enrolled patient. A withdrawn patient has no remainingUnits.
 func (session *session) visitBudgets(ctx context.Context, visit func(policyID uint8, remainingUnits uint64)) error {
 	layout, err := session.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
 	if err != nil {
@@ -200,8 +201,16 @@ func (session *session) visitBudgets(ctx context.Context, visit func(policyID ui
 			if err != nil {
 				return fmt.Errorf("read the budgets of shard %d: %w", shard, err)
 			}
+			withdrawn, err := patient.DecodeSet(page.GetWithdrawnPatientSet())
+			if err != nil {
+				return fmt.Errorf("withdrawn_patient_set of shard %d: %w", shard, err)
+			}
 			for position, policyID := range page.GetPolicyIds() {
-				visit(policyID, page.GetRemainingUnits()[position])
+				remainingUnits := page.GetRemainingUnits()[position]
+				if withdrawn.Contains(patient.MakeIndex(shard, firstSlot+uint32(position))) {
+					remainingUnits = 0
+				}
+				visit(policyID, remainingUnits)
 			}
 			firstSlot, patientCount = firstSlot+uint32(len(page.GetPolicyIds())), page.GetPatientCount()
 		}

@@ -215,6 +215,11 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 				// The first release stored the lease's address, but did not return it.
 				decisions.Statistics.AggregatorAddresses = []string{"127.0.0.1:1"}
 			}
+			if shard, found := expected.(*statev1.ShardResult); found && shard.Budgets != nil && shard.Budgets.WithdrawnPatientSet == nil {
+				// The archive's release stored the withdrawal, but did not list it.
+				shard.Budgets.WithdrawnPatientSet = golden.result.(*statev1.ShardResult).Budgets.GetWithdrawnPatientSet()
+				checkEqual(t, "withdrawn patients", patient.OpenPackedSet(shard.Budgets.WithdrawnPatientSet).CountMembers(), 1)
+			}
 			checkEqual(t, path+": "+golden.name, golden.result, expected)
 			results[golden.name] = golden.result
 		}

@@ -75,12 +75,17 @@ func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.Sha
 			heldUnits[slot-firstSlot] += held.record.CostUnits[shard.policyIDs[slot]]
 		}
 	}
+	withdrawn, firstIndex := patient.NewSet(), uint64(patient.MakeIndex(shard.id, 0))
+	withdrawn.AddRange(firstIndex+uint64(firstSlot), firstIndex+uint64(endSlot))
+	withdrawn.And(shard.withdrawn)
 	return &statev1.ShardResult{Budgets: &pomonav1.ListBudgetsResponse{
 		PolicyIds:      shard.policyIDs[firstSlot:endSlot],
 		RemainingUnits: shard.readBalances(int(firstSlot), int(endSlot)),
 		HeldUnits:      heldUnits,
 		PatientCount:   patientCount,
 		HoldCount:      uint32(shard.holds.Len()),
+
+		WithdrawnPatientSet: patient.EncodeSet(withdrawn),
 	}}
 }
 

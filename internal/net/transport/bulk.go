@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -15,18 +16,12 @@ func (dialer *Dialer) DialBulk(ctx context.Context, address string, expected Pee
 	return bulkConn{conn.(*tls.Conn)}, nil
 }
 
-// bulkConn sends the TLS records of one write in few system calls.
+// bulkConn holds no TLS record once a write has returned.
 type bulkConn struct{ *tls.Conn }
 
-func (conn bulkConn) Write(data []byte) (byteCount int, err error) {
-	if len(data) <= maxRecordBytes {
-		return conn.Conn.Write(data)
-	}
-	err = conn.NetConn().(*peerConn).coalesceRecords(func() error {
-		byteCount, err = conn.Conn.Write(data)
-		return err
-	})
-	return byteCount, err
+func (conn bulkConn) Write(data []byte) (int, error) {
+	byteCount, err := conn.Conn.Write(data)
+	return byteCount, cmp.Or(err, conn.NetConn().(*peerConn).flushRecords())
 }
 
 // WriteWithoutWaiting is Write, but keeps what the socket does not accept at once, and reports whether

@@ -8,24 +8,43 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
-// coalescedBytes bounds the TLS records that go to the socket in one write. crypto/tls alone
-// makes a system call for each record of 16 kB, and each may wake the receiver, which costs more than
-// encrypting it. journal/client-cpu.md and journal/request-cost.md have the measurements.
-const coalescedBytes = 512 << 10
+const (
+	// maxRecordBytes is the plaintext of one full TLS record.
+	maxRecordBytes = 16 << 10
+	// fullRecordBytes is that record on the wire in TLS 1.3, with its header, content type and authentication tag.
+	fullRecordBytes = recordHeaderSize + maxRecordBytes + 1 + 16
+	// coalescedBytes bounds the TLS records that go to the socket in one write.
+	coalescedBytes = 16 * fullRecordBytes
+	// maxCoalescingDelay bounds how long a full record waits for the next one.
+	maxCoalescingDelay = 10 * time.Millisecond
+)
 
-// maxRecordBytes is the plaintext of one full TLS record.
-const maxRecordBytes = 16 << 10
+var (
+	// coalescingPermits bounds the buffers that slow receivers can hold, to 64 MiB.
+	coalescingPermits = semaphore.NewWeighted(64 << 20 / coalescedBytes)
+	freeRecordBuffers memory.FreeList[[]byte]
+)
 
-// recordBuffer collects the writes of crypto/tls to a peerConn.
+// recordBuffer collects the writes of crypto/tls to a peerConn. That package makes a system call for each record of
+// 16 kB, and each may wake the receiver, which costs more than encrypting it. journal/vector-transfers.md has the measurements.
+//
+// A full record is nearly always followed at once by another, so it is held until a shorter one ends the write, whatever
+// protocol is above. A timer sends the end of the rare write whose length is a multiple of maxRecordBytes.
 type recordBuffer struct {
 	mutex sync.Mutex // guards the fields below, and orders all writes to the socket
-	// records is nil unless writes are being collected.
-	records *bufio.Writer
-	// While isNonBlocking is set, what the socket does not accept at once is added to unsent.
+	// records is nil unless the connection has one of coalescingPermits and flushTimer is running.
+	records    []byte
+	flushTimer *time.Timer
+	// err is that of a failed flush. It fails all later writes, because crypto/tls would continue after the lost records.
+	err error
+	// While isNonBlocking is set, what the socket does not accept at once is added to unsent. records is nil then.
 	isNonBlocking bool
 	unsent        []byte
 }
@@ -42,58 +61,90 @@ func (buffer *recordBuffer) hasUnsent() bool {
 	return len(buffer.unsent) > 0
 }
 
-var freeRecordWriters memory.FreeList[*bufio.Writer]
-
 func (conn *peerConn) Write(record []byte) (int, error) {
-	conn.pending.mutex.Lock()
-	defer conn.pending.mutex.Unlock()
-	if pending := &conn.pending; pending.isNonBlocking {
+	pending := &conn.pending
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	if pending.err != nil {
+		return 0, pending.err
+	}
+	if pending.isNonBlocking {
 		sentCount := 0
 		if len(pending.unsent) == 0 {
 			sentCount = writeAvailable(conn.Conn, record)
 		}
 		pending.unsent = append(pending.unsent, record[sentCount:]...)
 		return len(record), nil
-	} else if unsent := pending.unsent; len(unsent) > 0 {
+	}
+	if unsent := pending.unsent; len(unsent) > 0 {
 		pending.unsent = nil
 		if _, err := conn.Conn.Write(unsent); err != nil {
 			return 0, err
 		}
 	}
-	if conn.pending.records == nil {
+	isFull := len(record) == fullRecordBytes
+	if pending.records == nil && (!isFull || !conn.startCoalescingLocked()) {
 		return conn.Conn.Write(record)
 	}
-	return conn.pending.records.Write(record)
+	if pending.records = append(pending.records, record...); !isFull {
+		conn.stopCoalescingLocked()
+	} else if len(pending.records) == coalescedBytes {
+		pending.flushTimer.Stop()
+		conn.sendRecordsLocked()
+		pending.flushTimer.Reset(maxCoalescingDelay)
+	}
+	if pending.err != nil {
+		return 0, pending.err
+	}
+	return len(record), nil
 }
 
-// coalesceRecords calls write, and sends the TLS records that it produces in few system calls, even
-// if it fails. Calls must not overlap.
-func (conn *peerConn) coalesceRecords(write func() error) error {
-	records, found := freeRecordWriters.TakeValue()
-	if !found {
-		records = bufio.NewWriterSize(nil, coalescedBytes)
+// startCoalescingLocked reports whether a buffer was available.
+func (conn *peerConn) startCoalescingLocked() bool {
+	if !coalescingPermits.TryAcquire(1) {
+		return false
 	}
-	defer freeRecordWriters.FreeValue(records)
-	defer records.Reset(nil)
-	records.Reset(conn.Conn)
-	conn.pending.mutex.Lock()
-	conn.pending.records = records
-	conn.pending.mutex.Unlock()
+	pending := &conn.pending
+	if pending.records, _ = freeRecordBuffers.TakeValue(); pending.records == nil {
+		pending.records = make([]byte, 0, coalescedBytes)
+	}
+	if pending.flushTimer == nil {
+		// The next write reports an error.
+		pending.flushTimer = time.AfterFunc(maxCoalescingDelay, func() { _ = conn.flushRecords() })
+	} else {
+		pending.flushTimer.Reset(maxCoalescingDelay)
+	}
+	return true
+}
 
-	err := write()
+func (conn *peerConn) sendRecordsLocked() {
+	if pending := &conn.pending; len(pending.records) > 0 {
+		_, pending.err = conn.Conn.Write(pending.records)
+		pending.records = pending.records[:0]
+	}
+}
 
+func (conn *peerConn) stopCoalescingLocked() {
+	if pending := &conn.pending; pending.records != nil {
+		pending.flushTimer.Stop()
+		conn.sendRecordsLocked()
+		freeRecordBuffers.FreeValue(pending.records)
+		pending.records = nil
+		coalescingPermits.Release(1)
+	}
+}
+
+// flushRecords sends the records that Write has held.
+func (conn *peerConn) flushRecords() error {
 	conn.pending.mutex.Lock()
 	defer conn.pending.mutex.Unlock()
-	conn.pending.records = nil
-	return cmp.Or(records.Flush(), err)
+	conn.stopCoalescingLocked()
+	return conn.pending.err
 }
 
 // requestWriter is the destination of http.Request.Write. It puts a request's header and body in the
 // same TLS records, whereas net/http flushes a plain bufio.Writer between them.
-type requestWriter struct {
-	*bufio.Writer
-	socket *peerConn
-}
+type requestWriter struct{ *bufio.Writer }
 
 var plaintextWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordBytes) }}
 
@@ -103,28 +154,22 @@ func writeRequest(conn *tls.Conn, request *http.Request) error {
 	defer plaintextWriterPool.Put(plaintext)
 	defer plaintext.Reset(nil)
 	plaintext.Reset(conn)
-	if err := request.Write(requestWriter{plaintext, conn.NetConn().(*peerConn)}); err != nil {
-		return err
+	err := request.Write(requestWriter{plaintext})
+	if err == nil {
+		err = plaintext.Flush()
 	}
-	return plaintext.Flush()
+	return cmp.Or(conn.NetConn().(*peerConn).flushRecords(), err)
 }
 
-// ReadFrom flushes after each short read, so a body that has run out of data delays none.
+// ReadFrom flushes after each read, so a body that has run out of data delays none.
 func (writer requestWriter) ReadFrom(body io.Reader) (totalCount int64, err error) {
-	encryptAvailable := func() error {
-		for {
-			buffer := writer.AvailableBuffer()[:writer.Available()]
-			byteCount, readErr := body.Read(buffer)
-			totalCount += int64(byteCount)
-			// Flush repeats this call's error.
-			_, _ = writer.Write(buffer[:byteCount])
-			if err := cmp.Or(writer.Flush(), readErr); err != nil || byteCount < len(buffer) {
-				return err
-			}
-		}
-	}
 	for err == nil {
-		err = writer.socket.coalesceRecords(encryptAvailable)
+		buffer := writer.AvailableBuffer()[:writer.Available()]
+		byteCount, readErr := body.Read(buffer)
+		totalCount += int64(byteCount)
+		// Flush repeats this call's error.
+		_, _ = writer.Write(buffer[:byteCount])
+		err = cmp.Or(writer.Flush(), readErr)
 	}
 	if errors.Is(err, io.EOF) {
 		return totalCount, nil

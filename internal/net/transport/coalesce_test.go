@@ -5,12 +5,15 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestCoalescedBodiesArriveIntact(t *testing.T) {
@@ -45,6 +48,62 @@ func TestCoalescedResponsesArriveIntact(t *testing.T) {
 		received, err := server.postBody(client, "/public/copy", bytes.NewReader(body))
 		if err != nil || received != string(body) {
 			t.Errorf("response has %d bytes with error %v, expected the request's %d", len(received), err, length)
+		}
+	}
+}
+
+// recordingConn is a connection that can only be written.
+type recordingConn struct {
+	net.Conn
+	writeSizes []int
+	err        error
+}
+
+func (conn *recordingConn) Write(data []byte) (int, error) {
+	conn.writeSizes = append(conn.writeSizes, len(data))
+	return len(data), conn.err
+}
+
+// waitForFlushTimer returns once conn holds no record.
+func waitForFlushTimer(conn *peerConn) {
+	for isHolding := true; isHolding; time.Sleep(time.Millisecond) {
+		conn.pending.mutex.Lock()
+		isHolding = conn.pending.records != nil
+		conn.pending.mutex.Unlock()
+	}
+}
+
+func TestTimerSendsAFinalFullRecord(t *testing.T) {
+	for _, flushErr := range []error{nil, os.ErrDeadlineExceeded} {
+		socket := &recordingConn{err: flushErr}
+		conn := &peerConn{Conn: socket}
+		_, err := conn.Write(make([]byte, fullRecordBytes))
+		checkError(t, err, "")
+		waitForFlushTimer(conn)
+
+		socket.err = nil
+		expectedSizes := []int{fullRecordBytes, 1}
+		if flushErr != nil {
+			// No record may follow a lost one.
+			expectedSizes = expectedSizes[:1]
+		}
+		if _, err := conn.Write([]byte{0}); !errors.Is(err, flushErr) || !slices.Equal(socket.writeSizes, expectedSizes) {
+			t.Errorf("writeSizes is %v with error %v, expected %v and %v", socket.writeSizes, err, expectedSizes, flushErr)
+		}
+	}
+}
+
+// A Go release that changed the size of a full record would disable coalescing without any error.
+func TestFullTLSRecordsAreRecognized(t *testing.T) {
+	server := startTestServer(t)
+	conn, err := server.newDialer(t, "operator/admin", nil).DialBulk(t.Context(), server.GetAddress(), ledgerPeer)
+	checkError(t, err, "")
+	defer conn.Close()
+	for _, length := range []int{maxRecordBytes - 1, maxRecordBytes} {
+		_, err := conn.Write(make([]byte, length))
+		checkError(t, err, "")
+		if wasHeld := conn.(bulkConn).NetConn().(*peerConn).pending.flushTimer != nil; wasHeld != (length == maxRecordBytes) {
+			t.Errorf("wasHeld is %t for %d bytes, expected only a full record to be held", wasHeld, length)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (handler heartbeatHandler) ServeHTTP(writer http.ResponseWriter, request *h
 	}
 	writer.Header()[heartbeatHeader] = heartbeatHeaderValue
 	socket := request.Context().Value(peerConnKey{}).(*peerConn)
-	guarded := &heartbeatWriter{ResponseWriter: writer, socket: socket}
+	guarded := &heartbeatWriter{ResponseWriter: writer}
 	// writer.WriteHeader would read the header map while next writes it. If a write fails, so does the response.
 	guarded.ticker.Start(firstHeartbeatDelay, heartbeatInterval, func() {
 		_, _ = io.WriteString(socket.session, heartbeatResponse)
@@ -43,25 +43,12 @@ func (handler heartbeatHandler) ServeHTTP(writer http.ResponseWriter, request *h
 // heartbeatWriter stops the heartbeats before any byte of the final response is sent. WriteHeader sends none.
 type heartbeatWriter struct {
 	http.ResponseWriter
-	socket *peerConn
 	ticker liveness.Ticker
 }
 
-// Write sends the TLS records of a long body in few system calls.
-func (writer *heartbeatWriter) Write(body []byte) (byteCount int, err error) {
+func (writer *heartbeatWriter) Write(body []byte) (int, error) {
 	writer.ticker.Stop()
-	if len(body) <= maxRecordBytes {
-		return writer.ResponseWriter.Write(body)
-	}
-	err = writer.socket.coalesceRecords(func() error {
-		byteCount, err = writer.ResponseWriter.Write(body)
-		return err
-	})
-	if err != nil {
-		// crypto/tls has not seen the failure of the last flush, and would continue after the lost records.
-		_ = writer.socket.Close()
-	}
-	return byteCount, err
+	return writer.ResponseWriter.Write(body)
 }
 
 // FlushError is called by http.ResponseController.

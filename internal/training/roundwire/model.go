@@ -49,7 +49,7 @@ func FetchModel(
 func ServeModel(writer http.ResponseWriter, request *http.Request, file []byte) {
 	if request.Header.Get("Range") == "" {
 		// http.ServeContent would copy the file through a buffer.
-		transport.CoalesceResponse(request, func() { WriteBody(writer, file) })
+		WriteBody(writer, file)
 		return
 	}
 	writer.Header().Set("Content-Type", ContentType)

@@ -15,30 +15,23 @@ import (
 // BenchmarkServeModel reports the CPU time of both ends of a 4 MB download, without the hash.
 func BenchmarkServeModel(b *testing.B) {
 	file, deployment := make([]byte, 4_000_000), identitytest.NewDeployment(b, identity.DeploymentOptions{})
-	for name, handler := range map[string]http.HandlerFunc{
-		"coalesced": func(writer http.ResponseWriter, request *http.Request) { ServeModel(writer, request, file) },
-		"separate":  func(writer http.ResponseWriter, _ *http.Request) { WriteBody(writer, file) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			server := transporttest.StartServer(b, transport.ServerOptions{
-				Identity:    identitytest.IssueIdentity(b, deployment, "aggregator/a"),
-				Handler:     handler,
-				Permissions: transport.Permissions{ModelPattern: {identity.RoleClient}},
-			})
-			dialer := transport.NewDialer(identitytest.IssueIdentity(b, deployment, "client/hospital-0/c"), nil)
-			client := dialer.NewVectorClient(transport.Peer{Role: identity.RoleAggregator})
-			defer client.CloseIdleConnections()
-			modelURL := transport.FormatURL(server.GetAddress()) + modelPathPrefix + "sepsis/models/0"
-			request := testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, modelURL, nil))
-			var buffer []byte
-			var before, after syscall.Rusage
-			testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
-			for b.Loop() {
-				buffer = testutil.Must(fetchBody(buffer, client, request, int64(len(file))))
-			}
-			testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
-			cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
-			b.ReportMetric(float64(cpuNanoseconds)/float64(b.N), "cpu-ns/op")
-		})
+	server := transporttest.StartServer(b, transport.ServerOptions{
+		Identity:    identitytest.IssueIdentity(b, deployment, "aggregator/a"),
+		Handler:     http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { ServeModel(writer, request, file) }),
+		Permissions: transport.Permissions{ModelPattern: {identity.RoleClient}},
+	})
+	dialer := transport.NewDialer(identitytest.IssueIdentity(b, deployment, "client/hospital-0/c"), nil)
+	client := dialer.NewVectorClient(transport.Peer{Role: identity.RoleAggregator})
+	defer client.CloseIdleConnections()
+	modelURL := transport.FormatURL(server.GetAddress()) + modelPathPrefix + "sepsis/models/0"
+	request := testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, modelURL, nil))
+	var buffer []byte
+	var before, after syscall.Rusage
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	for b.Loop() {
+		buffer = testutil.Must(fetchBody(buffer, client, request, int64(len(file))))
 	}
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+	b.ReportMetric(float64(cpuNanoseconds)/float64(b.N), "cpu-ns/op")
 }

@@ -21,3 +21,4 @@ func countEqualSIMD(_, _ []uint32) (int, int)                                { r
 func debitBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int            { return 0 }
 func creditBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int           { return 0 }
 func listSetBitsSIMD([]uint16, []byte) bool                                  { return false }
+func decodeGapsSIMD([]uint32, []byte) (int, int)                             { return 0, 0 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 const (
@@ -58,10 +60,14 @@ func CountList(encoded []byte) (indexCount int) {
 	return indexCount
 }
 
-// DecodeList appends the indexes of an [EncodeList] result to indexes.
+// DecodeList appends the indexes of an [EncodeList] result to indexes. It is fastest if they fit in its capacity.
 func DecodeList(indexes []Index, encoded []byte) ([]Index, error) {
 	var lowestAllowed uint64
-	for offset := 0; offset < len(encoded); {
+	decodedCount, offset := kernel.DecodeGapPrefix(indexes[len(indexes):cap(indexes)], encoded)
+	if indexes = indexes[:len(indexes)+decodedCount]; decodedCount > 0 {
+		lowestAllowed = uint64(indexes[len(indexes)-1]) + 1
+	}
+	for offset < len(encoded) {
 		var skippedCount uint64
 		var length int
 		if offset+1 < len(encoded) && encoded[offset]&encoded[offset+1] < 0x80 {

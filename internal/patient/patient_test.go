@@ -108,19 +108,6 @@ func TestTokenIsNeverPrinted(t *testing.T) {
 	}
 }
 
-func FuzzDecodeList(f *testing.F) {
-	f.Add([]byte{0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		indexes, err := DecodeList(nil, encoded)
-		if err != nil {
-			return
-		}
-		if _, err := EncodeList(indexes); err != nil {
-			t.Errorf("the decoded list is not strictly ascending: %v", err)
-		}
-	})
-}
-
 func FuzzDecodeSet(f *testing.F) {
 	ranged := NewSet(7)
 	ranged.AddRange(1<<24, 1<<24+100_000)

@@ -2,8 +2,10 @@ package aggregator
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -22,6 +24,23 @@ func (version *modelVersion) getInlineFile() []byte {
 	return version.file
 }
 
+// prefetchSpreadPerByte spreads the downloads of a 4 MB model over 2 s, which is 1 Gbit/s for 60 hospitals. All at
+// once, they would occupy every core and the network, and delay other studies' rounds.
+const prefetchSpreadPerByte = 500 * time.Nanosecond
+
+// publishModel offers latestModel for download. The last hospital to learn of it still has three quarters
+// of the time until the next attempt.
+func (runner *studyRunner) publishModel(chargedSlot uint64) {
+	now, latest := time.Now(), runner.latestModel
+	_, attemptDelay := runner.definition.schedule.planAttempt(now, chargedSlot)
+	spread := min(time.Duration(len(latest.file))*prefetchSpreadPerByte, attemptDelay/4)
+	runner.broadcaster.updateStatus(func(status *studyStatus) {
+		if status.model != latest {
+			status.model, status.prefetchDeadline = latest, now.Add(spread)
+		}
+	})
+}
+
 // AwaitModel implements pomonav1connect.AggregatorServiceHandler.
 func (aggregator *aggregator) AwaitModel(
 	ctx context.Context, request *pomonav1.AwaitModelRequest,
@@ -30,6 +49,10 @@ func (aggregator *aggregator) AwaitModel(
 	if err != nil {
 		return nil, err
 	}
+	return runner.waitForModel(ctx, request)
+}
+
+func (runner *studyRunner) waitForModel(ctx context.Context, request *pomonav1.AwaitModelRequest) (*pomonav1.AwaitModelResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()
 	for {
@@ -40,6 +63,10 @@ func (aggregator *aggregator) AwaitModel(
 		case status.hasRunnerStopped:
 			return nil, newNotLeaseHolderError(request.GetStudy())
 		case status.model != nil && status.model.metadata.GetVersion() >= request.GetMinVersion():
+			if spread := time.Until(status.prefetchDeadline); spread > 0 {
+				// If ctx ends, the answer is only earlier.
+				_ = transport.Sleep(ctx, rand.N(spread))
+			}
 			return &pomonav1.AwaitModelResponse{Model: status.model.metadata, StudyState: status.state}, nil
 		}
 		select {

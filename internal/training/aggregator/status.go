@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"sync"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
@@ -14,6 +15,8 @@ type studyStatus struct {
 	attempt *attempt
 	// model is the version that the current round trains from, or nil until it is loaded.
 	model *modelVersion
+	// prefetchDeadline is when the last caller of AwaitModel learns of model.
+	prefetchDeadline time.Time
 	// isLeaseConfirmed is false while the study may have moved to another aggregator.
 	isLeaseConfirmed bool
 	hasRunnerStopped bool

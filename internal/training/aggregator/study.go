@@ -129,7 +129,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		}
 		return runner.releaseRound(ctx, committed)
 	}
-	runner.broadcaster.updateStatus(func(status *studyStatus) { status.model = runner.latestModel })
+	runner.publishModel(study.GetChargedSlot())
 
 	planned, err := runner.waitForSlot(idleCtx, study.GetChargedSlot())
 	if err != nil {

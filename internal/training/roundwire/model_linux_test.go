@@ -5,25 +5,15 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // BenchmarkServeModel reports the CPU time of both ends of a 4 MB download, without the hash.
 func BenchmarkServeModel(b *testing.B) {
-	file, deployment := make([]byte, 4_000_000), identitytest.NewDeployment(b, identity.DeploymentOptions{})
-	server := transporttest.StartServer(b, transport.ServerOptions{
-		Identity:    identitytest.IssueIdentity(b, deployment, "aggregator/a"),
-		Handler:     http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { ServeModel(writer, request, file) }),
-		Permissions: transport.Permissions{ModelPattern: {identity.RoleClient}},
-	})
-	dialer := transport.NewDialer(identitytest.IssueIdentity(b, deployment, "client/hospital-0/c"), nil)
-	client := dialer.NewVectorClient(transport.Peer{Role: identity.RoleAggregator})
-	defer client.CloseIdleConnections()
-	modelURL := transport.FormatURL(server.GetAddress()) + modelPathPrefix + "sepsis/models/0"
+	file := make([]byte, 4_000_000)
+	address, client := startModelServer(b, func(writer http.ResponseWriter, request *http.Request) { ServeModel(writer, request, file) })
+	modelURL := transport.FormatURL(address) + modelPathPrefix + "sepsis/models/0"
 	request := testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, modelURL, nil))
 	var buffer []byte
 	var before, after syscall.Rusage

@@ -4,11 +4,13 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -54,5 +56,25 @@ func TestKeptPlaintextCountsTowardsMemoryLimit(t *testing.T) {
 	current.resolveSurvivors(map[string]bool{"client": true})
 	if byteCount := generator.unansweredBytes.Load(); byteCount != 0 || !member.IsInSum {
 		t.Errorf("unansweredBytes is %d and IsInSum is %t for a survivor, expected 0 and true", byteCount, member.IsInSum)
+	}
+}
+
+func TestWaitingUploadHoldsNoPlaintextBuffer(t *testing.T) {
+	newBuffer, takenCount := plaintextPool.New, 0
+	plaintextPool = sync.Pool{New: func() any {
+		takenCount++
+		return newBuffer()
+	}}
+	defer func() { plaintextPool.New = newBuffer }()
+	generator := &Generator{sealSemaphore: make(chan struct{}, 1), uploadSemaphore: make(chan struct{}, 1)}
+	generator.Workload, generator.Faults = &workload.Workload{}, history.NewFaultLog(0)
+	generator.unansweredBytes.Store(2 * unansweredBytesPerPermit)
+	// The upload waits for memory until ctx ends.
+	ctx, cancel := context.WithTimeout(t.Context(), unansweredPollInterval)
+	defer cancel()
+	trace := &requestTrace{round: &round{study: &study{generator: generator}}}
+	(&pendingUpload{requestTrace: trace, member: &participant{}}).sendUpload(ctx)
+	if takenCount != 0 {
+		t.Errorf("an upload that only waited took %d buffers, expected none", takenCount)
 	}
 }

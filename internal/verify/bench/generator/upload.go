@@ -36,26 +36,32 @@ type pendingUpload struct {
 	isTruncated bool
 }
 
-// buildUpload returns nil if the client sends nothing.
-func (pending *pendingUpload) buildUpload(ctx context.Context, plaintext *[]uint32) *client.Upload {
+// buildUpload returns an upload and its plaintext from plaintextPool, or nil for both if the client sends nothing.
+func (pending *pendingUpload) buildUpload(ctx context.Context) (*client.Upload, *[]uint32) {
 	round, generator, member := pending.round, pending.round.generator, pending.member
 	generator.sealSemaphore <- struct{}{}
 	defer func() { <-generator.sealSemaphore }()
 	// A semaphore's mutex would be shared by all clients, and so slow them most when they are behind.
 	for generator.unansweredBytes.Load() > int64(cap(generator.sealSemaphore))*unansweredBytesPerPermit {
 		if transport.Sleep(ctx, unansweredPollInterval) != nil {
-			return nil
+			return nil, nil
 		}
 	}
 	generator.recordLag("upload", pending.dueTime)
 	if generator.skipBackloggedUpload(pending.dueTime, member.uploadDeadline) {
-		return nil
+		return nil, nil
 	}
+	// The buffer is taken only now, because nothing bounds the number of uploads that wait above.
+	plaintext := plaintextPool.Get().(*[]uint32)
 	upload, err := round.sealUpdate(ctx, pending.update, &member.Client, plaintext)
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		return upload, plaintext
+	}
+	plaintextPool.Put(plaintext)
+	if ctx.Err() == nil {
 		generator.addFailure("model %d, client %s: build the upload: %v", round.Index, member.name, err)
 	}
-	return upload
+	return nil, nil
 }
 
 func (pending *pendingUpload) sendUpload(ctx context.Context) {
@@ -67,10 +73,8 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 		defer generator.acquireUploadPermit()()
 	}
 	memory.GrowStack()
-	plaintext := plaintextPool.Get().(*[]uint32)
-	upload := pending.buildUpload(ctx, plaintext)
+	upload, plaintext := pending.buildUpload(ctx)
 	if upload == nil {
-		plaintextPool.Put(plaintext)
 		return
 	}
 	defer upload.Close()

@@ -2,14 +2,16 @@ package memory
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // minGCPercent applies once the live heap has outgrown a reservation.
 const minGCPercent = 30
+
+const goalPollInterval = 100 * time.Millisecond
 
 // ReserveHeap commits a heap of up to maxBytes and a quarter of the machine's memory, and makes the
 // collector fill it before each collection, so that the runtime returns none of it. A virtual
@@ -34,11 +36,24 @@ func ReserveHeap(maxBytes uint64) {
 	workers.Wait()
 	// The next allocation starts a collection, which frees the blocks. Forcing one could add a second,
 	// and the runtime keeps only as much memory as was in use at the last collection.
-	maintainHeapGoal(heapBytes)
+	setHeapGoal(heapBytes)
+	go maintainHeapGoal(heapBytes)
 }
 
-// maintainHeapGoal sets the collector's target to heapBytes, now and after each collection.
+// maintainHeapGoal calls setHeapGoal after each collection. It polls, because a cleanup would run only once its object
+// was swept. Without idle CPUs the stale target paces the sweep, and that target is many times a live heap that has grown.
 func maintainHeapGoal(heapBytes uint64) {
+	samples, cycleCount := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}, uint64(0)
+	for range time.Tick(goalPollInterval) {
+		if metrics.Read(samples); samples[0].Value.Uint64() != cycleCount {
+			cycleCount = samples[0].Value.Uint64()
+			setHeapGoal(heapBytes)
+		}
+	}
+}
+
+// setHeapGoal sets the collector's target to heapBytes, for the current live heap.
+func setHeapGoal(heapBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/scan/stack:bytes"},
@@ -50,5 +65,4 @@ func maintainHeapGoal(heapBytes uint64) {
 	baseBytes := max(runtimeMinHeapBytes, liveBytes+samples[1].Value.Uint64()+samples[2].Value.Uint64())
 	freeBytes := heapBytes - min(heapBytes, liveBytes+samples[3].Value.Uint64())
 	debug.SetGCPercent(max(minGCPercent, int(100*freeBytes/baseBytes)))
-	runtime.AddCleanup(new(*byte), maintainHeapGoal, heapBytes)
 }

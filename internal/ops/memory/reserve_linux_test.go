@@ -25,7 +25,7 @@ func TestReserveHeapCommitsMemoryAndSetsTheHeapGoal(t *testing.T) {
 	}
 	live := make([]byte, heapBytes/4)
 	runtime.GC()
-	maintainHeapGoal(heapBytes)
+	setHeapGoal(heapBytes)
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples)
 	if goalBytes := samples[0].Value.Uint64(); goalBytes < heapBytes*9/10 || goalBytes > heapBytes {

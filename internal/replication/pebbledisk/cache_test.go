@@ -3,6 +3,7 @@ package pebbledisk
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +17,10 @@ func TestCacheGrowsForLookupsAndNotForScans(t *testing.T) {
 	const keyCount = 2 * initialCacheBytes / valueBytes
 	disk := testutil.Must(Open(vfs.NewMem(), "/", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
 	defer disk.Close()
-	batch, value := make(storage.Batch, keyCount), make([]byte, valueBytes)
+	batch, source := make(storage.Batch, keyCount), rand.NewChaCha8([32]byte{})
 	for index := range batch {
+		value := make([]byte, valueBytes)
+		_, _ = source.Read(value)
 		batch[index] = storage.Operation{Kind: storage.OperationSet, Key: fmt.Appendf(nil, "key%06d", index), Value: value}
 	}
 	disk.WriteBulk(batch)

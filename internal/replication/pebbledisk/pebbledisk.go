@@ -67,8 +67,8 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	}
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Lower levels inherit it.
-	// Nearly all bytes are masked vectors, weights, tokens and dense bitmaps.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Vectors and pages are in the value store, so most bytes here are the permanent records of transactions.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Large values are short-lived, so compactions should move only their keys.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

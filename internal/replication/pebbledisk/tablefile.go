@@ -38,6 +38,15 @@ func (fileSystem tableFileSystem) Create(name string, category vfs.DiskWriteCate
 	}
 }
 
+// ReuseForWrite replaces a write-ahead log instead of recycling it, as [vfs.FS] allows. Recycled files would each keep
+// their largest size, to speed up syncs that occur only at checkpoints.
+func (fileSystem tableFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fileSystem.Remove(oldName); err != nil {
+		return nil, err
+	}
+	return fileSystem.Create(newName, category)
+}
+
 // tableFile is written sequentially, and is not read before it is synced.
 type tableFile struct {
 	vfs.File

@@ -3,6 +3,7 @@ package kernel
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // CostTable has a cost for each policy ID. Its fixed length removes the bounds check from the loops over balances.
@@ -31,13 +32,28 @@ func DebitBalances(balances []uint64, policyIDs []uint8, costs *CostTable, bitma
 	}
 }
 
-// CreditBalances adds the cost of policyIDs[i] to balances[i] for each bit i of bitmap, as in [DebitBalances].
-func CreditBalances(balances []uint64, policyIDs []uint8, costs *CostTable, bitmap []byte) {
+// Credit adds the units of policyIDs[i] to balances[i] for each bit i of Bitmap.
+type Credit struct {
+	Bitmap []byte
+	Units  *CostTable
+}
+
+// maxCreditsPerPass keeps the credits' bitmaps, which often have the same alignment, within the ways of the L1 cache.
+const maxCreditsPerPass = 8
+
+// CreditBalances applies credits to the balances that have a bit in selected. All bitmaps have the same length, and selected is
+// as in [DebitBalances].
+func CreditBalances(balances []uint64, policyIDs []uint8, selected []byte, credits ...Credit) {
 	policyIDs = policyIDs[:len(balances)]
-	for offset := creditBalancesSIMD(balances, policyIDs, costs, bitmap) / 8; offset < len(bitmap); offset += 8 {
-		for word := binary.LittleEndian.Uint64(bitmap[offset:]); word != 0; word &= word - 1 {
-			index := 8*offset + bits.TrailingZeros64(word)
-			balances[index] += costs[policyIDs[index]]
+	for batch := range slices.Chunk(credits, maxCreditsPerPass) {
+		for offset := creditBalancesSIMD(balances, policyIDs, selected, batch) / 8; offset < len(selected); offset += 8 {
+			selectedBits := binary.LittleEndian.Uint64(selected[offset:])
+			for _, credit := range batch {
+				for word := selectedBits & binary.LittleEndian.Uint64(credit.Bitmap[offset:]); word != 0; word &= word - 1 {
+					index := 8*offset + bits.TrailingZeros64(word)
+					balances[index] += credit.Units[policyIDs[index]]
+				}
+			}
 		}
 	}
 }

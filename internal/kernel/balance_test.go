@@ -29,23 +29,43 @@ func TestDebitAndCreditBalances(t *testing.T) {
 				DebitBalances(balances, policyIDs, &costs, bitmap)
 				requireIdentical(t, "debited balances", balances, expected)
 				requireIdentical(t, "debited bits", bitmap, expectedBitmap)
-				CreditBalances(balances, policyIDs, &costs, bitmap)
+				CreditBalances(balances, policyIDs, bitmap, Credit{bitmap, &costs})
 				requireIdentical(t, "credited balances", balances, initial)
 			}
 		}
 	})
 }
 
-// BenchmarkBalances credits and debits one block, which stays in the cache.
+func TestManyCreditsChangeOnlySelectedBalances(t *testing.T) {
+	runWithEachSet(t, func(t *testing.T) {
+		random := newRandom()
+		for _, length := range listLengths() {
+			balances, policyIDs := drawSlice(length, random.Uint64), drawSlice(length, func() uint8 { return uint8(85 * random.IntN(4)) })
+			expected, selected := slices.Clone(balances), make([]byte, length/64*8+16)
+			credits := drawSlice(2*maxCreditsPerPass+1, func() Credit {
+				return Credit{drawSlice(len(selected), func() byte { return byte(random.Uint32()) }), (*CostTable)(drawSlice(256, random.Uint64))}
+			})
+			for index := range length {
+				selected[index/8] |= byte(random.IntN(2)) << (index % 8)
+				for _, credit := range credits {
+					expected[index] += uint64(selected[index/8]&credit.Bitmap[index/8]>>(index%8)&1) * credit.Units[policyIDs[index]]
+				}
+			}
+			CreditBalances(balances, policyIDs, selected, credits...)
+			requireIdentical(t, "balances", balances, expected)
+		}
+	})
+}
+
+// BenchmarkBalances applies 32 credits to one block, which stays in the cache.
 func BenchmarkBalances(b *testing.B) {
 	random := newRandom()
 	balances, policyIDs := slices.Repeat([]uint64{1 << 60}, 1<<16), make([]uint8, 1<<16)
 	bitmap := drawSlice(1<<13, func() byte { return byte(random.Uint32() & random.Uint32()) })
 	runWithEachSet(b, func(b *testing.B) {
-		costs := &CostTable{1}
+		credits := slices.Repeat([]Credit{{bitmap, &CostTable{1}}}, 32)
 		for b.Loop() {
-			CreditBalances(balances, policyIDs, costs, bitmap)
-			DebitBalances(balances, policyIDs, costs, bitmap)
+			CreditBalances(balances, policyIDs, bitmap, credits...)
 		}
 	})
 }

@@ -19,6 +19,6 @@ func drawSamplesSIMD(*AliasTable, []uint32, []uint64, []byte, []byte) int    { r
 func sumSquaredDifferencesSIMD(_ *[normLaneCount]float64, _, _ []uint32) int { return 0 }
 func countEqualSIMD(_, _ []uint32) (int, int)                                { return 0, 0 }
 func debitBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int            { return 0 }
-func creditBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int           { return 0 }
+func creditBalancesSIMD([]uint64, []uint8, []byte, []Credit) int             { return 0 }
 func listSetBitsSIMD([]uint16, []byte) bool                                  { return false }
 func decodeGapsSIMD([]uint32, []byte) (int, int)                             { return 0, 0 }

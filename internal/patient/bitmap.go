@@ -36,13 +36,6 @@ func (bitmap *Bitmap) SetDifference(first, second *Bitmap) (count int) {
 	return count
 }
 
-// SetIntersection stores the members of both first and second.
-func (bitmap *Bitmap) SetIntersection(first, second *Bitmap) {
-	for index := range bitmapSize / 8 {
-		binary.LittleEndian.PutUint64(bitmap[8*index:8*index+8], first.getWord(index)&second.getWord(index))
-	}
-}
-
 // AppendOffsetsExcept appends the offsets of a [PackedSet.GetBlockData] result that are not in excluded.
 func AppendOffsetsExcept(offsets []uint16, encodedOffsets []byte, excluded *Bitmap) []uint16 {
 	count := uint64(len(offsets))

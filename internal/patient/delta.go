@@ -1,6 +1,7 @@
 package patient
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -39,13 +40,31 @@ type deltaBuffers struct {
 var deltaBufferPool = sync.Pool{New: func() any { return new(deltaBuffers) }}
 
 // EncodeDelta returns the delta from base to set. No block takes more than a bitmap, whatever the base.
-func EncodeDelta(base, set PackedSet) []byte {
+func EncodeDelta(base, set PackedSet) []byte { return encodeDelta(base, set, nil, nil) }
+
+// ReduceDelta is [EncodeDelta], and faster for sparse blocks. set must be the result of [ApplyDelta] for base and
+// supersetDelta, without the ascending members in removed.
+func ReduceDelta(base, set PackedSet, supersetDelta []byte, removed []Index) []byte {
+	supersetBlocks, err := SplitDelta(supersetDelta)
+	requireValidDelta(err)
+	return encodeDelta(base, set, supersetBlocks, removed)
+}
+
+func requireValidDelta(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("a validated delta is corrupt: %v", err))
+	}
+}
+
+func encodeDelta(base, set PackedSet, supersetBlocks []DeltaBlock, removed []Index) []byte {
 	buffers := deltaBufferPool.Get().(*deltaBuffers)
 	defer deltaBufferPool.Put(buffers)
 	var delta []byte
 	for position, part := range set.containers {
 		delta = binary.LittleEndian.AppendUint16(delta, part.key)
-		if offsets, flag, isList := buffers.selectOffsets(base, base.findBlock(part.key), set, part); isList {
+		if offsets, isShortest := buffers.reduceDifference(part, supersetBlocks, removed); isShortest {
+			delta = appendEliasFano(binary.LittleEndian.AppendUint16(delta, uint16(len(offsets))|differenceFlag), offsets)
+		} else if offsets, flag, isList := buffers.selectOffsets(base, base.findBlock(part.key), set, part); isList {
 			delta = appendEliasFano(binary.LittleEndian.AppendUint16(delta, uint16(len(offsets))|flag), offsets)
 		} else {
 			delta = binary.LittleEndian.AppendUint16(delta, bitmapHeader)
@@ -57,6 +76,32 @@ func EncodeDelta(base, set PackedSet) []byte {
 		}
 	}
 	return delta
+}
+
+// reduceDifference derives an array's difference from the base from that of its superset, and reports whether it is
+// what selectOffsets would return. For a bitmap, selectOffsets is faster.
+func (buffers *deltaBuffers) reduceDifference(part container, supersetBlocks []DeltaBlock, removed []Index) ([]uint16, bool) {
+	position, found := slices.BinarySearchFunc(supersetBlocks, part.key, func(block DeltaBlock, key uint16) int {
+		return cmp.Compare(block.getKey(), key)
+	})
+	if !found || !part.isArray() || !supersetBlocks[position].IsDifference() {
+		return nil, false
+	}
+	var err error
+	buffers.members, err = supersetBlocks[position].AppendOffsets(buffers.members[:0])
+	requireValidDelta(err)
+	buffers.baseMembers = appendBlockOffsets(buffers.baseMembers[:0], removed, part.key)
+	buffers.merged = appendSymmetricDifference(buffers.merged[:0], buffers.members, buffers.baseMembers)
+	return buffers.merged, len(buffers.merged) < int(part.count)
+}
+
+// appendBlockOffsets appends the offsets of the ascending indexes that are in the block with key.
+func appendBlockOffsets(offsets []uint16, indexes []Index, key uint16) []uint16 {
+	position, _ := slices.BinarySearch(indexes, Index(key)<<keyShift)
+	for ; position < len(indexes) && indexes[position]>>keyShift == Index(key); position++ {
+		offsets = append(offsets, uint16(indexes[position]))
+	}
+	return offsets
 }
 
 // selectOffsets returns the shorter of the block's members and its difference from the base, unless both are too long.
@@ -86,6 +131,11 @@ func (buffers *deltaBuffers) selectOffsets(
 
 // ApplyDelta returns the set of an [EncodeDelta] result. The caller must pass the same base.
 func ApplyDelta(base PackedSet, delta []byte) (PackedSet, error) {
+	return ApplyDeltaInBuffer(new([]byte), base, delta)
+}
+
+// ApplyDeltaInBuffer is [ApplyDelta] for a set that uses the memory of *buffer, which it grows as needed.
+func ApplyDeltaInBuffer(buffer *[]byte, base PackedSet, delta []byte) (PackedSet, error) {
 	blocks, err := SplitDelta(delta)
 	if err != nil {
 		return PackedSet{}, err
@@ -96,7 +146,8 @@ func ApplyDelta(base PackedSet, delta []byte) (PackedSet, error) {
 	for _, block := range blocks {
 		maxSize += min(bitmapSize, 2*(block.getCount()+int(block.findBase(base).count)))
 	}
-	set := PackedSet{make([]byte, 0, maxSize), make([]container, len(blocks))}
+	*buffer = slices.Grow((*buffer)[:0], maxSize)
+	set := PackedSet{*buffer, make([]container, len(blocks))}
 	for position, block := range blocks {
 		part := container{key: block.getKey(), start: uint32(len(set.encoded))}
 		if block.isBitmap() {
@@ -122,7 +173,20 @@ func (buffers *deltaBuffers) appendContainer(
 	if basePart.count == 0 && len(invertedOffsets) <= maxArrayLength {
 		return encodeArray(encoded, invertedOffsets), uint32(len(invertedOffsets))
 	}
-	if !basePart.isArray() || int(basePart.count)+len(invertedOffsets) > maxMergeLength {
+	if basePart.isArray() && int(basePart.count)+len(invertedOffsets) > maxMergeLength {
+		// Counting while inverting saves a pass over a bitmap that is mostly empty.
+		bitmap, count := base.viewBitmap(basePart, &buffers.bitmap), basePart.count+uint32(len(invertedOffsets))
+		for _, offset := range invertedOffsets {
+			count -= 2 * uint32(bitmap.GetBit(offset))
+			bitmap[offset/8] ^= 1 << (offset % 8)
+		}
+		if count > maxArrayLength {
+			return append(encoded, bitmap[:]...), count
+		}
+		buffers.merged = kernel.AppendSetBits(buffers.merged[:0], bitmap[:], int(count))
+		return encodeArray(encoded, buffers.merged), count
+	}
+	if !basePart.isArray() {
 		return buffers.appendBitmapContainer(encoded, base.viewBitmap(basePart, &buffers.bitmap)[:], invertedOffsets)
 	}
 	buffers.baseMembers = appendArray(buffers.baseMembers[:0], base.getData(basePart))

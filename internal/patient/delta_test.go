@@ -1,6 +1,7 @@
 package patient
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -126,5 +127,22 @@ func BenchmarkDelta(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestReduceDeltaEqualsEncodeDelta(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	for _, fraction := range []float64{0.0001, 0.02, 0.0625, 0.2} {
+		for _, churn := range []float64{0, 0.1, 0.45, 1} {
+			for _, removedFraction := range []float64{0, 0.05, 0.6, 1} {
+				drawn := drawSet(random, 3, fraction)
+				base, superset := PackSet(drawn), PackSet(drawSuccessor(random, drawn, 3, fraction, churn))
+				removed := superset.ListCommonMembers(drawSet(random, 2, removedFraction))
+				set := OpenPackedSet(superset.EncodeWithout(removed))
+				if !bytes.Equal(ReduceDelta(base, set, EncodeDelta(base, superset), removed), EncodeDelta(base, set)) {
+					t.Errorf("the deltas differ for fraction %v, churn %v and removedFraction %v", fraction, churn, removedFraction)
+				}
+			}
+		}
 	}
 }

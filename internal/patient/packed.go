@@ -383,6 +383,29 @@ func (set PackedSet) Subtract(removed *Set) PackedSet {
 	return PackSet(difference)
 }
 
+// ListCommonMembers returns the members that are also in other, in ascending order. In each block it takes time in
+// proportion to the smaller set.
+func (set PackedSet) ListCommonMembers(other *Set) (common []Index) {
+	if other.IsEmpty() {
+		return nil
+	}
+	for firstIndex, block := range set.SplitByBlock() {
+		start, part := len(common), block.containers[0]
+		if other.CardinalityInRange(uint64(firstIndex), uint64(firstIndex)+BlockSlotCount) >= uint64(part.count) {
+			common = set.appendMembers(common, part)
+			common = common[:start+len(slices.DeleteFunc(common[start:], func(index Index) bool { return !other.Contains(index) }))]
+			continue
+		}
+		iterator := other.Iterator()
+		for iterator.AdvanceIfNeeded(firstIndex); iterator.HasNext() && iterator.PeekNext()-firstIndex < BlockSlotCount; {
+			if index := iterator.Next(); block.Contains(index) {
+				common = append(common, index)
+			}
+		}
+	}
+	return common
+}
+
 // EncodeWithout is [PackedSet.Encode] after [PackedSet.Subtract], for an ascending list of members.
 func (set PackedSet) EncodeWithout(removed []Index) []byte {
 	if len(removed) == 0 {
@@ -396,17 +419,12 @@ func (set PackedSet) EncodeWithout(removed []Index) []byte {
 	rest := PackedSet{buffers.encoded[:0], make([]container, 0, len(set.containers))}
 	for _, part := range set.containers {
 		data, start := set.getData(part), len(rest.encoded)
-		removedCount := sort.Search(len(removed), func(index int) bool { return removed[index]>>keyShift > Index(part.key) })
-		buffers.members = buffers.members[:0]
-		for _, index := range removed[:removedCount] {
-			buffers.members = append(buffers.members, uint16(index))
-		}
-		if removed = removed[removedCount:]; part.isBitmap() {
+		if buffers.members = appendBlockOffsets(buffers.members[:0], removed, part.key); part.isBitmap() {
 			rest.encoded, _ = buffers.appendBitmapContainer(rest.encoded, data, buffers.members)
 		} else {
 			rest.encoded = appendArrayWithout(rest.encoded, data, buffers.members)
 		}
-		if part.count -= uint32(removedCount); part.count > 0 {
+		if part.count -= uint32(len(buffers.members)); part.count > 0 {
 			part.start, part.end = uint32(start), uint32(len(rest.encoded))
 			rest.containers = append(rest.containers, part)
 		}
@@ -418,13 +436,21 @@ func (set PackedSet) EncodeWithout(removed []Index) []byte {
 // appendArrayWithout appends an array container without removedOffsets, which are an ascending list of its members.
 func appendArrayWithout(encoded, data []byte, removedOffsets []uint16) []byte {
 	for _, offset := range removedOffsets {
-		position := 0
-		for readUint16(data, position) != uint32(offset) {
-			position++
-		}
-		encoded, data = append(encoded, data[:2*position]...), data[2*position+2:]
+		rest := skipLowerOffsets(data, offset)
+		encoded, data = append(encoded, data[:len(data)-len(rest)]...), rest[2:]
 	}
 	return append(encoded, data...)
+}
+
+// skipLowerOffsets returns the suffix of an array container whose members are at least offset. It suits a short distance.
+func skipLowerOffsets(data []byte, offset uint16) []byte {
+	for len(data) >= 32 && binary.LittleEndian.Uint16(data[30:]) < offset {
+		data = data[32:]
+	}
+	for len(data) >= 2 && binary.LittleEndian.Uint16(data) < offset {
+		data = data[2:]
+	}
+	return data
 }
 
 // FindExtra returns the lowest member that is not in superset.
@@ -449,12 +475,13 @@ func (set PackedSet) FindExtra(superset PackedSet) (index Index, found bool) {
 // coversArray reports whether one array container has every member of another. It merges them,
 // because a search for each member was the largest cost of charging a sparse cohort.
 func coversArray(supersetData, data []byte) bool {
-	for ; len(supersetData) >= 2 && len(data) >= 2; supersetData = supersetData[2:] {
-		if readUint16(supersetData, 0) == readUint16(data, 0) {
-			data = data[2:]
+	for ; len(data) >= 2; data = data[2:] {
+		offset := binary.LittleEndian.Uint16(data)
+		if supersetData = skipLowerOffsets(supersetData, offset); len(supersetData) == 0 || readUint16(supersetData, 0) != uint32(offset) {
+			return false
 		}
 	}
-	return len(data) == 0
+	return true
 }
 
 // coversContainer reports whether the set's first container is equal to part, or

@@ -83,6 +83,9 @@ func TestPackedSetMatchesLibrary(t *testing.T) {
 		// A set without runs takes another path.
 		for _, whole := range []PackedSet{packed, PackSet(NewSet(set.ToArray()...))} {
 			removed := roaring.And(set, other).ToArray()
+			if !slices.Equal(whole.ListCommonMembers(other), removed) {
+				t.Fatal("ListCommonMembers differs from And")
+			}
 			if !bytes.Equal(whole.EncodeWithout(removed), whole.Subtract(NewSet(removed...)).Encode()) {
 				t.Fatal("EncodeWithout differs from Subtract")
 			}

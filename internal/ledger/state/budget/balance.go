@@ -148,22 +148,17 @@ func (shard *Shard) creditBlock(members patient.PackedSet, deferred *patient.Bit
 	balances, policyIDs := shard.getMutableBlock(getBlock(members.GetFirstBlockIndex()))
 	offsets, bitmap := shard.selectImmediate(members, deferred)
 	if bitmap != nil {
-		kernel.CreditBalances(balances, policyIDs, units, bitmap[:])
+		kernel.CreditBalances(balances, policyIDs, bitmap[:], kernel.Credit{Bitmap: bitmap[:], Units: units})
 	}
 	for _, offset := range offsets {
 		balances[offset] += units[policyIDs[offset]]
 	}
 }
 
-// creditSelected adds units to the members, which are of at most one block, that are in selected. Unlike creditBlock it
-// expects the columns in the cache.
-func creditSelected(members patient.PackedSet, selected *patient.Bitmap, balances []uint64, policyIDs []uint8, units *kernel.CostTable) {
-	offsets, bitmap := members.GetBlockData()
-	if bitmap != nil {
-		var credited patient.Bitmap
-		credited.SetIntersection(bitmap, selected)
-		kernel.CreditBalances(balances, policyIDs, units, credited[:])
-	}
+// creditSelected adds units at the little-endian 16-bit offsets that are in selected.
+//
+//go:noinline
+func creditSelected(offsets []byte, selected *patient.Bitmap, balances []uint64, policyIDs []uint8, units *kernel.CostTable) {
 	policyIDs = policyIDs[:len(balances)]
 	for start := 0; start+2 <= len(offsets); start += 2 {
 		offset := binary.LittleEndian.Uint16(offsets[start : start+2])

@@ -132,11 +132,20 @@ func (prepaid *prepayment) restoreBalances(balances []uint64, policyIDs []uint8)
 	if prepaid == nil {
 		return
 	}
-	kernel.CreditBalances(balances, policyIDs, &prepaid.units, prepaid.members[:])
-	for _, change := range prepaid.changes {
-		creditSelected(change.held.SelectBlock(prepaid.firstIndex), &prepaid.members, balances, policyIDs, &change.heldUnits)
-		creditSelected(change.uncharged.SelectBlock(prepaid.firstIndex), &prepaid.members, balances, policyIDs, &change.unchargedUnits)
+	credits := make([]kernel.Credit, 0, len(prepaid.changes))
+	addCredit := func(members patient.PackedSet, units *kernel.CostTable) {
+		offsets, bitmap := members.SelectBlock(prepaid.firstIndex).GetBlockData()
+		if creditSelected(offsets, &prepaid.members, balances, policyIDs, units); bitmap != nil {
+			credits = append(credits, kernel.Credit{Bitmap: bitmap[:], Units: units})
+		}
 	}
+	// The first pass brings the block into the cache for the sparse changes.
+	kernel.CreditBalances(balances, policyIDs, prepaid.members[:], kernel.Credit{Bitmap: prepaid.members[:], Units: &prepaid.units})
+	for _, change := range prepaid.changes {
+		addCredit(change.held, &change.heldUnits)
+		addCredit(change.uncharged, &change.unchargedUnits)
+	}
+	kernel.CreditBalances(balances, policyIDs, prepaid.members[:], credits...)
 }
 
 // readBalance returns the patient's remaining allowance.

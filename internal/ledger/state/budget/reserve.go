@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -54,7 +56,9 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	if shard.getCursor(decisionGroup).isDecided(sequence) {
 		return reject(apierror.Stale, "transaction %d of decision group %d is already decided", sequence, decisionGroup)
 	}
-	named, result := shard.decodeNamedSet(command)
+	buffer := namedSetBuffers.Get().(*[]byte)
+	defer namedSetBuffers.Put(buffer)
+	named, result := shard.decodeNamedSet(command, buffer)
 	if result != nil {
 		return result
 	}
@@ -69,10 +73,16 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 		return rejection
 	}
 
-	added := newHold(command, named.Subtract(shard.withdrawn))
+	added, withdrawn := newHold(command, named), named.ListCommonMembers(shard.withdrawn)
+	if named.HasRuns() {
+		// The library decides which runs remain, and the admitted set's bytes are part of the log's outcome.
+		added.admitted = named.Subtract(shard.withdrawn)
+	} else if len(withdrawn) > 0 {
+		added.admitted = patient.OpenPackedSet(named.EncodeWithout(withdrawn))
+	}
 	denied := shard.debitHold(added)
-	// The hold's set shares memory with its record.
-	if command.StoresDelta || added.admitted.CountMembers()-uint64(len(denied)) != named.CountMembers() {
+	// The hold's set shares memory with its record, and never with buffer.
+	if command.StoresDelta || len(withdrawn)+len(denied) > 0 {
 		command.PatientSet = added.admitted.EncodeWithout(denied)
 		named = patient.OpenPackedSet(command.PatientSet)
 	}
@@ -82,7 +92,10 @@ func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
 	shard.holds.Set(key, added)
 	shard.holdIndex.addHold(added, &shard.batchBuffer)
 	if command.StoresDelta {
-		shard.addRoundHold(added)
+		if len(withdrawn) > 0 {
+			denied = roaring.Or(patient.NewSet(denied...), patient.NewSet(withdrawn...)).ToArray()
+		}
+		shard.addRoundHold(added, denied)
 	}
 	return added.describeAdmitted()
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -22,8 +23,10 @@ import (
 // latestSetBytesPerSlot bounds the cache to the sets of about 190 studies of any size.
 const latestSetBytesPerSlot = 24
 
-// decodeNamedSet returns the patients that command names, or the command's result if it cannot.
-func (shard *Shard) decodeNamedSet(command *statev1.Reserve) (named patient.PackedSet, result *statev1.ShardResult) {
+var namedSetBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// decodeNamedSet returns the patients that command names, or the command's result if it cannot. It expands a delta in buffer.
+func (shard *Shard) decodeNamedSet(command *statev1.Reserve, buffer *[]byte) (named patient.PackedSet, result *statev1.ShardResult) {
 	var err error
 	switch isDelta := len(command.PatientSetDelta) > 0; {
 	case command.StoresDelta && command.Study == "":
@@ -35,7 +38,7 @@ func (shard *Shard) decodeNamedSet(command *statev1.Reserve) (named patient.Pack
 		if !found {
 			return named, &statev1.ShardResult{BaseMissing: true}
 		}
-		named, err = patient.ApplyDelta(base, command.PatientSetDelta)
+		named, err = patient.ApplyDeltaInBuffer(buffer, base, command.PatientSetDelta)
 	default:
 		named, err = patient.ParsePackedSet(command.PatientSet)
 	}
@@ -78,13 +81,17 @@ func (shard *Shard) cacheLatestSet(study *statev1.ChargingStudyRecord, members p
 	shard.latestSets.PutSet(study.Study, latest, latestSetBytesPerSlot*max(len(shard.remainingUnits), blockSlotCount))
 }
 
-// addRoundHold completes a new hold.
-func (shard *Shard) addRoundHold(added *hold) {
-	record := added.record
+// addRoundHold completes a new hold. denied has the named patients whom it did not admit, in ascending order.
+func (shard *Shard) addRoundHold(added *hold, denied []patient.Index) {
+	record, study := added.record, shard.studies.Get(added.record.Study)
+	var namedDelta []byte
+	if bytes.Equal(record.BaseSha256, study.GetAdmittedSha256()) {
+		namedDelta = record.PatientSetDelta
+	}
 	record.PatientSetDelta, record.BaseSha256 = nil, nil
 	// A delta restores the same bytes, and so the same hash, only for a set without run containers.
 	if len(shard.holdsByStudy[record.Study]) == 0 && !added.admitted.HasRuns() {
-		record.PatientSetDelta = patient.EncodeDelta(shard.getLatestSet(shard.studies.Get(record.Study)), added.admitted)
+		record.PatientSetDelta = patient.ReduceDelta(shard.getLatestSet(study), added.admitted, namedDelta, denied)
 		// The latest set is needed again only if this round is not charged.
 		shard.latestSets.TakeSet(record.Study)
 	}

@@ -77,9 +77,10 @@ func NewHandler(
 	servicePath, handler := pomonav1connect.NewLedgerServiceHandler(
 		service,
 		transport.NewHandlerOptions(),
-		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(service.interceptCall)),
+		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(decodeLargeBody),
+			connect.UnaryInterceptorFunc(service.interceptCall)),
 	)
-	limiter := newMemoryLimiter(handler, service.admission, roundMemoryBytes, otherMemoryBytes)
+	limiter := newMemoryLimiter(withholdLargeBodies(handler), service.admission, roundMemoryBytes, otherMemoryBytes)
 	return servicePath, service.admitBeforeReading(limiter)
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -123,11 +124,22 @@ func (replica *Replica) flushProposals() {
 			payload.Commands = append(payload.Commands, proposal.command)
 		}
 		queue.proposed = append(queue.proposed, proposedEntry{
-			position:  replica.proposeEntry(wire.EncodePayload(payload)),
+			position:  replica.proposePayload(payload),
 			proposals: removePrefix(&queue.queued, count),
 		})
 		queue.queuedBytes -= size
 	}
+}
+
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// proposePayload reuses its buffer, because the Raft library copies each entry that it appends. With a version that did
+// not, every test that proposes twice would fail.
+func (replica *Replica) proposePayload(payload wire.Payload) wire.Position {
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
+	*buffer = wire.AppendPayload((*buffer)[:0], payload)
+	return replica.proposeEntry(*buffer)
 }
 
 // proposeEntry appends an entry. The replica must lead and not be handing over.

@@ -92,13 +92,13 @@ type Payload struct {
 	HashStartKeys [][]byte
 }
 
-// EncodePayload returns: RequestsHash, Commands, and with RequestsHash also HashStartKeys.
-func EncodePayload(payload Payload) []byte {
+// AppendPayload appends: RequestsHash, Commands, and with RequestsHash also HashStartKeys.
+func AppendPayload(buffer []byte, payload Payload) []byte {
 	size := 1 + binary.MaxVarintLen32
 	for _, command := range payload.Commands {
 		size += binary.MaxVarintLen32 + len(command)
 	}
-	buffer := AppendIntegers(make([]byte, 0, size), encodeBool(payload.RequestsHash), uint64(len(payload.Commands)))
+	buffer = AppendIntegers(slices.Grow(buffer, size), encodeBool(payload.RequestsHash), uint64(len(payload.Commands)))
 	for _, command := range payload.Commands {
 		buffer = AppendBytes(buffer, command)
 	}
@@ -111,7 +111,7 @@ func EncodePayload(payload Payload) []byte {
 	return buffer
 }
 
-// DecodePayload decodes what [EncodePayload] returned, or an entry without data.
+// DecodePayload decodes what [AppendPayload] wrote, or an entry without data.
 func DecodePayload(data []byte) (Payload, error) {
 	if len(data) == 0 {
 		return Payload{}, nil

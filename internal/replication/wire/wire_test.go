@@ -95,13 +95,13 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func FuzzDecodePayload(f *testing.F) {
-	f.Add(EncodePayload(Payload{RequestsHash: true, Commands: [][]byte{[]byte("first"), nil, []byte("third")}}))
+	f.Add(AppendPayload(nil, Payload{RequestsHash: true, Commands: [][]byte{[]byte("first"), nil, []byte("third")}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		payload, err := DecodePayload(data)
 		if err != nil {
 			return
 		}
-		decoded, err := DecodePayload(EncodePayload(payload))
+		decoded, err := DecodePayload(AppendPayload(nil, payload))
 		if difference := cmp.Diff(payload, decoded); err != nil || difference != "" {
 			t.Errorf("error %v, difference:\n%s", err, difference)
 		}

@@ -7,10 +7,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 )
 
 const (
-	// The field numbers of DecisionCommand.attached_chunks and StageChunk.data.
+	// The field numbers of DecisionCommand.stage_chunk, its attached_chunks, and StageChunk.data.
+	stageChunkNumber     = 2
 	attachedChunksNumber = 60
 	chunkDataNumber      = 3
 	// A shorter chunk is copied, because a store may keep it in memory, and would keep its whole command with it.
@@ -22,28 +24,41 @@ const (
 func splitAttachedChunks(encodedCommand []byte) (chunks []*statev1.StageChunk, encodedOperation []byte, err error) {
 	encodedChunks, encodedOperation := extractField(encodedCommand, attachedChunksNumber)
 	for _, encodedChunk := range encodedChunks {
-		chunk := &statev1.StageChunk{}
-		values, otherFields := extractField(encodedChunk, chunkDataNumber)
-		if err := proto.Unmarshal(otherFields, chunk); err != nil {
+		chunk, err := decodeChunk(encodedChunk)
+		if err != nil {
 			return nil, nil, err
-		}
-		if len(values) > 0 {
-			chunk.Data = values[len(values)-1]
-		}
-		if len(chunk.Data) < minAliasedBytes {
-			chunk.Data = bytes.Clone(chunk.Data)
 		}
 		chunks = append(chunks, chunk)
 	}
 	return chunks, encodedOperation, nil
 }
 
-// aliasChunkData replaces the data of chunk, which may be nil, by the equal suffix of encodedCommand. A store then
-// refers to the log entry, and does not write the data again.
-func aliasChunkData(chunk *statev1.StageChunk, encodedCommand []byte) {
-	if data := chunk.GetData(); len(data) >= minAliasedBytes && bytes.HasSuffix(encodedCommand, data) {
-		chunk.Data = encodedCommand[len(encodedCommand)-len(data):]
+// decodeOperation decodes a DecisionCommand without attached_chunks. A stage_chunk's data aliases encodedOperation.
+func decodeOperation(encodedOperation []byte, command *statev1.DecisionCommand) error {
+	if number, _, _ := protowire.ConsumeTag(encodedOperation); number == stageChunkNumber {
+		if values, otherFields := extractField(encodedOperation, stageChunkNumber); len(values) == 1 && len(otherFields) == 0 {
+			chunk, err := decodeChunk(values[0])
+			command.Operation = &statev1.DecisionCommand_StageChunk{StageChunk: chunk}
+			return err
+		}
 	}
+	return protocodec.Unmarshal(encodedOperation, command, isStorable)
+}
+
+// decodeChunk does not copy large data. A store then refers to the log entry, and does not write the data again.
+func decodeChunk(encodedChunk []byte) (*statev1.StageChunk, error) {
+	chunk := &statev1.StageChunk{}
+	values, otherFields := extractField(encodedChunk, chunkDataNumber)
+	if err := proto.Unmarshal(otherFields, chunk); err != nil {
+		return nil, err
+	}
+	if len(values) > 0 {
+		chunk.Data = values[len(values)-1]
+	}
+	if len(chunk.Data) < minAliasedBytes {
+		chunk.Data = bytes.Clone(chunk.Data)
+	}
+	return chunk, nil
 }
 
 // extractField returns the values of a length-delimited field, which alias message, and message without them.

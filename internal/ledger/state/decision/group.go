@@ -74,10 +74,9 @@ type Group struct {
 func (group *Group) Apply(encodedCommand []byte) []byte {
 	var command statev1.DecisionCommand
 	chunks, encodedOperation, err := splitAttachedChunks(encodedCommand)
-	if err != nil || protocodec.Unmarshal(encodedOperation, &command, isStorable) != nil {
+	if err != nil || decodeOperation(encodedOperation, &command) != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision command of %d bytes is malformed", len(encodedCommand)))
 	}
-	aliasChunkData(command.GetStageChunk(), encodedCommand)
 	for _, chunk := range chunks {
 		if result := group.stageChunk(chunk); result.Error != nil {
 			return protocodec.MustMarshal(result)
@@ -89,8 +88,6 @@ func (group *Group) Apply(encodedCommand []byte) []byte {
 // isStorable checks what the group keeps of the frequent commands. It is false for any other.
 func isStorable(command *statev1.DecisionCommand) bool {
 	switch operation := command.Operation.(type) {
-	case *statev1.DecisionCommand_StageChunk:
-		return !protocodec.HasUnknownFields(operation.StageChunk.Blob)
 	case *statev1.DecisionCommand_OpenTransaction:
 		id := operation.OpenTransaction.Id
 		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id) &&

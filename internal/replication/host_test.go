@@ -234,6 +234,8 @@ func TestCorruptDiskStopsNode(t *testing.T) {
 
 func checkCorruptionStopsNode(t *testing.T, filePattern string, limits replication.Limits) {
 	t.Parallel()
+	// The marker repeats no substring, so it appears verbatim in a compressed table.
+	const marker, corruptMarker = "QZ7XK2WJ9VB4YH6N", "QZ7XK2WJ8VB4YH6N"
 	cluster := newCluster(t, 1, limits)
 	config := cluster.getConfig(1)
 	config.DataDirectory, config.FileSystem = t.TempDir(), nil
@@ -244,16 +246,22 @@ func checkCorruptionStopsNode(t *testing.T, filePattern string, limits replicati
 		testutil.RequireNoError(t, err)
 		cluster.nodes[1].host.Store(host)
 		testutil.RequireNoError(t, host.StartReplica(testGroup, nil))
+		cluster.propose("marker=" + marker)
 		cluster.writeKeys(0, keyCount)
-		cluster.propose("large=" + strings.Repeat(formatValue(25), 200))
+		cluster.propose("large=" + marker + strings.Repeat(formatValue(25), 200))
 		cluster.stop(1)
 	}
 	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, filePattern))
 	testutil.RequireNoError(t, err)
+	corruptedCount := 0
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(formatValue(25)), []byte(formatValue(26))), 0o600))
+		corruptedCount += bytes.Count(data, []byte(marker))
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(marker), []byte(corruptMarker)), 0o600))
+	}
+	if corruptedCount == 0 {
+		t.Fatalf("no file that matches %s contains the marker", filePattern)
 	}
 	host, err := replication.Open(config)
 	if err == nil {

@@ -137,3 +137,19 @@ func TestPriorSpendTakesWhatAHoldReturns(t *testing.T) {
 		f.waitUntilSettled()
 	}
 }
+
+func TestEqualPriorSpendsAreAddedUnlessShared(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	request := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: f.tokens[0][:], PriorSpendUnits: []uint64{7}}
+	for _, request.Hospital = range []string{"hospital-1", "hospital-2"} {
+		testutil.Must(f.operator.EnrollPatients(f.ctx, request))
+		f.checkBudget(0, 7, 0)
+	}
+	request.Hospital = ""
+	testutil.Must(f.hospital.EnrollPatients(f.ctx, request))
+	f.checkBudget(0, 14, 0)
+	request.Hospital, request.SharesPriorSpend = "hospital-2", new(false)
+	testutil.Must(f.operator.EnrollPatients(f.ctx, request))
+	f.checkBudget(0, 21, 0)
+}

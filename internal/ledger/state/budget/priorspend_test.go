@@ -11,6 +11,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -156,4 +157,16 @@ func TestPriorSpendWithHoldsMatchesItsDefinition(t *testing.T) {
 	if refundToExcessCount < 50 {
 		t.Errorf("%d refunds went to a patient with an excess, expected at least 50", refundToExcessCount)
 	}
+}
+
+func TestReplayedDeclarationsAreAddedUnlessShared(t *testing.T) {
+	shard, command := newTestShard(t, 0), makeDeclaration("north", testPolicy, 0, 10)
+	shard.mustApply(command)
+	digest := patient.Digest(command.GetEnroll().TokenDigests)
+	shard.ReplayDeclarations([]Declaration{
+		{Digest: digest, Hospital: "north", Units: 10, Order: testPolicy.Order},
+		{Digest: digest, Hospital: "south", Units: 10, Order: testPolicy.Order, IsShared: true},
+		{Digest: digest, Hospital: "west", Units: 10, Order: testPolicy.Order},
+	})
+	shard.expectRemaining(80)
 }

@@ -28,7 +28,7 @@ func TestRepeatedCommandsLeaveOneSmallAccessRecordEach(t *testing.T) {
 	shard := testutil.Must(Open(0, statestore.MemoryStore{}))
 	enroll := makeRecordedEnrollment(patientCount, &statev1.Caller{Actor: "dave"})
 	for range 2 {
-		shard.enroll(enroll)
+		shard.enrollPatients(enroll)
 		for index := range int64(accesslog.MaxScannedCount) {
 			shard.recordStatementRead(&statev1.RecordStatementRead{
 				TokenDigest: enroll.TokenDigests[:patient.DigestSize],

@@ -34,7 +34,7 @@ func makeRoundReserve(
 
 func (shard *testShard) queryStudySpends(slot uint32, studies []*statev1.ChargingStudyRecord) *statev1.ShardResult {
 	query := &statev1.GetStudySpends{PatientIndex: patient.MakeIndex(testShardID, slot), Studies: studies}
-	return shard.answer(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStudySpends{GetStudySpends: query}})
+	return shard.answerQuery(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStudySpends{GetStudySpends: query}})
 }
 
 func (shard *testShard) queryStatement(slot uint32) *pomonav1.Statement {

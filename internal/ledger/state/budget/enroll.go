@@ -21,9 +21,9 @@ type hospital struct {
 	patients *patient.Set
 }
 
-// enroll adds the patients that are new, and adds the hospital to all of them.
+// enrollPatients adds the patients that are new, and adds the hospital to all of them.
 // A patient's first enrollment fixes the policy. priorspend.go describes prior spend.
-func (shard *Shard) enroll(command *statev1.Enroll) *statev1.ShardResult {
+func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult {
 	digests, err := splitDigests(command.TokenDigests)
 	if err == nil {
 		err = shard.validateEnrollment(command, digests)

@@ -26,7 +26,7 @@ func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
 	query := &statev1.ShardQuery_GetAllowanceHistogram{
 		GetAllowanceHistogram: &pomonav1.GetAllowanceHistogramRequest{ThresholdUnits: []uint64{10}},
 	}
-	histograms := shard.answer(&statev1.ShardQuery{Operation: query}).AllowanceHistograms.GetHistograms()
+	histograms := shard.answerQuery(&statev1.ShardQuery{Operation: query}).AllowanceHistograms.GetHistograms()
 	if len(histograms) != 2 {
 		t.Fatalf("histograms are %v, expected 2", histograms)
 	}

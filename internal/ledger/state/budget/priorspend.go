@@ -86,12 +86,12 @@ func (shard *Shard) isOnlySource(declarer *hospital, index patient.Index) bool {
 func (shard *Shard) writePriorSpend(index patient.Index, record *statev1.PriorSpendRecord) {
 	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
 	shard.itemized.Add(index)
-	totalUnits, _ := sumOwedUnits(record)
+	totalUnits, _ := sumPriorAndMergedUnits(record)
 	shard.chargePriorSpend(index, totalUnits)
 }
 
-// sumOwedUnits is [sumPriorSpend] with the amounts of a merge.
-func sumOwedUnits(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbounded bool) {
+// sumPriorAndMergedUnits is [sumPriorSpend] with the amounts of a merge.
+func sumPriorAndMergedUnits(record *statev1.PriorSpendRecord) (totalUnits uint64, isUnbounded bool) {
 	declaredUnits, isUnbounded := sumPriorSpend(record)
 	mergedUnits := sumMergedUnits(record.Merge)
 	return accounting.AddUnits(declaredUnits, mergedUnits), isUnbounded || mergedUnits == math.MaxUint64
@@ -150,7 +150,7 @@ func (shard *Shard) chargeExcess(patients patient.PackedSet) {
 	affected := patients.Unpack()
 	affected.And(shard.withExcess)
 	for _, index := range affected.ToArray() {
-		totalUnits, _ := sumOwedUnits(shard.readPriorSpend(index))
+		totalUnits, _ := sumPriorAndMergedUnits(shard.readPriorSpend(index))
 		shard.chargePriorSpend(index, totalUnits)
 	}
 }
@@ -160,7 +160,7 @@ func (shard *Shard) readExcess(index patient.Index) (excessUnits uint64, isUnbou
 	if !shard.withExcess.Contains(index) {
 		return 0, false
 	}
-	totalUnits, isUnbounded := sumOwedUnits(shard.readPriorSpend(index))
+	totalUnits, isUnbounded := sumPriorAndMergedUnits(shard.readPriorSpend(index))
 	if isUnbounded {
 		return 0, true
 	}

@@ -10,7 +10,7 @@ import (
 // maxListedSlotCount bounds one answer to ListBudgets to about 3 MB.
 const maxListedSlotCount = 1 << 18
 
-func (shard *Shard) resolve(query *statev1.Resolve) *statev1.ShardResult {
+func (shard *Shard) resolveDigests(query *statev1.Resolve) *statev1.ShardResult {
 	digests, err := splitDigests(query.TokenDigests)
 	if err != nil {
 		return reject(apierror.InvalidArgument, "%v", err)

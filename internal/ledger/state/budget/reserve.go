@@ -41,9 +41,9 @@ func makeHoldKey(decisionGroup uint32, sequence uint64) uint64 {
 	return uint64(decisionGroup)<<sequenceBitCount | sequence
 }
 
-// reserve holds the cost on each named patient whose budget covers it, and
+// reserveBudget holds the cost on each named patient whose budget covers it, and
 // returns those patients.
-func (shard *Shard) reserve(command *statev1.Reserve) *statev1.ShardResult {
+func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult {
 	decisionGroup, sequence := command.Id.GetDecisionGroup(), command.Id.GetSequence()
 	if decisionGroup >= MaxDecisionGroupCount || sequence > maxSequence {
 		return reject(apierror.InvalidArgument, "decision_group %d or sequence %d is out of range", decisionGroup, sequence)

@@ -53,7 +53,7 @@ func (shard *Shard) ChargeHolds() (holdCount int, err error) {
 	holds := shard.holds.SelectAll()
 	for _, held := range holds {
 		id := held.record.Id
-		result := shard.settle(&statev1.Settle{
+		result := shard.settleHolds(&statev1.Settle{
 			DecisionGroup: id.GetDecisionGroup(), FirstPosition: shard.getCursor(id.GetDecisionGroup()).position,
 			Decisions: []*statev1.ShardDecision{{Sequence: id.GetSequence(), CostUnits: held.record.CostUnits}},
 		})

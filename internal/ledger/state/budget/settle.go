@@ -36,8 +36,8 @@ func (shard *Shard) getCursor(decisionGroup uint32) *decisionCursor {
 	return &decisionCursor{decisionGroup: decisionGroup, decided: roaring64.New()}
 }
 
-// settle applies the decisions that follow the cursor, all of them or none.
-func (shard *Shard) settle(command *statev1.Settle) *statev1.ShardResult {
+// settleHolds applies the decisions that follow the cursor, all of them or none.
+func (shard *Shard) settleHolds(command *statev1.Settle) *statev1.ShardResult {
 	if command.DecisionGroup >= MaxDecisionGroupCount {
 		return reject(apierror.InvalidArgument, "decision_group %d is not below %d", command.DecisionGroup, MaxDecisionGroupCount)
 	}

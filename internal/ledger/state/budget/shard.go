@@ -97,7 +97,7 @@ func (shard *Shard) Apply(encodedCommand []byte) []byte {
 	if err := protocodec.Unmarshal(encodedCommand, &command, isStorable); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard command of %d bytes is malformed", len(encodedCommand)))
 	}
-	return protocodec.MustMarshal(shard.execute(&command))
+	return protocodec.MustMarshal(shard.executeCommand(&command))
 }
 
 // isStorable checks what the shard keeps of the frequent commands, Reserve and Settle. It is false for any other.
@@ -108,16 +108,16 @@ func isStorable(command *statev1.ShardCommand) bool {
 	return command.GetSettle() != nil
 }
 
-func (shard *Shard) execute(command *statev1.ShardCommand) *statev1.ShardResult {
+func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.ShardResult {
 	switch operation := command.Operation.(type) {
 	case *statev1.ShardCommand_Enroll:
-		return shard.enroll(operation.Enroll)
+		return shard.enrollPatients(operation.Enroll)
 	case *statev1.ShardCommand_WithdrawConsent:
 		return shard.withdrawConsent(operation.WithdrawConsent)
 	case *statev1.ShardCommand_Reserve:
-		return shard.reserve(operation.Reserve)
+		return shard.reserveBudget(operation.Reserve)
 	case *statev1.ShardCommand_Settle:
-		return shard.settle(operation.Settle)
+		return shard.settleHolds(operation.Settle)
 	case *statev1.ShardCommand_RecordStatementRead:
 		return shard.recordStatementRead(operation.RecordStatementRead)
 	case *statev1.ShardCommand_UpdateMerge:
@@ -135,13 +135,13 @@ func (shard *Shard) Query(encodedQuery []byte) []byte {
 	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard query of %d bytes is malformed", len(encodedQuery)))
 	}
-	return protocodec.MustMarshal(shard.answer(&query))
+	return protocodec.MustMarshal(shard.answerQuery(&query))
 }
 
-func (shard *Shard) answer(query *statev1.ShardQuery) *statev1.ShardResult {
+func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult {
 	switch operation := query.Operation.(type) {
 	case *statev1.ShardQuery_Resolve:
-		return shard.resolve(operation.Resolve)
+		return shard.resolveDigests(operation.Resolve)
 	case *statev1.ShardQuery_GetBalance:
 		result := shard.getBalance(operation.GetBalance)
 		shard.addMergeState(result.Balance)

@@ -97,7 +97,7 @@ var studyCodec = statestore.NewMessageCodec('s', statestore.AppendStringKey, (*s
 // Open loads the shard with the given number from store, which is empty for a new shard.
 func Open(id uint32, store statestore.Store) (*Shard, error) {
 	shard := &Shard{id: id, store: store, MinDeferredCount: DefaultMinDeferredCount}
-	if err := shard.load(); err != nil {
+	if err := shard.loadState(); err != nil {
 		return nil, fmt.Errorf("open budget shard %d: %w", id, err)
 	}
 	for held := range shard.holds.IterateUnordered() {
@@ -106,7 +106,7 @@ func Open(id uint32, store statestore.Store) (*Shard, error) {
 	return shard, nil
 }
 
-func (shard *Shard) load() (err error) {
+func (shard *Shard) loadState() (err error) {
 	header := &statev1.ShardRecord{FormatVersion: formatVersion}
 	if encoded, found := shard.store.Get([]byte(headerKey)); found {
 		if err := proto.Unmarshal(encoded, header); err != nil {

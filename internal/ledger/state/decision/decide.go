@@ -12,7 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// admit records shards' answers to Reserve. A shard always repeats its first
+// admitPatients records shards' answers to Reserve. A shard always repeats its first
 // answer, so concurrent coordinators of one transaction cannot disagree on it.
 func (group *Group) admitPatients(command *statev1.Admit) *statev1.DecisionResult {
 	group.applyReport(command.Subject, command.Report)
@@ -83,7 +83,7 @@ func findShardPatients(sorted []*statev1.ShardPatients, shard uint32) (position 
 	})
 }
 
-// commit charges the admitted patients, less the uncharged ones, at a cost no
+// commitTransaction charges the admitted patients, less the uncharged ones, at a cost no
 // higher than the reserved one. It cannot name a patient outside the holds.
 func (group *Group) commitTransaction(command *statev1.Commit) *statev1.DecisionResult {
 	group.applyReport(command.Subject, command.Report)
@@ -233,7 +233,7 @@ func (group *Group) endWithoutCharge(transaction *statev1.TransactionRecord, sta
 	group.recordDecision(transaction, nil, nil)
 }
 
-// decide makes the transaction's outcome final, and queues it for every shard
+// recordDecision makes the transaction's outcome final, and queues it for every shard
 // that may have a hold. Only a shard in the admitted set of a commit charges.
 func (group *Group) recordDecision(transaction *statev1.TransactionRecord, unchargedByShard map[uint32][]byte, commitDigest []byte) {
 	outcome, reservation := transaction.Outcome, transaction.Reservation

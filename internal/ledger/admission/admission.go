@@ -143,6 +143,14 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 		controller.recordUsage(request)
 		ticket.isProtected = controller.dominantTenant != "" && controller.dominantTenant != request.Tenant
 	}
+	if request.Stage == StageReserve {
+		// A reservation waits in proportion to its cost, so a small study is not shed for the backlog of large ones.
+		maxCost := request.Cost
+		for other := range pool.iterateReservations {
+			maxCost = max(maxCost, other.Cost)
+		}
+		ticket.dueTime = ticket.arrivalTime.Add(time.Duration(float64(ticket.dueTime.Sub(ticket.arrivalTime)) * request.Cost / maxCost))
+	}
 	if !pool.addTicket(ticket) {
 		return nil, controller.refuseCall(request)
 	}
@@ -182,7 +190,11 @@ func newTicket(ctx context.Context, request Request) *ticket {
 		timeout = timeLeft / 2
 		dueDelay = (timeout + timeout/time.Duration(max(request.Round.Attempt, 1))) / 2
 	case request.Stage == StageCommit:
-		dueDelay += min(request.Round.applyDefaults().NextSlotDelay, timeLeft) / 2
+		// The rest of the slot is for the commit itself, the unmasking and the release.
+		dueDelay += min(request.Round.applyDefaults().NextSlotDelay, timeLeft) / 4
+	case request.Stage == StageRelease:
+		// It precedes even an overdue commit, whose round needs two more calls.
+		dueDelay -= timeLeft
 	}
 	return &ticket{Request: request, arrivalTime: now, dueTime: now.Add(dueDelay), timeout: timeout}
 }

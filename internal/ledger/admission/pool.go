@@ -215,3 +215,14 @@ func (pool *pool) getLongestWait() (longestWait time.Duration) {
 	}
 	return longestWait
 }
+
+// iterateReservations yields the waiting calls with StageReserve.
+func (pool *pool) iterateReservations(yield func(*ticket) bool) {
+	for _, flow := range pool.flows {
+		for _, ticket := range flow.waiting {
+			if ticket.Stage == StageReserve && !yield(ticket) {
+				return
+			}
+		}
+	}
+}

@@ -15,15 +15,15 @@ const (
 	// The rounds are delayed while one of their calls has waited for backlogDelay, or several are behind a log
 	// that exceeds targetLogDelay.
 	backlogDelay = 500 * time.Millisecond
-	// measurementDuration is the sliding window over which the capacity is measured.
+	// measurementDuration is the shorter of the two sliding windows of the capacity. The longer is a study's period.
 	measurementDuration = 10 * time.Second
-	// No round is shed unless the rounds were delayed for minDelayedDuration of that window. It exceeds an election.
+	// No round is shed unless the rounds were delayed for minDelayedDuration of a window. It exceeds an election.
 	minDelayedDuration = 3 * time.Second
 	// The gate steers the remaining cost of the open rounds to what the node finishes in targetPeriodFraction of a
 	// period. The rest of the period is the margin for a round to be on time.
-	targetPeriodFraction = 0.45
-	// minUtilization of the capacity is admitted despite any excess, so that small studies keep their rounds.
-	minUtilization = 0.25
+	targetPeriodFraction = 0.4
+	// minUtilization of the capacity is admitted despite any excess, so that every study gains credit.
+	minUtilization = 0.5
 	// A study is forgotten studyRetention after it has missed two slots.
 	studyRetention = 30 * time.Second
 	// unscheduledPeriod stands for the period of a study whose rounds run back to back.
@@ -64,14 +64,16 @@ type roundGate struct {
 	// lastReservationCost is the cost of the latest first reservation of a study. A new study is assumed to equal it.
 	lastReservationCost float64
 	// samples is a ring buffer with one element for each update. sampleIndex is the one in progress.
-	samples     [measurementDuration / UpdateInterval]costSample
-	sampleIndex int
+	samples         [maxPeriod / UpdateInterval]costSample
+	sampleIndex     int
+	sampleStartTime time.Time
 }
 
 type costSample struct {
 	// finishedCost is the cost of the calls of rounds that succeeded.
 	finishedCost float64
-	isDelayed    bool
+	// delayedDuration is the length of the sample if the rounds were delayed at its end, and otherwise zero.
+	delayedDuration time.Duration
 }
 
 type studyDemand struct {
@@ -130,7 +132,7 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 		// The slots that another node has shed, as an earlier leader, earn their credit here.
 		slotCount := max(float64(round.Attempt)-float64(study.attempt), 1)
 		study.slot, study.attempt, study.decisionTime = round.Slot, round.Attempt, time.Now()
-		study.credit += min(slotCount*controller.rounds.computeAdmittedFraction(study), 1)
+		study.credit += min(slotCount*controller.rounds.computeAdmittedFraction(study, controller.computeQueuedRate()), 1)
 		if study.isShed = study.credit < 1; !study.isShed {
 			study.credit--
 		}
@@ -205,35 +207,48 @@ func (gate *roundGate) finishSample(isDelayed bool) {
 	maps.DeleteFunc(gate.studies, func(_ string, study *studyDemand) bool {
 		return now.Sub(study.decisionTime) > 2*study.period+studyRetention
 	})
-	gate.samples[gate.sampleIndex].isDelayed = isDelayed
+	if isDelayed {
+		// Updates are late on a saturated CPU. A pause of the whole process is not an overload.
+		gate.samples[gate.sampleIndex].delayedDuration = min(max(now.Sub(gate.sampleStartTime), UpdateInterval), backlogDelay)
+	}
+	gate.sampleStartTime = now
 	gate.sampleIndex = (gate.sampleIndex + 1) % len(gate.samples)
 	gate.samples[gate.sampleIndex] = costSample{}
 }
 
-// measureCapacity returns a cost for each second. It is unknown, and no limit, unless isOverloaded.
-func (gate *roundGate) measureCapacity() (capacity float64, isOverloaded bool) {
+// measureCapacity returns the cost for each delayed second in the latest windowDuration, and the delayed time.
+// The capacity is infinite if that time is below minDelayedDuration.
+func (gate *roundGate) measureCapacity(windowDuration time.Duration) (capacity float64, delayedDuration time.Duration) {
 	var finishedCost float64
-	var delayedDuration time.Duration
-	for offset := range len(gate.samples) {
-		sample := gate.samples[(gate.sampleIndex+1+offset)%len(gate.samples)]
-		if sample.isDelayed {
-			delayedDuration += UpdateInterval
-		}
+	for age := int(windowDuration/UpdateInterval) - 1; age >= 0; age-- {
+		sample := gate.samples[(gate.sampleIndex+len(gate.samples)-age)%len(gate.samples)]
+		delayedDuration += sample.delayedDuration
 		// The cost before the first delay would inflate the capacity at the onset of an overload.
 		if delayedDuration > 0 {
 			finishedCost += sample.finishedCost
 		}
 	}
 	if delayedDuration < minDelayedDuration {
-		return 0, false
+		return math.Inf(1), delayedDuration
 	}
-	return finishedCost / delayedDuration.Seconds(), true
+	return finishedCost / delayedDuration.Seconds(), delayedDuration
+}
+
+// computeQueuedRate returns the rate that would finish each waiting reservation in one period. It requires the mutex.
+func (controller *Controller) computeQueuedRate() (rate float64) {
+	for ticket := range controller.roundPool.iterateReservations {
+		rate += ticket.Cost / ticket.Round.applyDefaults().Period.Seconds()
+	}
+	return rate
 }
 
 // computeAdmittedFraction returns the fraction of its slots that study may use now.
-func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
-	capacity, isOverloaded := gate.measureCapacity()
-	if !isOverloaded {
+func (gate *roundGate) computeAdmittedFraction(study *studyDemand, queuedRate float64) float64 {
+	capacity, delayedDuration := gate.measureCapacity(measurementDuration)
+	// After many rounds were shed, few commits follow. That is no spare capacity, and a burst that filled it would be late.
+	periodCapacity, _ := gate.measureCapacity(max(study.period, measurementDuration))
+	capacity = min(capacity, periodCapacity)
+	if delayedDuration == 0 || math.IsInf(capacity, 1) {
 		return 1
 	}
 	var rates []float64
@@ -250,9 +265,15 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand) float64 {
 			pendingRate += max(other.roundCost-other.openCost, 0) / other.period.Seconds()
 		}
 	}
-	excessRate := pendingRate - targetPeriodFraction*capacity
-	remainingRate := max(capacity-excessRate, minUtilization*capacity)
+	// Waiting reservations count three times. That keeps their wait below a third of the target, and so within their
+	// timeout, even if clients answer at once and all of the remaining cost is in the queue.
+	excessRate := pendingRate + 2*queuedRate - targetPeriodFraction*capacity
 	slices.Sort(rates)
+	// An excess is not the fault of a study that is within its share of the capacity.
+	if study.getRate() <= capacity/float64(len(rates)) {
+		return 1
+	}
+	remainingRate := max(capacity-excessRate, minUtilization*capacity)
 	for index, rate := range rates {
 		if share := remainingRate / float64(len(rates)-index); share < rate {
 			return min(share/study.getRate(), 1)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -222,9 +223,10 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 			{Stage: StageReserve, Round: Round{Attempt: 3}},
 			{Stage: StageCommit, Round: Round{Period: 30 * time.Second, NextSlotDelay: 12 * time.Second}},
 			{Stage: StageCommit, Round: Round{Period: 5 * time.Second, NextSlotDelay: 2 * time.Second}},
+			{Stage: StageReserve, Cost: 1},
 			{Stage: StageRelease},
 		} {
-			request.Priority, request.Cost = PriorityRound, 1
+			request.Priority, request.Cost = PriorityRound, cmp.Or(request.Cost, 100)
 			go func() {
 				if finishCall, err := controller.AdmitCall(ctx, request); err == nil {
 					startedIndexes = append(startedIndexes, index)
@@ -234,7 +236,7 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 			synctest.Wait()
 		}
 		finishFirstCall()
-		if synctest.Wait(); !slices.Equal(startedIndexes, []int{4, 3, 2, 1, 0}) {
+		if synctest.Wait(); !slices.Equal(startedIndexes, []int{5, 4, 3, 2, 1, 0}) {
 			t.Errorf("the calls started in the order %v, expected the reverse of their arrival", startedIndexes)
 		}
 	})

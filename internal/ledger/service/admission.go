@@ -33,7 +33,7 @@ const (
 	// scanCost is the cost of a page of a scan.
 	scanCost = 64
 	// roundCallCost is the cost of a round's call, apart from its bytes.
-	roundCallCost = 8
+	roundCallCost = 2
 	// roundSetCostFactor discounts the patients of a round, whose set is logged as a delta. At their full cost, a node
 	// that is short of disk would measure twice the capacity during reservations as during commits, and oscillate.
 	roundSetCostFactor = 0.5

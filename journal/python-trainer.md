@@ -64,6 +64,13 @@ lock, so each worker must first compute a synthetic patient.
 overall by themselves. Patches in that layout, the decomposition of self-attention and 16-bit dropout draws came together
 with the per-patient products, and were not measured alone.
 
+**Reused float64 buffers.** Converting the dense model's factors allocated 24 MB for each batch, which cost 119,000 page faults for
+10,000 patients. Reusing the buffers leaves 9,000, and takes 0.90 of the time (median of 15 paired rounds).
+
+**Without effect on the transformer**, as ratios of time over 31 shuffled rounds: one comparison for a batch's dropout masks, 1.02;
+transposing before the split into patients, 0.99; permuting before the attention's `unbind`, 1.01; all three, 0.97; batches of 128,
+0.99. We kept none. Opacus took 1.19 in those rounds.
+
 ## What is left
 
 The transformer only matches Opacus. Of its 0.81 ms for each patient, 0.29 are the per-patient products, 0.27 the forward pass, of

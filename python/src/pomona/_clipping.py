@@ -138,10 +138,16 @@ def _compute_row_norms(left: torch.Tensor, right: torch.Tensor) -> torch.Tensor:
 
 class _FactoredTerm:
     def __init__(
-        self, total: torch.Tensor, gradient: FactoredGradient, owners: torch.Tensor, segments: Sequence[Segment]
+        self,
+        total: torch.Tensor,
+        gradient: FactoredGradient,
+        buffers: FactoredGradient,
+        owners: torch.Tensor,
+        segments: Sequence[Segment],
     ) -> None:
         self._factors = [
-            factor[: len(owners)].to(torch.float64, memory_format=torch.contiguous_format) for factor in gradient
+            buffer.resize_(len(owners), *factor.shape[1:]).copy_(factor[: len(owners)])
+            for buffer, factor in zip(buffers, gradient, strict=True)
         ]
         self._total, self._owners, self._segments = total, owners, segments
 
@@ -195,6 +201,8 @@ class ClippedSum:
         self.tensors = self._split_vector(self.vector)
         self._gradient = torch.empty_like(self.vector)
         self._gradient_tensors = self._split_vector(self._gradient)
+        # Batches reuse the float64 copies of each tensor's factors, because new ones cost a page fault for each page.
+        self._factor_buffers = [FactoredGradient(self.vector.new_empty(0), self.vector.new_empty(0)) for _ in shapes]
 
     def _split_vector(self, vector: torch.Tensor) -> list[torch.Tensor]:
         parts = torch.split(vector, [shape.numel() for shape in self._shapes])
@@ -220,11 +228,11 @@ class ClippedSum:
         owners, patient_count = torch.repeat_interleave(slot_counts), len(slot_counts)
         terms: list[_StoredTerm | _FactoredTerm | _SparseTerm] = []
         deferred, small_totals, small_gradients = [], [], []
-        for total, gradient in zip(self.tensors, gradients, strict=True):
+        for total, gradient, buffers in zip(self.tensors, gradients, self._factor_buffers, strict=True):
             if isinstance(gradient, DeferredGradient):
                 deferred.append((total, gradient))
             elif isinstance(gradient, FactoredGradient):
-                terms.append(_FactoredTerm(total, gradient, owners, segments))
+                terms.append(_FactoredTerm(total, gradient, buffers, owners, segments))
             elif isinstance(gradient, SparseGradient):
                 terms.append(_SparseTerm(total, gradient, owners, patient_count))
             elif gradient is not None and total.numel() > _MAX_CONCATENATED_VALUE_COUNT:

@@ -20,8 +20,8 @@ const (
 	maxRecordBytes = 16 << 10
 	// fullRecordBytes is that record on the wire in TLS 1.3, with its header, content type and authentication tag.
 	fullRecordBytes = recordHeaderSize + maxRecordBytes + 1 + 16
-	// coalescedBytes bounds the TLS records that go to the socket in one write.
-	coalescedBytes = 16 * fullRecordBytes
+	// coalescedBytes bounds the TLS records that go to the socket in one write. One more would take the receiver a fifth read.
+	coalescedBytes = 31 * fullRecordBytes
 	// maxCoalescingDelay bounds how long a full record waits for the next one.
 	maxCoalescingDelay = 10 * time.Millisecond
 )

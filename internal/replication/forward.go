@@ -7,6 +7,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
 // This file lets a node serve other nodes' small calls with no goroutine and no RPC of their own. The calls and
@@ -27,7 +28,11 @@ func (host *Host) deliverDatagram(senderID uint64, payload []byte) {
 // SendDatagram sends payload, which must be small. It never blocks. Datagrams can be lost, and are reordered only
 // when a connection is replaced.
 func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
-	host.network.SendDatagram(nodeID, payload)
+	host.network.Send(&wire.Message{To: nodeID, Body: wire.Datagram(payload)})
+	select {
+	case host.loop.sendRequests <- struct{}{}:
+	default:
+	}
 }
 
 // StartProposal is like [Host.Propose], but passes the result to done, which must not block. It drops a command

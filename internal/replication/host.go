@@ -25,14 +25,14 @@ var errClosed = errors.New("host is closed")
 
 // Host runs a node's replicas. Its methods are safe for concurrent use.
 type Host struct {
-	config       Config
-	directory    *directory
-	network      *network.Network
-	loop         *loop
-	applyWorkers workerPool
-	syncLatency  *latency.Estimator
-	closed       chan struct{}
-	goroutines   sync.WaitGroup
+	config                         Config
+	directory                      *directory
+	network                        *network.Network
+	loop                           *loop
+	leaderWorkers, followerWorkers workerPool
+	syncLatency                    *latency.Estimator
+	closed                         chan struct{}
+	goroutines                     sync.WaitGroup
 	// excusedPeers is a set of node IDs.
 	excusedPeers   sync.Map
 	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]

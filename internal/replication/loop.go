@@ -14,6 +14,9 @@ const (
 	mailboxCapacity = 8192
 	// maxBatchingDelay is the duration of a log write after which the replicas stop waiting for it.
 	maxBatchingDelay = 3 * time.Millisecond
+	// followerWorkerInterval is how long the followers' entries wait before each further worker starts. A round reaches all
+	// shards at once, and applying it to all in parallel would leave no core for the leaders, for which callers wait.
+	followerWorkerInterval = 25 * time.Millisecond
 )
 
 // event is a message for a replica, or a function to call on its thread.
@@ -44,6 +47,8 @@ type loop struct {
 	mailbox chan event
 	// At most one batch is in logRequests, being written, or in logResults.
 	logRequests, logResults chan logBatch
+	// sendRequests wakes the loop to send the datagrams that other goroutines have queued.
+	sendRequests chan struct{}
 	// stopped is closed when the goroutine has ended.
 	stopped chan struct{}
 
@@ -57,11 +62,12 @@ type loop struct {
 
 func newLoop(host *Host) *loop {
 	return &loop{
-		host:        host,
-		mailbox:     make(chan event, mailboxCapacity),
-		logRequests: make(chan logBatch, 1),
-		logResults:  make(chan logBatch, 1),
-		stopped:     make(chan struct{}),
+		host:         host,
+		mailbox:      make(chan event, mailboxCapacity),
+		logRequests:  make(chan logBatch, 1),
+		logResults:   make(chan logBatch, 1),
+		sendRequests: make(chan struct{}, 1),
+		stopped:      make(chan struct{}),
 	}
 }
 
@@ -74,7 +80,8 @@ func (loop *loop) run() {
 		}
 		close(loop.stopped)
 		close(loop.logRequests)
-		loop.host.applyWorkers.close()
+		loop.host.leaderWorkers.close()
+		loop.host.followerWorkers.close()
 	}()
 	for {
 		select {
@@ -92,6 +99,7 @@ func (loop *loop) run() {
 			}
 		case event := <-loop.mailbox:
 			loop.handleEvent(event)
+		case <-loop.sendRequests:
 		}
 		for range len(loop.mailbox) {
 			loop.handleEvent(<-loop.mailbox)
@@ -128,8 +136,8 @@ func (loop *loop) finishPass() {
 		clear(loop.touched)
 		loop.touched = loop.touched[:0]
 	}
-	loop.host.network.Flush()
-	loop.host.applyWorkers.wakeIfQueued()
+	loop.host.leaderWorkers.wakeIfQueued(0)
+	loop.host.followerWorkers.wakeIfQueued(followerWorkerInterval)
 	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {
 		loop.writeStartTime = time.Now()
 		// The write counts as a task of each replica, so that [runner.stop] waits for it.
@@ -139,6 +147,7 @@ func (loop *loop) finishPass() {
 		loop.logRequests <- loop.nextBatch
 		loop.nextBatch = logBatch{}
 	}
+	loop.host.network.Flush()
 }
 
 func (loop *loop) writeLog() {

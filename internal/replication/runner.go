@@ -169,7 +169,9 @@ func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
 	case !queue.add(task{work: work, done: done}):
 	case queueID == replica.QueueApply && runner.view.leadership.IsLeader:
 		// Callers wait for these, so they do not queue behind a follower's batch.
-		runner.host.applyWorkers.addQueue(queue)
+		runner.host.leaderWorkers.addQueue(queue)
+	case queueID == replica.QueueApply:
+		runner.host.followerWorkers.addQueue(queue)
 	default:
 		go queue.runTasks()
 	}

@@ -1,6 +1,9 @@
 package replication
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // task has work for a queue, and optionally done for the replica's thread.
 type task struct{ work, done func() }
@@ -51,9 +54,9 @@ func (queue *taskQueue) runTasks() {
 	})
 }
 
-// workerPool runs the apply queues of all groups. Most tasks take microseconds, less
+// workerPool runs the apply queues of several groups. Most tasks take microseconds, less
 // than waking a goroutine, so one worker takes the queues of a whole pass in turn. If it
-// is delayed, the next pass finds queues still waiting, and wakes or starts another.
+// is delayed, a later pass finds queues still waiting, and wakes or starts another.
 type workerPool struct {
 	mutex sync.Mutex // guards the fields below
 	// idleWorkers has the channel that wakes each, most recently used last.
@@ -61,6 +64,9 @@ type workerPool struct {
 	queues      []*taskQueue
 	// isWaking is set from a wake-up until that worker runs.
 	isWaking, isClosed bool
+	// busyCount counts the workers that are not idle, and wakeTime is when the last of them was woken.
+	busyCount int
+	wakeTime  time.Time
 }
 
 func (pool *workerPool) addQueue(queue *taskQueue) {
@@ -69,13 +75,14 @@ func (pool *workerPool) addQueue(queue *taskQueue) {
 	pool.queues = append(pool.queues, queue)
 }
 
-func (pool *workerPool) wakeIfQueued() {
+// wakeIfQueued adds a worker if queues are waiting, unless a busy one was added within minInterval.
+func (pool *workerPool) wakeIfQueued(minInterval time.Duration) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if len(pool.queues) == 0 || pool.isWaking {
+	if len(pool.queues) == 0 || pool.isWaking || pool.busyCount > 0 && time.Since(pool.wakeTime) < minInterval {
 		return
 	}
-	pool.isWaking = true
+	pool.isWaking, pool.busyCount, pool.wakeTime = true, pool.busyCount+1, time.Now()
 	if last := len(pool.idleWorkers) - 1; last >= 0 {
 		pool.idleWorkers[last] <- struct{}{}
 		pool.idleWorkers = pool.idleWorkers[:last]
@@ -94,7 +101,7 @@ func (pool *workerPool) runWorker() {
 			pool.mutex.Unlock()
 			queue.runTasks()
 		}
-		if pool.isClosed {
+		if pool.busyCount--; pool.isClosed {
 			close(wakeup)
 		} else {
 			pool.idleWorkers = append(pool.idleWorkers, wakeup)

@@ -30,6 +30,8 @@ const (
 	pingInterval = 100 * time.Millisecond
 	// idleTimeout is how long an unused peer or connection is kept.
 	idleTimeout = time.Minute
+	// usualSenderCount sizes a list that then needs no allocation.
+	usualSenderCount = 16
 )
 
 // Config configures a [Network].
@@ -52,6 +54,8 @@ type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	unflushedMutex sync.Mutex // guards unflushed
 	// unflushed has the senders that Send has used since the last Flush.
 	unflushed []*sender
 
@@ -107,7 +111,7 @@ func (network *Network) getPeer(nodeID uint64) *peer {
 	return found
 }
 
-// Send queues message for message.To, until the next Flush. Only one goroutine may call these two methods.
+// Send queues message for message.To, until the next Flush.
 func (network *Network) Send(message *wire.Message) {
 	peer := network.getPeer(message.To)
 	sender := peer.control
@@ -116,24 +120,23 @@ func (network *Network) Send(message *wire.Message) {
 	} else if message.IsBulk {
 		sender = peer.bulk
 	}
-	if sender.enqueue(frame{kind: frameMessage, message: message}); !slices.Contains(network.unflushed, sender) {
+	sender.enqueue(frame{kind: frameMessage, message: message})
+	network.unflushedMutex.Lock()
+	defer network.unflushedMutex.Unlock()
+	if !slices.Contains(network.unflushed, sender) {
 		network.unflushed = append(network.unflushed, sender)
 	}
 }
 
 // Flush starts to write the queued messages.
 func (network *Network) Flush() {
-	for _, sender := range network.unflushed {
+	network.unflushedMutex.Lock()
+	senders := append(make([]*sender, 0, usualSenderCount), network.unflushed...)
+	network.unflushed = network.unflushed[:0]
+	network.unflushedMutex.Unlock()
+	for _, sender := range senders {
 		sender.flush()
 	}
-	network.unflushed = network.unflushed[:0]
-}
-
-// SendDatagram queues payload on the connection for small messages, and starts to write it.
-func (network *Network) SendDatagram(nodeID uint64, payload wire.Datagram) {
-	sender := network.getPeer(nodeID).control
-	sender.enqueue(frame{kind: frameMessage, message: &wire.Message{Body: payload}})
-	sender.wake()
 }
 
 // GetRoundTrip returns the recent round trip time to nodeID, which grows while

@@ -61,6 +61,9 @@ func (sender *sender) enqueue(frame frame) {
 func (sender *sender) flush() {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
+	if len(sender.queue) == 0 {
+		return
+	}
 	if sender.idleConnection == nil || sender.queuedBytes > maxDirectBytes {
 		sender.wake()
 		return

@@ -105,3 +105,11 @@ func encodeMarkedSlots(isMember []bool) []byte {
 	}
 	return makeSet(slots...)
 }
+
+// BenchmarkEnroll fills one of the consortium's 16 shards.
+func BenchmarkEnroll(b *testing.B) {
+	command := statestore.Marshal(makeEnroll("", testPolicy, makeRange(875_000), nil))
+	for b.Loop() {
+		newTestShard(b, 0).Apply(command)
+	}
+}

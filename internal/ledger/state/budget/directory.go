@@ -13,49 +13,61 @@ import (
 type directory struct {
 	// digests is indexed by slot.
 	digests []patient.Digest
-	// buckets holds slot + 1, or 0 where it is empty. Its length is a power of
-	// two, and at least twice len(digests).
+	// A bucket is 0 if it is empty. Otherwise it has a slot in the bits of slotMask, and a nonzero tag from the digest's hash
+	// in the others. The length of buckets is a power of two.
 	buckets []uint32
 	seed    maphash.Seed
 }
+
+const (
+	slotMask = patient.MaxSlotCount - 1
+	// A probe reads a digest, which misses the cache, only where the tag matches. So long probe sequences are cheap.
+	maxLoadEighths = 7
+)
 
 // newDirectory indexes digests, which must be distinct.
 func newDirectory(digests []patient.Digest) directory {
 	indexed := directory{
 		digests: digests,
-		buckets: make([]uint32, 2<<bits.Len(uint(len(digests)))),
+		buckets: make([]uint32, 1<<bits.Len(uint(8*len(digests)/maxLoadEighths))),
 		seed:    maphash.MakeSeed(),
 	}
-	for slot, digest := range digests {
-		*indexed.findBucket(digest) = uint32(slot) + 1
+	for slot := range digests {
+		indexed.insertSlot(uint32(slot))
 	}
 	return indexed
 }
 
 // findBucket returns the bucket that holds digest, or the empty one that would.
-func (directory *directory) findBucket(digest patient.Digest) *uint32 {
-	mask := uint64(len(directory.buckets) - 1)
-	for position := maphash.Comparable(directory.seed, digest); ; position++ {
-		bucket := &directory.buckets[position&mask]
-		if *bucket == 0 || directory.digests[*bucket-1] == digest {
-			return bucket
+func (directory *directory) findBucket(digest patient.Digest) (bucket *uint32, tag uint32) {
+	hash, mask := maphash.Comparable(directory.seed, digest), uint64(len(directory.buckets)-1)
+	tag = max(uint32(hash>>32)&^slotMask, slotMask+1)
+	for position := hash; ; position++ {
+		bucket = &directory.buckets[position&mask]
+		if *bucket == 0 || *bucket&^slotMask == tag && directory.digests[*bucket&slotMask] == digest {
+			return bucket, tag
 		}
 	}
 }
 
+func (directory *directory) insertSlot(slot uint32) {
+	bucket, tag := directory.findBucket(directory.digests[slot])
+	*bucket = tag | slot
+}
+
 func (directory *directory) findSlot(digest patient.Digest) (slot uint32, found bool) {
-	bucket := *directory.findBucket(digest)
-	return bucket - 1, bucket != 0
+	bucket, _ := directory.findBucket(digest)
+	return *bucket & slotMask, *bucket != 0
 }
 
 // add assigns the next slot to digest, which must be absent.
 func (directory *directory) add(digest patient.Digest) uint32 {
 	slot := uint32(len(directory.digests))
 	directory.digests = append(directory.digests, digest)
-	if 2*len(directory.digests) > len(directory.buckets) {
+	if 8*len(directory.digests) > maxLoadEighths*len(directory.buckets) {
 		*directory = newDirectory(directory.digests)
 	} else {
-		*directory.findBucket(digest) = slot + 1
+		directory.insertSlot(slot)
 	}
 	return slot
 }

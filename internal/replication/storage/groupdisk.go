@@ -183,12 +183,3 @@ func (reader resolvingReader) Get(key []byte) ([]byte, bool) {
 	}
 	return value, found
 }
-
-func (reader resolvingReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	reader.stored.Scan(start, end, func(key, value []byte) bool {
-		if encoded, isReference := bytes.CutPrefix(value, referencePrefix); isReference {
-			value = reader.disk.readValue(decodeReference(encoded))
-		}
-		return visit(key, value)
-	})
-}

@@ -176,7 +176,7 @@ func (shard *Shard) foldPages(study *statev1.ChargingStudyRecord, block uint32) 
 	if len(pages) == 0 {
 		return
 	}
-	sums := accumulatorPool.Get().(*pageAccumulator)
+	sums, stored := accumulatorPool.Get().(*pageAccumulator), shard.readBlockTotals(study, block)
 	for index, page := range pages {
 		shard.checkChargeLog(sums.addPage(page, shard.policyIDs[block*blockSlotCount:]))
 		shard.store.Delete(keys[index])
@@ -184,7 +184,7 @@ func (shard *Shard) foldPages(study *statev1.ChargingStudyRecord, block uint32) 
 	for offset := uint32(0); offset < blockSlotCount; offset += segmentSlotCount {
 		totals := (*[segmentSlotCount]studyTotal)(sums.totals[offset:])
 		if slices.ContainsFunc(totals[:], func(total studyTotal) bool { return total.roundCount > 0 }) {
-			shard.moveTotalsToStore(study, (block*blockSlotCount+offset)/segmentSlotCount, totals)
+			shard.moveTotalsToStore(study, (block*blockSlotCount+offset)/segmentSlotCount, stored, totals)
 		}
 	}
 	accumulatorPool.Put(sums)

@@ -28,6 +28,7 @@ const (
 
 	blockSlotCount   = patient.BlockSlotCount
 	segmentSlotCount = 1 << 12
+	segmentsPerBlock = blockSlotCount / segmentSlotCount
 	foldInterval     = 32
 )
 
@@ -91,24 +92,39 @@ func (shard *Shard) foldBlock(study *statev1.ChargingStudyRecord, block uint32) 
 	for _, charge := range charges {
 		shard.store.Delete(charge.key)
 	}
-	totals := new([segmentSlotCount]studyTotal)
+	totals, stored := new([segmentSlotCount]studyTotal), shard.readBlockTotals(study, block)
 	for slot := firstSlot; slot < min(firstSlot+blockSlotCount, uint32(len(shard.policyIDs))); slot += segmentSlotCount {
 		hasCharge := false
 		for _, charge := range charges {
 			hasCharge = addCharge(totals, charge.charged[(slot-firstSlot)/8:], shard.policyIDs[slot:], charge.costUnits) || hasCharge
 		}
 		if hasCharge {
-			shard.moveTotalsToStore(study, slot/segmentSlotCount, totals)
+			shard.moveTotalsToStore(study, slot/segmentSlotCount, stored, totals)
 		}
 	}
 }
 
-// moveTotalsToStore adds totals to those of the segment, and clears them.
+// blockTotals has the encoded totals of each segment of a block.
+type blockTotals [segmentsPerBlock][]byte
+
+// readBlockTotals uses one scan, whose reads overlap.
+func (shard *Shard) readBlockTotals(study *statev1.ChargingStudyRecord, block uint32) *blockTotals {
+	stored := new(blockTotals)
+	start, end := makeStudyKey(totalsPrefix, study, block*segmentsPerBlock), makeStudyKey(totalsPrefix, study, (block+1)*segmentsPerBlock)
+	shard.store.Scan(start, end, func(key, encoded []byte) bool {
+		stored[key[len(key)-1]%segmentsPerBlock] = encoded
+		return true
+	})
+	return stored
+}
+
+// moveTotalsToStore adds totals to the stored ones of the segment, and clears them.
 func (shard *Shard) moveTotalsToStore(
-	study *statev1.ChargingStudyRecord, segment uint32, totals *[segmentSlotCount]studyTotal,
+	study *statev1.ChargingStudyRecord, segment uint32, stored *blockTotals, totals *[segmentSlotCount]studyTotal,
 ) {
-	storedBytes := shard.addStoredTotals(study, segment, totals)
-	encoded := appendTotals(make([]byte, 0, storedBytes+storedBytes/8), totals)
+	previous := stored[segment%segmentsPerBlock]
+	shard.checkTotals(study, segment, addEncodedTotals(totals, previous))
+	encoded := appendTotals(make([]byte, 0, len(previous)+len(previous)/8), totals)
 	shard.store.Set(makeStudyKey(totalsPrefix, study, segment), encoded)
 	clear(totals[:])
 }

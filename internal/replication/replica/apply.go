@@ -7,6 +7,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -89,15 +90,13 @@ func (applier *applier) applyEntry(entry *raftpb.Entry) ([][]byte, *capturedStat
 		}
 	}
 	results := make([][]byte, len(payload.Commands))
-	commandOffsets := applier.findStoredCommands(entry)
+	storedData, reference := applier.findStoredData(entry)
 	applier.runExclusively(func() {
+		applier.store.SetEntry(storedData, reference)
 		for index, command := range payload.Commands {
-			if commandOffsets != nil {
-				applier.store.SetCommand(command, commandOffsets[index])
-			}
 			results[index] = applier.machine.Apply(command)
 		}
-		applier.store.SetCommand(nil, 0)
+		applier.store.SetEntry(nil, valuestore.Reference{})
 		applier.applied = wire.GetPosition(entry)
 	})
 	if payload.RequestsHash {
@@ -106,16 +105,14 @@ func (applier *applier) applyEntry(entry *raftpb.Entry) ([][]byte, *capturedStat
 	return results, nil
 }
 
-// findStoredCommands returns the offset in the value store of each of entry's commands, or nil if they are not there.
-func (applier *applier) findStoredCommands(entry *raftpb.Entry) (offsets []int64) {
+// findStoredData returns the data of entry and its reference, or nil if it is not in the value store.
+func (applier *applier) findStoredData(entry *raftpb.Entry) ([]byte, valuestore.Reference) {
 	if log := applier.storage.Log; log.IsSeparate(entry) {
-		if data, found := log.FindSeparateData(uint32(applier.group), entry.GetIndex()); found {
-			for _, offset := range wire.ListCommandOffsets(entry.GetData()) {
-				offsets = append(offsets, data.Offset+int64(offset))
-			}
+		if reference, found := log.FindSeparateData(uint32(applier.group), entry.GetIndex()); found {
+			return entry.GetData(), reference
 		}
 	}
-	return offsets
+	return nil, valuestore.Reference{}
 }
 
 // submitApply applies the entries of consecutive MsgStorageApply messages.

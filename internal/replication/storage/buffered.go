@@ -28,9 +28,9 @@ type BufferedStore struct {
 	active      *writeBuffer
 	activeBytes uint64
 	frozen      atomic.Pointer[writeBuffer]
-	// command is the one being applied, if the value store has it at commandOffset.
-	command       []byte
-	commandOffset int64
+	// entryData is that of the entry being applied, if the value store has it at entryReference.
+	entryData      []byte
+	entryReference valuestore.Reference
 }
 
 type writeBuffer = btree.BTreeG[bufferedWrite]
@@ -96,9 +96,9 @@ func (store *BufferedStore) releaseReferences(buffer *writeBuffer) {
 	})
 }
 
-// SetCommand declares that the value store holds command at offset, until the next call. command may be nil.
-func (store *BufferedStore) SetCommand(command []byte, offset int64) {
-	store.command, store.commandOffset = command, offset
+// SetEntry declares that the value store holds data at reference, until the next call. data may be nil.
+func (store *BufferedStore) SetEntry(data []byte, reference valuestore.Reference) {
+	store.entryData, store.entryReference = data, reference
 }
 
 // GetBufferedBytes returns the size of the writes since the last Freeze.
@@ -108,8 +108,8 @@ func (store *BufferedStore) GetBufferedBytes() uint64 { return store.activeBytes
 func (store *BufferedStore) Set(key, value []byte) {
 	write := bufferedWrite{key: key, value: value}
 	if engine := store.disk.engine; len(value) >= engine.options.LargeValueBytes {
-		if offset := findPart(store.command, value); offset >= 0 {
-			write.value, write.reference = nil, new(valuestore.MakeReference(store.commandOffset+int64(offset), value))
+		if offset := findPart(store.entryData, value); offset >= 0 {
+			write.value, write.reference = nil, new(store.entryReference.SelectPart(store.entryData, offset, offset+len(value)))
 			engine.values.Retain(*write.reference)
 			engine.values.Cache(*write.reference, value)
 		}

@@ -33,7 +33,7 @@ func TestValueOfLargeCommandIsWrittenOnceAndOutlivesItsEntry(t *testing.T) {
 	engine.WriteLog(raftlog.Record{GroupID: 1, State: raftlog.State{LastIndex: 1}, Entries: []*raftpb.Entry{{Data: command}}})
 	reference, _ := engine.Log.FindSeparateData(1, 1)
 	store := storage.NewBufferedStore(engine, 1, 0)
-	store.SetCommand(command, reference.Offset)
+	store.SetEntry(command, reference)
 	store.Set(key, value)
 	store.Freeze()
 	store.WriteFrozen(nil)

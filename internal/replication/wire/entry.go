@@ -124,16 +124,6 @@ func DecodePayload(data []byte) (Payload, error) {
 	return payload, decoder.Finish()
 }
 
-// ListCommandOffsets returns the offset of each command in data, which [DecodePayload] has accepted.
-func ListCommandOffsets(data []byte) []int {
-	decoder := NewDecoder(data)
-	decoder.readBool()
-	return readList(decoder, func() int {
-		length := len(decoder.ReadBytes())
-		return len(data) - decoder.CountRemaining() - length
-	})
-}
-
 // AppendEntry appends: Term, Type, Data. The index is implied by the context.
 func AppendEntry(buffer []byte, entry *raftpb.Entry) []byte {
 	return AppendBytes(AppendIntegers(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())

@@ -39,6 +39,13 @@ type ticket struct {
 
 func (ticket *ticket) isStarted() bool { return !ticket.startTime.IsZero() }
 
+func (ticket *ticket) getSmallCost() float64 {
+	if ticket.Cost > maxSmallCost {
+		return 0
+	}
+	return ticket.Cost
+}
+
 type flowKey struct {
 	tenant   string
 	priority Priority
@@ -64,7 +71,9 @@ type pool struct {
 
 	runningCount, waitingCount int
 	runningCost                float64
-	runningCountsByTenant      map[string]int
+	// smallRunningCost is the part of runningCost of the calls that cost at most maxSmallCost.
+	smallRunningCost      float64
+	runningCountsByTenant map[string]int
 	// hasSpareCapacity is set by each update that finds no backlog, and cleared by a start beyond the limit.
 	hasSpareCapacity bool
 	// hasDelayedCall is set if a call has waited since the last update of the limit.
@@ -95,6 +104,11 @@ func (pool *pool) canStart(ticket *ticket) bool {
 	return pool.hasCapacity(ticket) || (pool.runningCountsByTenant[ticket.Tenant] == 0 && pool.canExceedLimit())
 }
 
+// canBypassQueue lets a few small calls of rounds start beside the large ones, which they hardly delay.
+func (pool *pool) canBypassQueue(ticket *ticket) bool {
+	return ticket.Priority == PriorityRound && ticket.Cost <= maxSmallCost && pool.smallRunningCost+ticket.Cost <= protectedCost
+}
+
 func (pool *pool) updateLimit(pressure float64) {
 	pool.limit.updateValue(pressure, pool.hasDelayedCall)
 	pool.hasSpareCapacity = pressure < 1
@@ -104,7 +118,7 @@ func (pool *pool) updateLimit(pressure float64) {
 
 // addTicket starts or queues added, unless its flow is full.
 func (pool *pool) addTicket(added *ticket) (isAdded bool) {
-	if pool.waitingCount == 0 && pool.canStart(added) {
+	if (pool.waitingCount == 0 && pool.canStart(added)) || pool.canBypassQueue(added) {
 		pool.startTicket(added)
 		return true
 	}
@@ -152,6 +166,7 @@ func (pool *pool) startTicket(ticket *ticket) {
 	pool.runningCountsByTenant[ticket.Tenant]++
 	pool.runningCount++
 	pool.runningCost += ticket.Cost
+	pool.smallRunningCost += ticket.getSmallCost()
 }
 
 // startTickets starts waiting calls until the next one does not fit.
@@ -202,8 +217,9 @@ func (pool *pool) finishTicket(ticket *ticket) {
 	pool.runningCountsByTenant[ticket.Tenant]--
 	pool.runningCount--
 	pool.runningCost -= ticket.Cost
+	pool.smallRunningCost -= ticket.getSmallCost()
 	if pool.startTickets(); pool.runningCount == 0 {
-		pool.runningCost, pool.virtualTime, pool.flows = 0, 0, nil
+		pool.runningCost, pool.smallRunningCost, pool.virtualTime, pool.flows = 0, 0, 0, nil
 	}
 }
 

@@ -223,10 +223,10 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 			{Stage: StageReserve, Round: Round{Attempt: 3}},
 			{Stage: StageCommit, Round: Round{Period: 30 * time.Second, NextSlotDelay: 12 * time.Second}},
 			{Stage: StageCommit, Round: Round{Period: 5 * time.Second, NextSlotDelay: 2 * time.Second}},
-			{Stage: StageReserve, Cost: 1},
+			{Stage: StageReserve, Cost: 40},
 			{Stage: StageRelease},
 		} {
-			request.Priority, request.Cost = PriorityRound, cmp.Or(request.Cost, 100)
+			request.Priority, request.Cost = PriorityRound, cmp.Or(request.Cost, 4000)
 			go func() {
 				if finishCall, err := controller.AdmitCall(ctx, request); err == nil {
 					startedIndexes = append(startedIndexes, index)
@@ -242,6 +242,18 @@ func TestRoundCallsStartInOrderOfDeadline(t *testing.T) {
 	})
 }
 
+func TestSmallRoundCallsPassLargeOnesUpToALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, _ := startBlockedController(t)
+		for index := range protectedCost/maxSmallCost + 1 {
+			_, err := controller.AdmitCall(t.Context(), Request{Priority: PriorityRound, Stage: StageCommit, Cost: maxSmallCost})
+			if isExpectedToStart := index < protectedCost/maxSmallCost; (err == nil) != isExpectedToStart {
+				t.Errorf("call %d has the error %v, expected to start: %v", index, err, isExpectedToStart)
+			}
+		}
+	})
+}
+
 func TestLateReservationShedsItsSlotAndKeepsItsTurn(t *testing.T) {
 	// A daily study tries again within the same slot.
 	for period, nextSlot := range map[time.Duration]uint64{30 * time.Second: 2, 24 * time.Hour: 1} {
@@ -250,7 +262,7 @@ func TestLateReservationShedsItsSlotAndKeepsItsTurn(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second)
 			defer cancel()
 			round, startTime := Round{Study: "study", Slot: 1, Period: period, NextSlotDelay: period, EstimatedCost: 1}, time.Now()
-			_, err := controller.AdmitCall(ctx, Request{Priority: PriorityRound, Stage: StageReserve, Round: round, Cost: 1})
+			_, err := controller.AdmitCall(ctx, Request{Priority: PriorityRound, Stage: StageReserve, Round: round, Cost: 400})
 			expectedDelay := min(period-12*time.Second, maxPeriod)
 			if time.Since(startTime) != 12*time.Second || apierror.GetRetryDelay(err) != expectedDelay || controller.FindRefusal(round) == nil {
 				t.Errorf("error is %v after %v, expected a shed slot after 12s with a retry delay of %v", err, time.Since(startTime), expectedDelay)

@@ -1996,8 +1996,10 @@ type ChargingStudyRecord struct {
 	DeltaRoundCount uint64 `protobuf:"varint,20,opt,name=delta_round_count,json=deltaRoundCount,proto3" json:"delta_round_count,omitempty"`
 	// Of the admitted set of the latest DeltaChargeRecord.
 	AdmittedSha256 []byte `protobuf:"bytes,21,opt,name=admitted_sha256,json=admittedSha256,proto3" json:"admitted_sha256,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the shard was small enough, at that round, to fold the study's charges more often.
+	HasShortFoldInterval bool `protobuf:"varint,22,opt,name=has_short_fold_interval,json=hasShortFoldInterval,proto3" json:"has_short_fold_interval,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChargingStudyRecord) Reset() {
@@ -2063,6 +2065,13 @@ func (x *ChargingStudyRecord) GetAdmittedSha256() []byte {
 		return x.AdmittedSha256
 	}
 	return nil
+}
+
+func (x *ChargingStudyRecord) GetHasShortFoldInterval() bool {
+	if x != nil {
+		return x.HasShortFoldInterval
+	}
+	return false
 }
 
 // DeltaChargeRecord is one round's charge on a shard, or on one of its blocks.
@@ -2862,14 +2871,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eHospitalRecord\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xb9\x01\n" +
+	"patientSet\"\xf0\x01\n" +
 	"\x13ChargingStudyRecord\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\x04R\n" +
 	"roundCount\x12*\n" +
 	"\x11delta_round_count\x18\x14 \x01(\x04R\x0fdeltaRoundCount\x12'\n" +
-	"\x0fadmitted_sha256\x18\x15 \x01(\fR\x0eadmittedSha256\"\x82\x01\n" +
+	"\x0fadmitted_sha256\x18\x15 \x01(\fR\x0eadmittedSha256\x125\n" +
+	"\x17has_short_fold_interval\x18\x16 \x01(\bR\x14hasShortFoldInterval\"\x82\x01\n" +
 	"\x11DeltaChargeRecord\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12%\n" +

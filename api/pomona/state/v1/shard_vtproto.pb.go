@@ -2276,6 +2276,18 @@ func (m *ChargingStudyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasShortFoldInterval {
+		i--
+		if m.HasShortFoldInterval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.AdmittedSha256) > 0 {
 		i -= len(m.AdmittedSha256)
 		copy(dAtA[i:], m.AdmittedSha256)
@@ -3891,6 +3903,9 @@ func (m *ChargingStudyRecord) SizeVT() (n int) {
 	l = len(m.AdmittedSha256)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasShortFoldInterval {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9189,6 +9204,26 @@ func (m *ChargingStudyRecord) UnmarshalVT(dAtA []byte) error {
 				m.AdmittedSha256 = []byte{}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasShortFoldInterval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasShortFoldInterval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

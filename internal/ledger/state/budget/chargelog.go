@@ -30,6 +30,10 @@ const (
 
 	pageLength       = 16
 	pageFoldInterval = 128
+	// A fold's cost follows the blocks, so a shard with few of them can afford a shorter interval. Its pages are then
+	// half as large, and its totals reach their size in a third of the rounds.
+	shortFoldInterval      = pageFoldInterval / 2
+	maxShortFoldBlockCount = 4
 	// blockFoldStride is coprime to pageFoldInterval, and spreads the folds of a few blocks over it.
 	blockFoldStride = 37
 )
@@ -45,7 +49,14 @@ func (shard *Shard) getEndPosition(study *statev1.ChargingStudyRecord) uint64 {
 
 // countRoundsToFold returns the further rounds after which block is due, which is zero if the latest round made it so.
 func (shard *Shard) countRoundsToFold(study *statev1.ChargingStudyRecord, block uint32) uint64 {
-	return (2 + shard.getPhase(study) + blockFoldStride*uint64(block) - study.DeltaRoundCount) % pageFoldInterval
+	return (2 + shard.getPhase(study) + blockFoldStride*uint64(block) - study.DeltaRoundCount) % getFoldInterval(study)
+}
+
+func getFoldInterval(study *statev1.ChargingStudyRecord) uint64 {
+	if study.HasShortFoldInterval {
+		return shortFoldInterval
+	}
+	return pageFoldInterval
 }
 
 // appendCharge attributes a settled round's charge to its study.
@@ -64,6 +75,8 @@ func (shard *Shard) appendCharge(charged *hold, costUnits []uint64, uncharged pa
 		UnchargedDelta: patient.EncodeDelta(patient.PackedSet{}, uncharged),
 	}))
 	study.DeltaRoundCount, study.AdmittedSha256 = study.DeltaRoundCount+1, charged.admittedSHA256
+	blockCount := uint32(len(shard.remainingUnits)+blockSlotCount-1) / blockSlotCount
+	study.HasShortFoldInterval = blockCount <= maxShortFoldBlockCount
 	shard.studies.Set(study.Study, study)
 	shard.cacheLatestSet(study, charged.admitted)
 	for _, held := range shard.holdsByStudy[study.Study] {
@@ -71,9 +84,8 @@ func (shard *Shard) appendCharge(charged *hold, costUnits []uint64, uncharged pa
 		shard.holds.Set(makeHoldKey(held.record.Id.GetDecisionGroup(), held.record.Id.GetSequence()), held)
 	}
 
-	blockCount := uint32(len(shard.remainingUnits)+blockSlotCount-1) / blockSlotCount
 	// The totals of a few rounds are larger than their pages, which matters only on a large shard.
-	if study.DeltaRoundCount >= pageFoldInterval/2 || blockCount == 1 {
+	if study.DeltaRoundCount >= pageFoldInterval/2 || study.HasShortFoldInterval {
 		for block := range blockCount {
 			if shard.countRoundsToFold(study, block) == 0 {
 				shard.foldPages(study, block)

@@ -48,9 +48,10 @@ func (shard *Shard) getStudySpends(query *statev1.GetStudySpends) *statev1.Shard
 		if current == nil {
 			return reject(apierror.NotFound, "study %q has charged no patient of shard %d", earlier.Study, shard.id)
 		}
-		roundsSinceFold := -shard.countRoundsToFold(current, slot/blockSlotCount) % pageFoldInterval
+		roundsSinceFold := -shard.countRoundsToFold(current, slot/blockSlotCount) % getFoldInterval(current)
 		laterRoundCount := current.DeltaRoundCount - earlier.DeltaRoundCount
-		if current.RoundCount != earlier.RoundCount || laterRoundCount > roundsSinceFold {
+		if current.RoundCount != earlier.RoundCount || getFoldInterval(current) != getFoldInterval(earlier) ||
+			laterRoundCount > roundsSinceFold {
 			return reject(apierror.Unavailable, "the charges of study %q were folded during the read", earlier.Study)
 		}
 	}

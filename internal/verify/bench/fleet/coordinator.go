@@ -93,7 +93,8 @@ func (local *member) scheduleStudies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	schedule, err := local.load.SubmitStudies(ctx, local.layout.estimateStartDelay()+slices.Max(connectTimes)+local.StartDelay)
+	startDelay := local.layout.estimateStartDelay(local.Clients.HasSeparateAgents) + slices.Max(connectTimes) + local.StartDelay
+	schedule, err := local.load.SubmitStudies(ctx, startDelay)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +17,21 @@ import (
 )
 
 func (local *member) runGenerator(ctx context.Context) error {
+	// The clients read no item, so only this request notices that the coordinator has failed while they run.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if _, err := fetchItem[bool](ctx, local.exchange, local.MemberAddresses[0], itemDone); errors.Is(err, errMemberFailed) {
+			cancel(err)
+		}
+	}()
+	if err := local.runShare(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (local *member) runShare(ctx context.Context) error {
 	share := local.layout.getShare(local.MemberIndex)
 	relays, err := local.startRelays(share)
 	if err != nil {

@@ -13,16 +13,21 @@ const (
 	startDelayPerStudy             = 25 * time.Millisecond
 	startDelayPerMillionParameters = 100 * time.Millisecond
 	startDelayPerGenerator         = 30 * time.Millisecond
+	// startDelayPerOpening is for a separate agent's read of one study. 300,000 took 55 s from five ledger nodes of 2 cores.
+	startDelayPerOpening = 200 * time.Microsecond
 	// maxLateFraction is the part of the duration by which the mean generator may be late. It is well
 	// above the 1% of late actions that make a run invalid, so that no valid run is stopped.
 	maxLateFraction = 0.05
 )
 
-// estimateStartDelay returns the time from creating the studies until time zero, without the time to connect the clients.
-func (grid *layout) estimateStartDelay() time.Duration {
+// estimateStartDelay returns the time from creating the studies until time zero, without the generators' own time to connect.
+func (grid *layout) estimateStartDelay(hasSeparateAgents bool) time.Duration {
 	delay := baseStartDelay + startDelayPerGenerator*time.Duration(grid.getGeneratorCount())
 	for _, model := range grid.models {
 		delay += startDelayPerStudy + startDelayPerMillionParameters*time.Duration(model.ParameterCount)/1e6
+		if hasSeparateAgents {
+			delay += startDelayPerOpening * time.Duration(model.ClientCount)
+		}
 	}
 	return delay
 }

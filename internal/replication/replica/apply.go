@@ -125,14 +125,14 @@ func (replica *Replica) submitApply(messages []*raftpb.Message) {
 		results  [][]byte
 		captured *capturedState
 	}, len(entries))
-	var bufferedBytes uint64
+	var bufferedBytes, spillableBytes uint64
 	replica.submit(QueueApply, func() {
 		for index, entry := range entries {
 			outputs[index].results, outputs[index].captured = replica.applier.applyEntry(entry)
 		}
-		bufferedBytes = replica.applier.store.GetBufferedBytes()
+		bufferedBytes, spillableBytes = replica.applier.store.GetBufferedBytes(), replica.applier.store.GetSpillableBytes()
 	}, func() {
-		replica.checkpointer.bufferedBytes = bufferedBytes
+		replica.checkpointer.bufferedBytes, replica.checkpointer.spillableBytes = bufferedBytes, spillableBytes
 		for index, entry := range entries {
 			replica.applied = wire.GetPosition(entry)
 			if entry.GetType() == raftpb.EntryConfChange {

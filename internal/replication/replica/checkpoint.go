@@ -10,6 +10,8 @@ const (
 	// size does not: a small command can take milliseconds.
 	// The ticks also include queries and waits for a core, so the replay is several times shorter.
 	maxBusyTicks = 6 * ticksPerSecond
+	// The buffered large values are spilled when they reach CheckpointBytes divided by spillDivisor.
+	spillDivisor = 32
 	// backlogFactor, a multiple of CheckpointBytes, bounds the committed log
 	// after the checkpoint when applying or checkpointing cannot keep up.
 	backlogFactor = 8
@@ -17,8 +19,9 @@ const (
 
 // checkpointer measures what has been applied since the last checkpoint began.
 type checkpointer struct {
-	isRunning     bool
-	bufferedBytes uint64
+	// isRunning is set during a checkpoint or a spill.
+	isRunning                     bool
+	bufferedBytes, spillableBytes uint64
 	// busyTickCount counts the ticks at which QueueApply had work.
 	busyTickCount int64
 	// isOld is set once the node's log has gone too many segments beyond the checkpoint.
@@ -59,11 +62,30 @@ func (replica *Replica) isCheckpointDue() bool {
 }
 
 func (replica *Replica) flushCheckpoint() {
-	if replica.node == nil || replica.checkpointer.isRunning || !replica.isCheckpointDue() {
-		return
+	switch {
+	case replica.node == nil || replica.checkpointer.isRunning:
+	case replica.isCheckpointDue():
+		replica.checkpointer.isRunning = true
+		replica.writeCheckpoint()
+	case replica.hasReached(spillDivisor*replica.checkpointer.spillableBytes, replica.limits.CheckpointBytes):
+		replica.checkpointer.isRunning = true
+		replica.spillValues()
 	}
-	replica.checkpointer.isRunning = true
-	replica.writeCheckpoint()
+}
+
+// spillValues moves the store's large values from memory to disk, while later entries are applied.
+func (replica *Replica) spillValues() {
+	var store *storage.BufferedStore
+	replica.submit(QueueApply, func() {
+		store = replica.applier.store
+		store.StartSpill()
+	}, func() {
+		replica.submit(QueueCheckpoint, store.WriteSpill, func() {
+			replica.submit(QueueApply, func() { replica.applier.runExclusively(store.FinishSpill) }, func() {
+				replica.checkpointer.isRunning, replica.checkpointer.spillableBytes = false, 0
+			})
+		})
+	})
 }
 
 // writeCheckpoint freezes the buffered writes between two entries, and then

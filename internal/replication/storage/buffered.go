@@ -28,6 +28,10 @@ type BufferedStore struct {
 	active      *writeBuffer
 	activeBytes uint64
 	frozen      atomic.Pointer[writeBuffer]
+	// spillable has the writes of active whose large values are in memory. See spill.go.
+	spillable      *writeBuffer
+	spillableBytes uint64
+	spill          spill
 	// entryData is that of the entry being applied, if the value store has it at entryReference.
 	entryData      []byte
 	entryReference valuestore.Reference
@@ -76,12 +80,13 @@ func newWriteBuffer() *writeBuffer {
 // NewBufferedStore returns a store with no buffered writes.
 func NewBufferedStore(engine *Engine, group Group, generation uint8) *BufferedStore {
 	disk := engine.GetGroupDisk(group)
-	return &BufferedStore{disk: disk, space: group.OpenKeySpace(disk, generation), active: newWriteBuffer()}
+	return &BufferedStore{disk: disk, space: group.OpenKeySpace(disk, generation), active: newWriteBuffer(), spillable: newWriteBuffer()}
 }
 
 // Close discards the buffered writes. No other call may be in progress or follow.
 func (store *BufferedStore) Close() {
 	store.releaseReferences(store.active)
+	store.disk.pins.release(store.spill.references...)
 	if frozen := store.frozen.Load(); frozen != nil {
 		store.releaseReferences(frozen)
 	}
@@ -142,7 +147,14 @@ func (store *BufferedStore) put(write bufferedWrite) {
 		store.activeBytes -= replaced.estimateSize()
 		if replaced.reference != nil {
 			store.disk.pins.release(*replaced.reference)
+		} else if store.isSpillable(replaced) {
+			store.spillable.Delete(replaced)
+			store.spillableBytes -= uint64(len(replaced.value))
 		}
+	}
+	if store.isSpillable(write) {
+		store.spillable.ReplaceOrInsert(write)
+		store.spillableBytes += uint64(len(write.value))
 	}
 }
 
@@ -237,6 +249,7 @@ func (store *BufferedStore) Freeze() {
 		panic("Freeze called before the previous WriteFrozen returned")
 	}
 	store.active, store.activeBytes = newWriteBuffer(), 0
+	store.spillable, store.spillableBytes = newWriteBuffer(), 0
 }
 
 // WriteFrozen writes the frozen writes and batch to disk, atomically and durably.

@@ -75,6 +75,9 @@ var defects = []defect{
 		"prepaid.changes = slices.Clone(prepaid.changes)", "prepaid.changes = nil",
 	}, ledgerChecks},
 	{"checkpoint_sees_later_debit", "ledger/state/budget/prepayment.go", []string{"shard.detachSnapshots(block)", ""}, []check{shardTests}},
+	{"spill_overwrites_later_value", "replication/storage/spill.go", []string{
+		"found && isSameSlice(", "!found || isSameSlice(",
+	}, ledgerChecks},
 	{"missing_fsync", "replication/raftlog/segment.go", []string{"segment.file.Sync()", "nil"}, ledgerChecks},
 	{"commit_before_value_is_durable", "replication/valuestore/valuestore.go", []string{"store.file.Sync()", "nil"}, ledgerChecks},
 	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, ledgerChecks},

@@ -23,7 +23,7 @@ type overloadFlags struct {
 func newOverloadCommand() *cobra.Command {
 	var options overloadFlags
 	command := &cobra.Command{
-		Use:   "overload --job rounds|transactions|reads|enrollment|downloads|batch-large|batch-small",
+		Use:   "overload --job rounds|transactions|large-transactions|reads|enrollment|downloads|batch-large|batch-small",
 		Short: "Offer up to 10 times the ledger's capacity, and check goodput, bystanders and recovery",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return options.runJob(command) },
@@ -38,6 +38,7 @@ func newOverloadCommand() *cobra.Command {
 	flags.IntVar(&job.PatientCount, "patients", 0, "enroll `N` patients for the job (default: by job)")
 	flags.IntVar(&job.OperationSize, "operation-size", 0,
 		"`N` patients in an operation, or parameters in a download (default: by job)")
+	flags.IntVar(&job.StudyCount, "studies", 0, "create `N` studies for the job rounds, which offers at most N in 5 s (default 900)")
 	flags.IntVar(&job.LedgerCoreCount, "ledger-cores", 0,
 		"run all ledger nodes on `N` cores (default 1, or 3 for a batch job)")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores, the ledger's included (default: all)")

@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -29,6 +30,9 @@ func (attempt *attempt) reachPoint(point workload.Trigger) {
 // ObservePrepare implements tap.Observer.
 func (generator *Generator) ObservePrepare(_ context.Context, request *pomonav1.PrepareRoundRequest) {
 	record, err := secagg.ParseRecord(request.GetRecord())
+	if err == nil && strings.HasPrefix(record.Context.Study.Name, CompetingStudyPrefix) {
+		return
+	}
 	if err != nil || generator.studiesByName[record.Context.Study.Name] == nil {
 		generator.addFailure("an aggregator prepared a record that is of no study of the workload: %v", err)
 		return
@@ -62,6 +66,9 @@ func (attempt *attempt) recordRoster(roster []byte) {
 	}
 }
 
+// CompetingStudyPrefix starts the name of each study of another load on the same cluster. The tap ignores it.
+const CompetingStudyPrefix = "overload-"
+
 // ObserveReveal implements tap.Observer. The aggregator gets no share until the ledger has been asked
 // whether the attempt is charged, so an aggregator that reveals first cannot commit in between.
 func (generator *Generator) ObserveReveal(
@@ -70,7 +77,9 @@ func (generator *Generator) ObserveReveal(
 	study := generator.studiesByName[request.GetAttempt().GetStudy()]
 	if study == nil {
 		return func(*pomonav1.RevealSharesResponse) {
-			generator.addFailure("trustee %d revealed shares of the unknown study %q", trusteeIndex, request.GetAttempt().GetStudy())
+			if name := request.GetAttempt().GetStudy(); !strings.HasPrefix(name, CompetingStudyPrefix) {
+				generator.addFailure("trustee %d revealed shares of the unknown study %q", trusteeIndex, name)
+			}
 		}
 	}
 	attempt := study.getAttempt(convertAttemptID(request.GetAttempt()))

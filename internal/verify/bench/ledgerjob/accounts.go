@@ -44,6 +44,8 @@ type Accounts struct {
 	// Indexes and ChargeCounts have one element for each patient.
 	Indexes      []client.PatientIndex
 	ChargeCounts []uint32
+	// ChargedNoiseMultiplier determines the cost of each charge.
+	ChargedNoiseMultiplier float64
 
 	mutex      sync.Mutex // guards Violations while a job runs
 	Violations []string
@@ -97,6 +99,8 @@ func EnrollPatients(ctx context.Context, ledger *client.Ledger, options Options)
 		shardCount:   layout.ShardCount,
 		ChargeCounts: make([]uint32, options.PatientCount),
 		Violations:   []string{},
+
+		ChargedNoiseMultiplier: NoiseMultiplier,
 	}
 	for first := 0; first < options.PatientCount; first += enrollmentBatchLength {
 		count := min(enrollmentBatchLength, options.PatientCount-first)
@@ -164,7 +168,7 @@ func (patients *Accounts) WaitUntilSettled(ctx context.Context) error {
 
 // CheckBalances adds to Violations each balance that differs from what ChargeCounts implies.
 func (patients *Accounts) CheckBalances(ctx context.Context) error {
-	costUnits, err := accounting.ComputeCostUnits(NoiseMultiplier, 1, policyOrder)
+	costUnits, err := accounting.ComputeCostUnits(patients.ChargedNoiseMultiplier, 1, policyOrder)
 	if err != nil {
 		return err
 	}

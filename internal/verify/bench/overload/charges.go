@@ -51,7 +51,7 @@ func (job *job) selectCohort(cohortIndex int) *pomonav1.PatientSelection {
 	switch {
 	case cohortIndex < len(job.selections):
 		return job.selections[cohortIndex]
-	case job.Job == JobRounds:
+	case job.Job == JobLargeTransactions:
 		return client.SelectPatients(job.listIndexes(cohortIndex))
 	default:
 		return client.SelectTokens(job.listTokens(cohortIndex))
@@ -108,6 +108,12 @@ func (job *job) readOutcome(ctx context.Context, number int) (*pomonav1.Outcome,
 func (job *job) checkBalances(ctx context.Context) error {
 	if err := job.accounts.WaitUntilSettled(ctx); err != nil {
 		return err
+	}
+	if job.rounds != nil {
+		var err error
+		if job.commits, err = job.rounds.listChargedRounds(ctx); err != nil {
+			return err
+		}
 	}
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReadCount)

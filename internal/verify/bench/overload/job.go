@@ -40,6 +40,8 @@ type job struct {
 	selections []*pomonav1.PatientSelection
 	modelHash  [sha256.Size]byte
 	orphans    orphanMonitor
+	// rounds is nil except in JobRounds.
+	rounds *roundLoad
 
 	mutex   sync.Mutex // guards commits
 	commits []sentCommit
@@ -79,6 +81,9 @@ func prepareJob(ctx context.Context, request LoadRequest) (*job, error) {
 		job.ledgers = append(job.ledgers, ledger)
 	}
 	switch job.Job {
+	case JobRounds:
+		job.rounds, err = prepareRounds(ctx, job, request.AgentConfigPaths)
+		job.sendOperation = job.rounds.runRound
 	case JobReads:
 		job.sendOperation = job.readStatement
 	case JobEnrollment:
@@ -97,6 +102,11 @@ func prepareJob(ctx context.Context, request LoadRequest) (*job, error) {
 func (job *job) closeClients() {
 	for _, ledger := range append([]*client.Ledger{job.operator, job.outcomeReader}, job.ledgers...) {
 		ledger.Close()
+	}
+	if job.rounds != nil {
+		for _, agent := range job.rounds.agents {
+			agent.Close()
+		}
 	}
 }
 
@@ -166,15 +176,19 @@ func (job *job) submitStudy(ctx context.Context, operator *client.Ledger) error 
 		return err
 	}
 	job.modelHash = sha256.Sum256(model.EncodeSafetensors())
-	_, err = operator.SubmitStudy(ctx, &pomonav1.StudySpec{
-		Name: downloadStudyName, RoundCount: 1, ClipNorm: 1, NoiseMultiplier: 100, SamplingRate: 1,
+	_, err = operator.SubmitStudy(ctx, newStudySpec(downloadStudyName, time.Now().Add(24*time.Hour), time.Minute), model)
+	return err
+}
+
+func newStudySpec(name string, startTime time.Time, period time.Duration) *pomonav1.StudySpec {
+	return &pomonav1.StudySpec{
+		Name: name, RoundCount: 1, ClipNorm: 1, NoiseMultiplier: 100, SamplingRate: 1,
 		MaxCohortSize: 1_000_000, ClientCount: bystanderHospitalCount,
 		Optimizer: &pomonav1.OptimizerSpec{
 			LearningRate: 1, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
 		},
-		Period: durationpb.New(time.Minute), StartTime: timestamppb.New(time.Now().Add(24 * time.Hour)),
-	}, model)
-	return err
+		Period: durationpb.New(period), StartTime: timestamppb.New(startTime),
+	}
 }
 
 func (job *job) downloadModel(ctx context.Context, ledger *client.Ledger, number int) error {

@@ -12,8 +12,10 @@ import (
 
 // The names of the jobs.
 const (
-	// JobRounds reserves and commits a large patient set.
+	// JobRounds runs one round of a study with a large cohort, from its opening to its release.
 	JobRounds = "rounds"
+	// JobLargeTransactions reserves and commits a large patient set.
+	JobLargeTransactions = "large-transactions"
 	// JobTransactions reserves and commits a few tokens.
 	JobTransactions = "transactions"
 	// JobReads reads one patient's budget with its statement.
@@ -39,13 +41,14 @@ var (
 	smallCallerCounts = []int{16, 64, 256, 1024, 4096}
 	largeCallerCounts = []int{2, 4, 8, 16, 32}
 	jobDefinitions    = map[string]jobDefinition{
-		JobRounds:       {12_000_000, 3_000_000, 1, largeCallerCounts, 5 * time.Second},
-		JobTransactions: {20_000, 100, 1, smallCallerCounts, 5 * time.Second},
-		JobReads:        {200_000, 1, 1, smallCallerCounts, 5 * time.Second},
-		JobEnrollment:   {200_000, 200, 1, smallCallerCounts[:4], 5 * time.Second},
-		JobDownloads:    {1, 1_000_000, 1, largeCallerCounts, 5 * time.Second},
-		JobBatchLarge:   {2_000_000, 1_000_000, 3, []int{32}, 30 * time.Second},
-		JobBatchSmall:   {20_000, 10, 3, []int{20_000}, 30 * time.Second},
+		JobRounds:            {12_000_000, 3_000_000, 1, largeCallerCounts[1:], roundPeriod},
+		JobLargeTransactions: {12_000_000, 3_000_000, 1, largeCallerCounts, 5 * time.Second},
+		JobTransactions:      {20_000, 100, 1, smallCallerCounts, 5 * time.Second},
+		JobReads:             {200_000, 1, 1, smallCallerCounts, 5 * time.Second},
+		JobEnrollment:        {200_000, 200, 1, smallCallerCounts[:4], 5 * time.Second},
+		JobDownloads:         {1, 1_000_000, 1, largeCallerCounts, 5 * time.Second},
+		JobBatchLarge:        {2_000_000, 1_000_000, 3, []int{32}, 30 * time.Second},
+		JobBatchSmall:        {20_000, 10, 3, []int{20_000}, 30 * time.Second},
 	}
 )
 
@@ -59,6 +62,8 @@ type Options struct {
 	OperationSize   int           `json:"operation_size"`
 	LedgerCoreCount int           `json:"ledger_core_count"`
 	StepDuration    time.Duration `json:"-"`
+	// StudyCount bounds the rate of JobRounds, at that many rounds in each roundPeriod.
+	StudyCount int `json:"-"`
 	// HasAggregatorKill and HasLeaderKill add these faults to the step with the highest load.
 	HasAggregatorKill bool `json:"kill_aggregator"`
 	HasLeaderKill     bool `json:"kill_ledger_leader"`
@@ -73,6 +78,7 @@ func (options *Options) ApplyDefaults() error {
 	options.PatientCount = cmp.Or(options.PatientCount, job.patientCount)
 	options.OperationSize = cmp.Or(options.OperationSize, job.operationSize)
 	options.LedgerCoreCount = cmp.Or(options.LedgerCoreCount, job.ledgerCoreCount)
+	options.StudyCount = cmp.Or(options.StudyCount, defaultStudyCount)
 	switch size := options.OperationSize; {
 	case options.PatientCount < 1:
 		return fmt.Errorf("patient count is %d, expected at least 1", options.PatientCount)
@@ -85,6 +91,8 @@ func (options *Options) ApplyDefaults() error {
 	}
 	return nil
 }
+
+const defaultStudyCount = 900
 
 // minStepDuration gives each step at least one sample of the service's memory.
 const minStepDuration = 2 * time.Second
@@ -133,6 +141,7 @@ func (options *Options) hasFaultsIn(step Step) bool {
 const (
 	bystanderHospitalCount          = 12
 	bystanderTransactionClientCount = 4
+	bystanderParameterCount         = 2000
 	// bystanderReadInterval gives 20 reads a second. The standard 500 would take much of a one-core ledger.
 	bystanderReadInterval = 50 * time.Millisecond
 )
@@ -150,7 +159,7 @@ func (options *Options) planBystanders() *workload.Workload {
 			{Fraction: 0.1, Allowance: 0.3, MinPriorSpend: 0.1, MaxPriorSpend: 0.3},
 		},
 		ModelGroups: []workload.ModelGroup{{
-			ModelCount: 5, CohortSize: 10_000, CohortChurn: 0.1, ClientCount: 16, ParameterCount: 2000,
+			ModelCount: 5, CohortSize: 10_000, CohortChurn: 0.1, ClientCount: 16, ParameterCount: bystanderParameterCount,
 			Period: 5, NoiseMultiplier: 9, SamplingRate: 1,
 		}},
 		ClientDropoutRate: 0.02, StartSpread: 1, Faults: []workload.Fault{},

@@ -7,6 +7,7 @@ package overload
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ func Run(ctx context.Context, cluster bench.Options, options Options) (*Report, 
 
 	load := &loadProcess{process: process, options: options}
 	cluster.Workload, cluster.CompetingLoad = options.planBystanders(), load
-	cluster.Topology.HospitalCount = bystanderHospitalCount + 1
+	cluster.Topology.HospitalCount = bystanderHospitalCount + roundHospitalCount
 	cluster.Clients = generator.ClientOptions{
 		TransactionClientCount: bystanderTransactionClientCount, ReadInterval: bystanderReadInterval,
 	}
@@ -57,8 +58,12 @@ type loadProcess struct {
 func (load *loadProcess) PrepareLoad(_ context.Context, cluster *localcluster.Cluster) error {
 	load.cluster = cluster
 	hospital := identity.FormatHospitalName(bystanderHospitalCount)
+	var agentConfigPaths []string
+	for offset := range roundHospitalCount {
+		agentConfigPaths = append(agentConfigPaths, cluster.GetConfigPath(fmt.Sprintf("agent-%d", bystanderHospitalCount+offset)))
+	}
 	return load.process.CallMethod("PrepareJob", LoadRequest{
-		Options: load.options, Hospital: hospital,
+		Options: load.options, Hospital: hospital, AgentConfigPaths: agentConfigPaths,
 		OperatorConfigPath: cluster.GetAdminConfigPath(), HospitalConfigPath: cluster.GetConfigPath(hospital),
 	}, nil)
 }

@@ -141,17 +141,18 @@ func TestOrphanTimeIsMeasuredOrUnchecked(t *testing.T) {
 }
 
 func TestEachJobRunsOnLedgerAndChecksBalances(t *testing.T) {
+	t.Parallel()
 	cluster := testutil.Must(localcluster.Open(localcluster.Options{
 		Directory: t.TempDir(), BinaryPath: clustertest.BuildBinary(t),
 		Topology: localcluster.Topology{LedgerNodeCount: 1, AggregatorCount: localcluster.NoAggregators},
 	}))
 	defer cluster.Close()
 	testutil.RequireNoError(t, cluster.Start(t.Context()))
-	for index, name := range []string{JobRounds, JobTransactions, JobReads, JobEnrollment, JobDownloads, JobBatchLarge} {
+	for index, name := range []string{JobLargeTransactions, JobTransactions, JobReads, JobEnrollment, JobDownloads, JobBatchLarge} {
 		options := Options{Job: name, Seed: uint64(index), PatientCount: 2 * minLargeCohortSize}
 		options.OperationSize = min(jobDefinitions[name].operationSize, minLargeCohortSize)
 		job := testutil.Must(prepareJob(t.Context(), LoadRequest{
-			options, "hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"),
+			options, "hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"), nil,
 		}))
 		defer job.closeClients()
 		job.definition.callTimeout = time.Minute
@@ -167,9 +168,33 @@ func TestEachJobRunsOnLedgerAndChecksBalances(t *testing.T) {
 		}
 		job.commits = nil
 		clear(job.accounts.ChargeCounts)
-		isCharging := slices.Contains([]string{JobRounds, JobTransactions, JobBatchLarge}, name)
+		isCharging := slices.Contains([]string{JobLargeTransactions, JobTransactions, JobBatchLarge}, name)
 		if err := job.checkBalances(t.Context()); err != nil || (len(job.accounts.Violations) > 0) != isCharging {
 			t.Errorf("%s: without its commits, violations are %q with error %v", name, job.accounts.Violations, err)
 		}
+	}
+}
+
+func TestRoundsJobReleasesRoundsAndChecksBalances(t *testing.T) {
+	t.Parallel()
+	cluster := testutil.Must(localcluster.Open(localcluster.Options{
+		Directory: t.TempDir(), BinaryPath: clustertest.BuildBinary(t),
+		Topology: localcluster.Topology{LedgerNodeCount: 1, AggregatorCount: 1},
+	}))
+	defer cluster.Close()
+	testutil.RequireNoError(t, cluster.Start(t.Context()))
+	job := testutil.Must(prepareJob(t.Context(), LoadRequest{
+		Options{Job: JobRounds, PatientCount: 400, OperationSize: 100, StudyCount: 16},
+		"hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"),
+		[]string{cluster.GetConfigPath("agent-0"), cluster.GetConfigPath("agent-1"), cluster.GetConfigPath("agent-2")},
+	}))
+	defer job.closeClients()
+	testutil.WaitUntil(t, "a round is released in its slot", func() bool { return job.runOperation(0) == nil })
+	if err := job.checkBalances(t.Context()); err != nil || len(job.accounts.Violations) > 0 || len(job.commits) == 0 {
+		t.Fatalf("%d rounds were charged, with violations %q and error %v; expected some and none", len(job.commits), job.accounts.Violations, err)
+	}
+	clear(job.rounds.admissions)
+	if err := job.checkBalances(t.Context()); err != nil || len(job.accounts.Violations) == 0 {
+		t.Errorf("without its admissions, the job has no violation and the error %v", err)
 	}
 }

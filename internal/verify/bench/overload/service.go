@@ -31,6 +31,8 @@ func ServeLoadIfRequested() {
 type LoadRequest struct {
 	Options                                          Options
 	Hospital, OperatorConfigPath, HospitalConfigPath string
+	// AgentConfigPaths are those of the clients of JobRounds. The first belongs to Hospital.
+	AgentConfigPaths []string
 }
 
 // LoadResult is what the child process has measured.

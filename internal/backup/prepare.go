@@ -62,7 +62,7 @@ type preparation struct {
 	declarationsByShard map[uint32][]budget.Declaration
 	mergedByShard       map[uint32][]*replayedToken
 
-	reportMutex sync.Mutex
+	reportMutex sync.Mutex // guards report
 	report      Report
 }
 

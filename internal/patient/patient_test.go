@@ -102,8 +102,17 @@ func TestTokenIsNeverPrinted(t *testing.T) {
 	token := Token(bytes.Repeat([]byte{0xab}, TokenSize))
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "%v %x %s %#v %d", token, token, token, []Token{token}, &token)
-	slog.New(slog.NewJSONHandler(&output, nil)).Info("", "token", token)
-	if text := output.String(); strings.Contains(text, "abab") || strings.Contains(text, "171") || strings.Contains(text, "0xab") {
+	// The record has no time, whose nanoseconds could contain 171.
+	var record slog.Record
+	record.Add("token", token)
+	if err := slog.NewJSONHandler(&output, nil).Handle(t.Context(), record); err != nil {
+		t.Fatal(err)
+	}
+	text := output.String()
+	if count := strings.Count(text, tokenPlaceholder); count != 6 {
+		t.Errorf("the output has %d placeholders, expected 6: %s", count, text)
+	}
+	if strings.Contains(text, "abab") || strings.Contains(text, "171") || strings.Contains(text, "0xab") {
 		t.Errorf("the output contains the token: %s", text)
 	}
 }

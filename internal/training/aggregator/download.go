@@ -28,6 +28,9 @@ func (version *modelVersion) getInlineFile() []byte {
 // once, they would occupy every core and the network, and delay other studies' rounds.
 const prefetchSpreadPerByte = 500 * time.Nanosecond
 
+// prefetchGroupInterval starts those downloads in groups, which share wake-ups. journal/vector-transfers.md has the measurements.
+const prefetchGroupInterval = 125 * time.Millisecond
+
 // publishModel offers latestModel for download. The last hospital to learn of it still has three quarters
 // of the time until the next attempt.
 func (runner *studyRunner) publishModel(chargedSlot uint64) {
@@ -65,7 +68,7 @@ func (runner *studyRunner) waitForModel(ctx context.Context, request *pomonav1.A
 		case status.model != nil && status.model.metadata.GetVersion() >= request.GetMinVersion():
 			if spread := time.Until(status.prefetchDeadline); spread > 0 {
 				// If ctx ends, the answer is only earlier.
-				_ = transport.Sleep(ctx, rand.N(spread))
+				_ = transport.Sleep(ctx, rand.N(spread).Truncate(prefetchGroupInterval))
 			}
 			return &pomonav1.AwaitModelResponse{Model: status.model.metadata, StudyState: status.state}, nil
 		}

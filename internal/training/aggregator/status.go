@@ -15,7 +15,7 @@ type studyStatus struct {
 	attempt *attempt
 	// model is the version that the current round trains from, or nil until it is loaded.
 	model *modelVersion
-	// prefetchDeadline is when the last caller of AwaitModel learns of model.
+	// prefetchDeadline is the latest time at which a caller of AwaitModel learns of model.
 	prefetchDeadline time.Time
 	// isLeaseConfirmed is false while the study may have moved to another aggregator.
 	isLeaseConfirmed bool

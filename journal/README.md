@@ -73,6 +73,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Leases for many aggregators and many decision groups](aggregator-leases.md)
 - [The cost of a round at the ceiling](aggregator-speed.md)
 - [The 4 MB values of a round](round-data-path.md)
+- [What a 4 MB transfer costs](vector-transfers.md)
 - [Receiving uploads](upload-buffers.md)
 - [The cost of a client's two requests](request-cost.md)
 - [Relays](relays.md)

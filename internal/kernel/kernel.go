@@ -1,9 +1,9 @@
 // Package kernel holds the loops that run once per coordinate: mask expansion,
 // vector addition, the Hadamard transform, conversions between integers and
 // floats, and the fast path of the noise sampler. It also holds the ledger's
-// passes over balances.
+// passes over balances, and the fast path of the decoder of patient lists.
 //
-// Every function has a portable implementation, which defines its result. Built
+// Except for that one, each has a portable implementation, which defines its result. Built
 // for amd64 with GOEXPERIMENT=simd, a function first passes its arguments to a
 // vector implementation, if the CPU has one. That returns how many elements it
 // handled, and the portable loop continues from there. The results have the same
@@ -20,7 +20,7 @@ type instructionSet int
 
 const (
 	portable instructionSet = iota
-	// avx2VAES accelerates all but DequantizeValues and the passes over balances.
+	// avx2VAES accelerates all but DequantizeValues, DecodeGapPrefix and the passes over balances.
 	avx2VAES
 	// avx512VAES accelerates every function.
 	avx512VAES

@@ -43,6 +43,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The ledger's speed](ledger-speed.md)
 - [The ledger's batches and codecs](ledger-batches.md)
 - [What a round costs the ledger](ledger-round-cost.md)
+- [Large rounds on the ledger: passes, pauses and memory](large-rounds.md)
 - [The ledger's small calls](small-calls.md)
 - [The tail latency of direct transactions](tail-latency.md)
 

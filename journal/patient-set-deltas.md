@@ -69,4 +69,4 @@ eleventh time, the TLB, where a dense pass streams. The old loop overlapped few 
 Applying a round on all shards and five replicas, folds included, takes 0.21 to 0.28 s at 14M, and 1.4 to 1.7 s at 140M
 (2.3 to 2.7 s without the two changes for sparse debits). So a sparse round still costs six times a dense one. Removing its misses
 needs deferred debits as well: a bitmap of the patients with ample allowance would decide admission, and about 16 rounds would share
-one pass. That is not built.
+one pass. [A later change](large-rounds.md) built that.

@@ -61,6 +61,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/cpuusage"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
@@ -291,7 +292,8 @@ func openHost(
 			}
 			return nodeID, nil
 		},
-		Logger: logger,
+		MeasureUtilization: cpuusage.NewMeter().MeasureUtilization,
+		Logger:             logger,
 	})
 }
 

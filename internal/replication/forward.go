@@ -29,10 +29,7 @@ func (host *Host) deliverDatagram(senderID uint64, payload []byte) {
 // when a connection is replaced.
 func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
 	host.network.Send(&wire.Message{To: nodeID, Body: wire.Datagram(payload)})
-	select {
-	case host.loop.sendRequests <- struct{}{}:
-	default:
-	}
+	host.loop.requestPass()
 }
 
 // StartProposal is like [Host.Propose], but passes the result to done, which must not block. It drops a command

@@ -30,6 +30,7 @@ type Host struct {
 	network                        *network.Network
 	loop                           *loop
 	leaderWorkers, followerWorkers workerPool
+	pacer                          pacer
 	syncLatency                    *latency.Estimator
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
@@ -77,6 +78,9 @@ func Open(config Config) (*Host, error) {
 	host.startGoroutine(host.loop.writeLog)
 	host.repeatUntilClosed(syncProbeInterval, host.probeDisk)
 	host.repeatUntilClosed(syncProbeInterval, directory.engine.PrepareSpare)
+	if config.MeasureUtilization != nil {
+		host.repeatUntilClosed(pacerUpdateInterval, func() { host.pacer.updateInterval(config.MeasureUtilization()) })
+	}
 	return host, nil
 }
 

@@ -32,14 +32,15 @@ type logBatch struct {
 	events  []event
 }
 
-// loop is the thread of all of a node's replicas. It never waits for the disk,
-// the network or a state machine.
+// loop is the thread of all of a node's replicas. No disk, network or state machine
+// can block it.
 //
 // Each pass handles the events that have arrived, and then flushes the replicas
 // that they touched. That makes one log write, one send to each peer and one
 // wake-up of the apply workers, however many groups took part. While a log write is
 // in progress, the flush is left to a later pass. So what arrives during one sync is
-// the next batch: an idle node answers at once, and a busy one batches by itself.
+// the next batch: an idle node answers at once, and a busy one batches by itself. While the cores
+// are busy, a [pacer] also spaces the passes by a few milliseconds.
 //
 // Only the channels are shared. Every other field belongs to the loop's goroutine.
 type loop struct {
@@ -47,8 +48,8 @@ type loop struct {
 	mailbox chan event
 	// At most one batch is in logRequests, being written, or in logResults.
 	logRequests, logResults chan logBatch
-	// sendRequests wakes the loop to send the datagrams that other goroutines have queued.
-	sendRequests chan struct{}
+	// passRequests wakes the loop for work that has no event, such as a queued datagram.
+	passRequests chan struct{}
 	// stopped is closed when the goroutine has ended.
 	stopped chan struct{}
 
@@ -66,7 +67,7 @@ func newLoop(host *Host) *loop {
 		mailbox:      make(chan event, mailboxCapacity),
 		logRequests:  make(chan logBatch, 1),
 		logResults:   make(chan logBatch, 1),
-		sendRequests: make(chan struct{}, 1),
+		passRequests: make(chan struct{}, 1),
 		stopped:      make(chan struct{}),
 	}
 }
@@ -93,25 +94,73 @@ func (loop *loop) run() {
 				loop.handleEvent(event{runner: runner, call: runner.core.Tick})
 			}
 		case written := <-loop.logResults:
-			loop.writeStartTime = time.Time{}
-			for _, event := range written.events {
-				loop.handleEvent(event)
-			}
+			loop.handleWrittenBatch(written)
 		case event := <-loop.mailbox:
 			loop.handleEvent(event)
-		case <-loop.sendRequests:
+		case <-loop.passRequests:
 		}
-		for range len(loop.mailbox) {
-			loop.handleEvent(<-loop.mailbox)
-		}
+		startTime := time.Now()
+		loop.drainMailbox()
 		if isClosed(loop.host.directory.failed) {
 			return
 		}
-		loop.finishPass()
+		loop.flushRunners()
+		if interval := loop.host.pacer.getPassInterval(); interval > 0 {
+			loop.finishPacedPass(startTime.Add(interval))
+		} else {
+			loop.host.network.Flush()
+		}
 	}
 }
 
+func (loop *loop) requestPass() {
+	select {
+	case loop.passRequests <- struct{}{}:
+	default:
+	}
+}
+
+// finishPacedPass returns at endTime. It sends after the log write, so that the acknowledgements share the pass's one send.
+func (loop *loop) finishPacedPass(endTime time.Time) {
+	if !loop.writeStartTime.IsZero() {
+		select {
+		case written := <-loop.logResults:
+			loop.handleWrittenBatch(written)
+		case <-time.After(time.Until(endTime)):
+		}
+		loop.drainMailbox()
+		loop.wakeWorkers()
+	}
+	if isClosed(loop.host.directory.failed) {
+		return
+	}
+	loop.host.network.Flush()
+	time.Sleep(time.Until(endTime))
+	if len(loop.touched) > 0 || len(loop.nextBatch.records) > 0 {
+		loop.requestPass()
+	}
+}
+
+func (loop *loop) handleWrittenBatch(written logBatch) {
+	loop.writeStartTime = time.Time{}
+	for _, event := range written.events {
+		loop.handleEvent(event)
+	}
+}
+
+func (loop *loop) drainMailbox() {
+	for range len(loop.mailbox) {
+		loop.handleEvent(<-loop.mailbox)
+	}
+}
+
+func (loop *loop) wakeWorkers() {
+	loop.host.leaderWorkers.wakeIfQueued(0)
+	loop.host.followerWorkers.wakeIfQueued(followerWorkerInterval)
+}
+
 func (loop *loop) handleEvent(event event) {
+	loop.host.pacer.eventCount.Add(1)
 	runner := event.runner
 	switch {
 	case runner.isRemoved:
@@ -126,7 +175,8 @@ func (loop *loop) handleEvent(event event) {
 	}
 }
 
-func (loop *loop) finishPass() {
+// flushRunners starts the work that the pass's events made possible, except for sending.
+func (loop *loop) flushRunners() {
 	if loop.writeStartTime.IsZero() || time.Since(loop.writeStartTime) > maxBatchingDelay {
 		for _, runner := range loop.touched {
 			if runner.isTouched = false; !runner.isRemoved {
@@ -136,8 +186,7 @@ func (loop *loop) finishPass() {
 		clear(loop.touched)
 		loop.touched = loop.touched[:0]
 	}
-	loop.host.leaderWorkers.wakeIfQueued(0)
-	loop.host.followerWorkers.wakeIfQueued(followerWorkerInterval)
+	loop.wakeWorkers()
 	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {
 		loop.writeStartTime = time.Now()
 		// The write counts as a task of each replica, so that [runner.stop] waits for it.

@@ -71,6 +71,34 @@ In the second run, the polls of 2,314 reservations failed, so their ends are unc
 Batches are now as short as the CPU allows, so a moderate load can use more CPU than with timers. With one loop for all of a node's groups as well,
 2,000 transactions a second for 20 s on the production topology took 122 ledger CPU s, against 134 at 47448c2.
 
+## Starved retries
+
+On 20 saturated nodes, single reservations were refused until their 30 s deadline. Closed-loop callers collect at the slowest node, which refuses most
+attempts at once. A retry had no better odds than a new call, and its backoff made it try less often. A retry now states its age, and a tenant's oldest
+call starts first. Ordering by deadline needs no header, but would put a call with a long timeout behind its own hospital's flood.
+With 80 simulated callers, 140 calls starved before and none after. One run on 20 nodes then finished all 4,000 transactions, at 68.8M charges/s
+with a p99 of 8 s; five of six earlier runs had not finished.
+
+## Reads that did not recover
+
+`overload --job reads` once recovered only after 38 s, and we suspected a change of the round gate. A repeat never recovered, and a trace showed
+the core saturated at half of the measured capacity. The read itself had become slower: a statement decoded every unfolded round of the bystanders' studies.
+
+| Version, one run each | Capacity a second | Goodput at 2, 5 and 10 times | Recovery | Verdict |
+| --- | --- | --- | --- | --- |
+| Before | 1,130 | 1.24, 0.91, 0.80 | None | Failed |
+| The charge log is read in place | 1,377 | 1.26, 0.81, 0.87 | 5 s | Failed |
+| It is skipped if the balance shows no charge | 1,932 | 1.31, 1.65, 2.00 | 0 s | **Invalid**: over twice the capacity |
+| The same, with other changes | 1,271 | 1.47, 1.56, 1.79 | 0 s | Passed |
+
+The job's patients have no charges, so it **no longer exercises the charge log**. A charged patient's statement still grows with the unfolded rounds.
+Goodput exceeds the capacity because closed-loop callers saturate only the node that leads two shards.
+
+## Latency without overload
+
+With `consortium.json` on five uncapped machines, ten samples a second found no call waiting in any pool while the load ran, although direct transactions had a p99 of
+725 ms. The final downloads did show a defect: a burst of large calls also cut the limit of small calls to its minimum. It now restarts only its own pool.
+
 ## What remains
 
 - Capped disks needed [further changes](slow-disks.md).

@@ -103,6 +103,7 @@ func (pending *pendingUpload) sendDuplicate(ctx context.Context, upload *client.
 	// With a receipt, only the relay has the vector. A copy that bypasses the relay may then be its first addition.
 	pending.isUploadAccepted.Store(receipt == nil)
 	pending.isDuplicate = true
+	pending.sentCopyCount++
 	defer func() { pending.isDuplicate = false }()
 	if _, err := upload.Submit(ctx); err == nil {
 		pending.attempt.recordDuplicateReply()

@@ -27,9 +27,10 @@ type requestTrace struct {
 	capturedPaths []string
 	// stopAfterHalf, if set, cuts the upload in half, and is then called to prevent a retry.
 	stopAfterHalf context.CancelFunc
-	// hasUnansweredUpload means that a try was sent whole, and may have been added to the sum without the client learning so.
-	hasUnansweredUpload bool
-	isUploadAccepted    atomic.Bool
+	// sentCopyCount counts the duplicate, and the tries that were sent whole and not refused. Each may have been
+	// added to the sum without the client learning so.
+	sentCopyCount    int
+	isUploadAccepted atomic.Bool
 	// isDuplicate is set while a submitted upload is being sent a second time.
 	isDuplicate  bool
 	lastJoinTime time.Duration
@@ -76,7 +77,7 @@ func (transport *tracingTransport) RoundTrip(request *http.Request) (*http.Respo
 	isBodySent := watchBody(request)
 	response, err := transport.sendCounted(request, request.ContentLength)
 	if isRefused := err == nil && response.StatusCode/100 == 4; isBodySent.Load() && !isRefused {
-		trace.hasUnansweredUpload = true
+		trace.sentCopyCount++
 	}
 	return response, err
 }

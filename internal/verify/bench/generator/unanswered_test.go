@@ -38,8 +38,8 @@ func TestUploadIsUnansweredOnlyIfSentWhole(t *testing.T) {
 		if _, err := (&tracingTransport{&Generator{}, next}).RoundTrip(request); err == nil { //nolint:bodyclose // There is no response.
 			t.Fatal("RoundTrip succeeded, expected the transport's error")
 		}
-		if expected := next.omittedBytes == 0; trace.hasUnansweredUpload != expected {
-			t.Errorf("%+v: hasUnansweredUpload is %t, expected %t", next, trace.hasUnansweredUpload, expected)
+		if expected := next.omittedBytes == 0; (trace.sentCopyCount > 0) != expected {
+			t.Errorf("%+v: sentCopyCount > 0 is %t, expected %t", next, trace.sentCopyCount > 0, expected)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (pending *pendingUpload) buildUpload(ctx context.Context) (*client.Upload, 
 }
 
 func (pending *pendingUpload) sendUpload(ctx context.Context) {
-	generator, attempt, member := pending.round.generator, pending.attempt, pending.member
+	generator, member := pending.round.generator, pending.member
 	canRelayFail := generator.canRelayFail(identity.FormatHospitalName(int(member.Hospital)))
 	// A relay confirms an upload only after it has forwarded its sum, which can take until uploads close.
 	awaitsConfirmation := canRelayFail && len(generator.relayMeters) > 0
@@ -100,13 +100,30 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 		pending.sendDuplicate(ctx, upload, receipt)
 	}
 	if receipt != nil {
-		attempt.recordRelayedUpload(member, receipt.GetSumID(), *plaintext)
-		plaintextPool.Put(plaintext)
-		pending.round.clients.Go(func() { pending.recordReply(sendTime, receipt.AwaitConfirmation(ctx)) })
+		pending.recordReceipt(sendTime, receipt.GetSumID(), plaintext, func() error { return receipt.AwaitConfirmation(ctx) })
+	} else {
+		pending.finishUpload(sendTime, plaintext, err)
+	}
+}
+
+// recordReceipt takes the plaintext of an upload that a relay has added to its sum sumID.
+//
+// If an earlier try or the duplicate has reached the aggregator directly, the aggregator refuses the relay's sum,
+// and this client survives without the sum's other members. Its plaintext must then stay apart from theirs.
+func (pending *pendingUpload) recordReceipt(sendTime time.Duration, sumID uint64, plaintext *[]uint32, waitForConfirmation func() error) {
+	if pending.sentCopyCount > 1 {
+		pending.round.clients.Go(func() { pending.finishUpload(sendTime, plaintext, waitForConfirmation()) })
 		return
 	}
+	pending.attempt.recordRelayedUpload(pending.member, sumID, *plaintext)
+	plaintextPool.Put(plaintext)
+	pending.round.clients.Go(func() { pending.recordReply(sendTime, waitForConfirmation()) })
+}
+
+// finishUpload records an upload's final reply, and takes its plaintext.
+func (pending *pendingUpload) finishUpload(sendTime time.Duration, plaintext *[]uint32, err error) {
 	pending.recordReply(sendTime, err)
-	if !attempt.recordUpload(member, *plaintext) {
+	if !pending.attempt.recordUpload(pending.member, *plaintext) {
 		plaintextPool.Put(plaintext)
 	}
 }
@@ -119,7 +136,7 @@ func (pending *pendingUpload) recordReply(sendTime time.Duration, err error) {
 		pending.isUploadAccepted.Store(true)
 	case pending.isTruncated:
 		member.Upload = history.UploadTruncated
-	case pending.hasUnansweredUpload:
+	case pending.sentCopyCount > 0:
 		member.Upload = history.UploadUnacknowledged
 		generator.countError("upload", err)
 	default:

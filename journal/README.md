@@ -53,6 +53,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Recovery on every start](replica-recovery.md)
 - [Moving replicas between nodes](replica-placement.md)
 - [Writing each byte once](storage-engine.md)
+- [What grew during the soak](soak-growth.md)
 - [One loop for all of a node's groups](node-loop.md)
 - [Comparing replicas](replica-comparison.md)
 - [Cluster versions](cluster-versions.md)

@@ -83,3 +83,29 @@ With 40 studies on 12 cores, one run each, `nice 10` on the generator took `dire
 
 This machine's kernel also packs waking threads onto busy CPUs. In one run an aggregator's threads waited 1.3 s for each second that they ran, with
 13 CPUs idle.
+
+## After the second release's changes
+
+One full run of `ceiling_failover.json` grew to about 90 GB and was stopped. A copy with 38 studies on 8 cores did end, as did heavier ones
+with 52 and 100, so we never reproduced that. Their heap profiles showed three things that no limit covered:
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| In an aggregator's fault window, each waiting upload held a recycled plaintext buffer | 41,840 waiting goroutines; 4.5 GB of plaintexts beside 0.2 GB of vectors | The buffer is taken after the wait. Both were then 0.9 GB. |
+| The heap's goal was reset by a cleanup, which waits for the sweep | One sample had a goal of 37 GB instead of 8 | A poll resets it |
+| A failed upload's plaintext was kept until its attempt was decided, outside the memory limit | From the code. This was our first guess, and by itself changed nothing. | It is kept only if the whole body was sent, and is counted |
+
+The copy's peak fell only from 12.7 to 12.0 GB, sampled every 30 s. The full workload was not run again.
+
+`ceiling.json` had fallen to 325 of 900 rounds on time. Alternating runs on one 8-core machine show a cliff, and little regression. All were invalid for lag.
+
+| | 47448c2 | 2428b30 |
+| --- | --- | --- |
+| 38 studies and 2,000 transactions a second, 90 s: released of 114 | 55 | 53 |
+| 30 studies and 400 a second, 60 s, two runs: released of 60 | 60, 60 | 60, 60 |
+| CPU seconds of the generator | 252, 257 | 261, 258 |
+| Of the ledger | 135, 131 | 134, 133 |
+| Of the aggregators | 110, 112 | 122, 119 |
+| Overhead, p99 | 2.4, 2.5 s | 3.1, 3.0 s |
+
+The aggregators' 8% is 4.4 s of garbage collection and 3.7 s of TLS handshakes, or under 2% of the machine's work. We did not remove it.

@@ -45,3 +45,9 @@ refused. No command referred to an expired blob. That path, and blobs of several
 Defects are text replacements applied through a build overlay. Patch files break on any nearby edit, and hooks would ship in
 the product. One defect once allocated 65 GB in a loop, hence the limits on each run. Reaching a limit counts as a failure of
 the run, because a hang is not a report.
+
+## The leader's work and versions
+
+The simulation first had its own copy of a leader's clock and deliveries, which lacked the clock's correction for the log's delay. Both are now
+types without I/O, `ClockReading` and `Deliveries` in `internal/ledger/settlement`; only the goroutines and timers differ. Each group also has
+the version wrapper, and enters version 2 by a command. 5,000 seeds of each workload found nothing new.

@@ -60,3 +60,17 @@ two nodes' writes twice stalled together for 145 to 246 ms.
 - A transaction needs four Raft commits in sequence, so a disk stall of 100 ms or more on two replicas still sets the p99.
 - After a shard's nodes were killed, one run had a slow second (203 ms) just after the fault window. We did not find its cause.
 - `uneven.json` and `ceiling.json` themselves were not run.
+
+## Seed 119 on the second release
+
+One run had a direct p99 of 479 ms, and its history was lost. On 8 cores it did not recur, so we took cores away. One run each:
+
+| Cores | Commit | Direct p99 | Where transactions took over 250 ms |
+| --- | --- | --- | --- |
+| 8 | 2428b30, e187cb4 | 105, 73 ms | Nowhere in the first; the second was not examined |
+| 5 | 620f7cc | 124 ms | Nowhere |
+| 4 | e187cb4 | 3,045 ms, **failed** | Only from 216 to 223 s and from 316 to 329 s |
+
+Those intervals directly follow the windows of the killed shard and the partitioned decision group. Replicas then catch up while owners retry,
+and the generator polls the outage's transactions. Without spare CPU that outlasts the window's 10 s, and a second or two decide the p99.
+A slow host would explain the 479 ms in this way, but we cannot confirm it.

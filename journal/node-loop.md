@@ -54,3 +54,51 @@ in the same way with `--duration 35`. All six runs failed both latency criteria,
 | Service memory | 14.1, 13.9, 14.1 GiB | 14.6, 14.6, 14.7 GiB |
 
 The three changes were not measured apart.
+
+## What delays a transaction
+
+A temporary build logged every log write, apply and admission of 10 ms or more during `consortium.json --duration 55`, on a quiet 32-core machine. In two
+runs, which failed both latency criteria, the cores were 82 and 85% busy, and transactions had a p50 of 40 and 51 ms and a p99 of 348 and 606 ms.
+
+| Suspect | Evidence, from one run each |
+| --- | --- |
+| Admission | At most 14 small calls waited |
+| The shared disk | With the data in memory, the p99 was 798 ms |
+| The kernel's scheduler | With the ledger at a higher priority it was 226 ms, but the generator then lagged by 1.6 s |
+| Leaders' apply queues | 2,500 to 3,800 waits of 10 ms or more. A shard's part of a round takes 1.7 ms, but all 80 replicas applied it at once. |
+| The client's batches | A call waited up to 40 ms for the previous batch, twice |
+
+So followers now apply on one worker, and get another every 25 ms while entries wait. A batch blocks the next for 8 ms.
+
+## Fewer wake-ups
+
+The consortium's small calls alone, with cohorts of 3,000, on a shared 32-core machine; one sample of 3 s each.
+
+| | Ledger cores | Writes a second | Context switches a second |
+| --- | --- | --- | --- |
+| Datagrams written by a goroutine for each peer | 9.8 | 51,700 | 86,700 |
+| Written by the loop, and followers on one worker | 9.1 | 32,000 | 53,600 |
+
+On 8 cores with a quarter of the transactions, two runs each, the first change saved 4% of the ledger's CPU, and the second 1%.
+
+`experiments/inlinepasses.patch` lets the goroutine that brings an event make the pass, which removes half of a commit's hand-offs. On 8 cores it gave
+12 callers 0 to 10% more in three pairs of runs, and 512 callers 6 to 9% less in two. Flushing without waiting for the log write in progress gained nothing.
+
+## Pacing whole passes
+
+The first pacer delayed only the replicas' flushes. Datagrams, acknowledgements and heartbeat responses still left at once, and each woke a peer.
+A loop that sleeps between passes, and sends once in each, made 8,750 writes a second where the unpaced one made 21,800.
+`consortium.json --duration 50` at 2c71b9f, in one series on a 32-core machine. All runs failed both latency criteria.
+
+| Interval | Batch delay | Steal | Ledger CPU a round | Transactions' p50; p99 | Overhead p99 |
+| --- | --- | --- | --- | --- | --- |
+| None | 40 ms | 8% | 2.07 s | 63; 357 ms | 2.0 s, invalid for lag |
+| None | 8 ms | 7% | 2.10 s | 32; 217 ms | 1.6 s |
+| 2 ms | 8 ms | 2% | 1.74 s | 43; 244 ms | 1.5 s |
+| 4 ms | 8 ms | 7% | 1.71 s | 130; 601 ms | 3.0 s, invalid for lag |
+| 4 ms | 8 ms | 0% | 1.47 s | 55; 171 ms | 1.1 s |
+
+A fixed interval of only 1 ms cost 12 waiting callers 42%, and 512 callers 15%. A node cannot tell them from an open load by its rate of passes or by its calls
+in progress, which are about equal. The runtime's scheduling delay was 40 to 400 µs under every setting, too noisy to steer by. So the interval follows
+the utilization of the cores: none below 45%, and 3 ms from 65%. It is also none when a millisecond already fills a pass.
+A ledger with free cores therefore still spends them on latency.

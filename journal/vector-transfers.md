@@ -25,7 +25,7 @@ The earlier estimates took each primitive's fastest run with warm caches. But on
 | Client | 6.5 ms | Encoding 3.7, hash 3.0, masks 2.6, accumulation 2.0, noise 1.9 | 20 ms | 25.4 to 32.2 ms |
 
 The third column is from profiles, so it is not a hardware limit. A relay's AES-GCM alone takes about the 3 ms of its goal.
-The rest of an aggregator's time is the scheduler (4 to 9%), page faults (2 to 5%), the collector (1 to 9%, the most when overloaded), and the handling of about 300 requests.
+The rest of an aggregator's time is the scheduler (4 to 9%), page faults (2 to 5%), the collector (1 to 2% with 8 studies), and the handling of about 300 requests.
 
 ## Kept
 
@@ -76,3 +76,11 @@ Three options were not built:
 - **Joins as differences** would save at most the enrollment check and the decoding, about 3%, and keep 7 MB of lists for each study between rounds.
 - **Adding an upload into a copy of the sum while it arrives** would save about 4%, but only if uploads do not overlap. Over real links they do.
 - **Prefetching version 0.** A study's first round still downloads within its join window. That is one round of a real study, but a quarter of those in `consortium.json`.
+
+## The collector with 150 studies
+
+Small runs hide it. In 8 s of the whole `consortium.json`, in a run that was invalid for lag, an aggregator collected once a second, for 270 ms of CPU each
+time: 10% of its profile. Nearly half of that is scanning roots, mainly the stacks of thousands of long polls. A round allocates about 80 MB, no more than 11 MB in one place.
+
+The decoded sum is now recycled, which saves 8 MB a round, and 0.1 ms of the 2.2 to 2.8 that decoding takes. Its effect on the collector was not measured.
+By estimate, twice the heap headroom would save 5% of the CPU time for 0.3 GiB, and calling `AwaitModel` only after the upload would save 2.5%.

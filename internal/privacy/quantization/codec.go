@@ -3,6 +3,7 @@ package quantization
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
@@ -93,12 +94,15 @@ func (codec *Codec) scaleCoordinates(values []float64, accumulator *Accumulator,
 }
 
 // Decode converts the sum modulo 2^32 of the survivors' encoded and noised vectors.
-func (codec *Codec) Decode(vector []uint32) (Sum, error) {
+func (codec *Codec) Decode(vector []uint32) (Sum, error) { return codec.DecodeInto(nil, vector) }
+
+// DecodeInto is Decode, but reuses the memory of buffer if it is large enough, as the Gradient of an earlier result is.
+func (codec *Codec) DecodeInto(buffer []float64, vector []uint32) (Sum, error) {
 	parameters := codec.parameters
 	if err := codec.checkVectorLength(vector); err != nil {
 		return Sum{}, err
 	}
-	values := make([]float64, len(vector))
+	values := slices.Grow(buffer[:0], len(vector))[:len(vector)]
 	kernel.DequantizeValues(values, vector, parameters.ClipNorm/codec.unitsPerClipNorm)
 	codec.rotation.applyInverse(values)
 	return Sum{

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
@@ -135,15 +136,20 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	return nil
 }
 
+// freeGradients recycles the decoded sum, which is the largest allocation of a round.
+var freeGradients memory.FreeList[[]float64]
+
 // computeNextModel returns the round's version, and records its metrics or its noise check in release.
 func (runner *studyRunner) computeNextModel(
 	ctx context.Context, release *pomonav1.ReleaseModelRequest, roundContext *secagg.Context, sum []uint32,
 	chargedCount uint64,
 ) (*modelVersion, error) {
-	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).Decode(sum)
+	buffer, _ := freeGradients.TakeValue()
+	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).DecodeInto(buffer, sum)
 	if err != nil {
 		return nil, err
 	}
+	defer freeGradients.FreeValue(decoded.Gradient)
 	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
 		release.Evaluation = evaluation.DecodeMetrics(spec, decoded)
 		return newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState), nil

@@ -88,6 +88,15 @@ def test_no_row_is_left_out_without_a_secret_sample(clock):
     assert trainer.engine.max_row_count >= 100
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("load_seconds_per_patient", -1), ("load_seconds_per_patient", math.nan), ("row_counts", [0, 2])],
+)
+def test_invalid_declaration_is_refused(name, value):
+    with pytest.raises(ValueError, match=f"{name} is .*, expected"):
+        LocalTrainer(nn.Linear(4, 1), [EXAMPLE_ITEM] * 20, range(20), nn.MSELoss(), **SECRET_SAMPLE, **{name: value})
+
+
 def test_slow_dataset_is_refused_and_a_declared_one_is_not_read(clock):
     with pytest.raises(ValueError, match="load_seconds_per_patient"):
         LocalTrainer(nn.Linear(4, 1), SlowDataset(clock, 1), range(20), nn.MSELoss(), **SECRET_SAMPLE)

@@ -81,6 +81,12 @@ class Options:
     min_window_seconds: float = 3600
     sampling_rate: float = 1
 
+    def __post_init__(self) -> None:
+        if not 0 <= (seconds := self.load_seconds_per_patient or 0) < math.inf:
+            raise ValueError(f"load_seconds_per_patient is {seconds}, expected a finite value of at least 0")
+        if min(self.row_counts or [1]) < 1:
+            raise ValueError(f"row_counts is {self.row_counts}, expected values of at least 1")
+
 
 class RoundDuration(NamedTuple):
     # What the agent decides from. It is a function of synthetic rows, the options and the number of patients.

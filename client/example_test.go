@@ -9,9 +9,10 @@ import (
 
 // These stand for the hospital's own data and model code.
 var (
-	approval        client.Approval
-	tokens          []client.Token
-	computeGradient func(weights []float32, patient client.PatientIndex) []float32
+	approval                     client.Approval
+	tokens                       []client.Token
+	readRecords, generateRecords func(client.PatientIndex) [][]float32
+	computeGradient              func(weights []float32, records [][]float32) ([]float32, error)
 )
 
 func ExampleAgent_Run() {
@@ -35,14 +36,14 @@ func ExampleAgent_Run() {
 		log.Fatal(err)
 	}
 	defer agent.Close()
-	err = agent.Run(ctx, approval, patients, func(_ context.Context, model *client.Model, update *client.Update) error {
-		for _, patient := range update.GetSampledPatients() {
-			if err := update.AddGradient(patient, computeGradient(model.GetWeights(), patient)); err != nil {
-				return err
-			}
+	newTrainer := func(getRecords func(client.PatientIndex) [][]float32) client.Trainer {
+		return func(ctx context.Context, model *client.Model, update *client.Update) error {
+			return update.AddGradients(ctx, func(_ context.Context, patient client.PatientIndex) ([]float32, error) {
+				return computeGradient(model.GetWeights(), getRecords(patient))
+			})
 		}
-		return nil
-	})
+	}
+	err = agent.Run(ctx, approval, patients, newTrainer(readRecords), client.WithRehearsal(newTrainer(generateRecords)))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -88,34 +88,7 @@ func prepareRounds(ctx context.Context, job *job, agentConfigPaths []string) (*r
 	for studyIndex := range load.studies {
 		submissions.Go(func() error { return load.createStudy(ctx, studyIndex) })
 	}
-	if err := submissions.Wait(); err != nil {
-		return nil, err
-	}
-	load.runFirstRounds(ctx)
-	return load, nil
-}
-
-// runFirstRounds offers one round of each study. A later round also reads the study's previous set from the disk, so
-// the capacity would otherwise be measured with cheaper rounds than the overload steps have.
-func (load *roundLoad) runFirstRounds(ctx context.Context) {
-	const callerCount = 8
-	var running sync.WaitGroup
-	callers, isStarted := make(chan struct{}, callerCount), make([]bool, len(load.studies))
-	for range load.studies {
-		callers <- struct{}{}
-		slot := load.getEarliestSlot()
-		for isStarted[slot%len(isStarted)] {
-			slot++
-		}
-		isStarted[slot%len(isStarted)] = true
-		running.Go(func() {
-			defer func() { <-callers }()
-			ctx, cancel := context.WithDeadline(ctx, load.getSlotStart(slot).Add(roundPeriod))
-			defer cancel()
-			_ = load.runSlot(ctx, load.ledgers[0], slot) // A failure only leaves one cheaper round.
-		})
-	}
-	running.Wait()
+	return load, submissions.Wait()
 }
 
 func (load *roundLoad) createStudy(ctx context.Context, studyIndex int) error {
@@ -155,10 +128,7 @@ func (load *roundLoad) claimSlot() int {
 
 // runRound returns nil if the next free slot's round admitted its whole cohort, and was released before ctx ended.
 func (load *roundLoad) runRound(ctx context.Context, ledger *client.Ledger, _ int) error {
-	return load.runSlot(ctx, ledger, load.claimSlot())
-}
-
-func (load *roundLoad) runSlot(ctx context.Context, ledger *client.Ledger, slot int) error {
+	slot := load.claimSlot()
 	key, joinDeadline := studyRound{studyIndex: slot % len(load.studies)}, load.getSlotStart(slot).Add(roundJoinTimeout)
 	if err := transport.Sleep(ctx, time.Until(load.getSlotStart(slot))-slotLeadTime); err != nil {
 		return err

@@ -225,8 +225,8 @@ func (pool *pool) finishTicket(ticket *ticket) {
 
 func (pool *pool) getLongestWait() (longestWait time.Duration) {
 	for _, flow := range pool.flows {
-		if len(flow.waiting) > 0 {
-			longestWait = max(longestWait, time.Since(flow.waiting[0].arrivalTime))
+		for _, ticket := range flow.waiting {
+			longestWait = max(longestWait, time.Since(ticket.arrivalTime))
 		}
 	}
 	return longestWait

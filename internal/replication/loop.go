@@ -196,7 +196,6 @@ func (loop *loop) flushRunners() {
 		loop.logRequests <- loop.nextBatch
 		loop.nextBatch = logBatch{}
 	}
-	loop.host.network.Flush()
 }
 
 func (loop *loop) writeLog() {

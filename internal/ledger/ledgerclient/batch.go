@@ -14,7 +14,7 @@ import (
 const (
 	maxBatchedRequestBytes = 4 << 10
 	// maxBatchDelay and fullBatchLength configure each [batching.Queue].
-	maxBatchDelay   = 8 * time.Millisecond
+	maxBatchDelay   = 4 * time.Millisecond
 	fullBatchLength = 40
 )
 

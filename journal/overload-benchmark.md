@@ -12,8 +12,26 @@ Goodput fell to zero at five times capacity, and no benchmark could show it: the
 | Where the job runs | In the bystanders' process, whose lag would then include the job's backlog | A child process with its own lag limit. Given one shared core it lagged by over 8 s, and the run was reported invalid. |
 | What enrollment enrolls | Only new tokens. At 1,156 calls of 200 a second, a run would add 70M patients, and memory would grow without any overload. | One new token among 199 known ones |
 | Which reservations are timed | Every failed transaction, whose polls would exceed the offered load | Up to 10 a second, and all of the bystanders'. At the end no hold may remain, and every balance must match. |
-| What a round is | Real attempts, whose simulated clients would use far more CPU than the ledger | A direct transaction over a large set. It loads the shards as a round does, but does not test shedding at Open. |
+| What a round was, at first | Real attempts, whose simulated clients would use far more CPU than the ledger | A direct transaction over a large set. It loads the shards as a round does, but does not test shedding at Open. |
 
 The figures are from single runs of `--job transactions` with steps of 6 and 12 s, on a machine that other jobs saturated.
 
 The driver is tested against a simulated queue: it passes a bounded one, and reports no goodput and no recovery for an unbounded one.
+
+## Real rounds
+
+`--job rounds` now has 900 studies with evenly spaced slots. An aggregator opens a round only while a client waits, so an operation sends three clients to the next
+free slot. One of them names 3M patients. The earlier load is `large-transactions`. Each row is one run, on machines of different speeds.
+
+| Version | Step | Capacity a second | Goodput at 2, 5 and 10 times | Bystanders on time | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| At first | 60 s | 15.2 | 1.09, 0.55, 0.64 | 45% | **Failed**. Small reservations timed out behind large ones. |
+| A reservation waits in proportion to its cost | 30 s | 7.4 | 1.32, 0.98, 0.74 | 87% | **Failed** |
+| Small calls start beside large ones | 60 s | 11.1 | 1.18, 0.83, 0.78 | 100% | **Failed** |
+| Also one round of each study beforehand (not kept) | 60 s | 11.9 | 1.01, 0.84, 0.67 | | Stopped before its check |
+| Instead, repeated shedding records no attempt (not kept) | 40 s | 8.7 | 1.16, 0.61, 0.61 | 93% | **Failed**, at a load average of 95, so it says little |
+| The longest wait covers all queued calls (chosen) | 30 s | 7.1 | 1.09, 1.02, 0.91 | 100% | Passed |
+
+The first two runs also reported violations of check 0, because the tap did not know the job's studies. Until the last row, a new call at the head of the queue hid the
+older ones' wait, so the gate overestimated the capacity. The chosen version was not run with steps of 60 s. A shed slot still costs a read and two log entries.
+A cohort that changed in every round wrote 10 GB in 150 s, so each study keeps its own.

@@ -74,7 +74,8 @@ Each row is one run on five ledger machines, and includes the rows above it. The
 The three full runs released half of the rounds, but 45 to 60 of those late. The gate oscillated with a period of about 45 s: after a trough of admissions
 few commits arrived, the window of 10 s took that for spare capacity, and the next burst's commits came all at once. The simulation shows the same at 29 MB/s.
 Its mean on-time fraction over 16 seeds was 39.3%, 42.9% with the second window, and 46.0% when a release also preceded an overdue commit.
-**The chosen version was not run at full size**, and the quarter hardly oscillated in either version.
+**The chosen version was not run at full size**, and the quarter hardly oscillated in either version. All of these runs also undercounted the delayed time, because a
+new call at the head of the queue hid the older ones' wait. Fixing that did not change the simulation's means.
 
 | Tried in the simulation, at 32.5 MB/s | On time, against about 49% | Why |
 | --- | --- | --- |

@@ -180,20 +180,8 @@ func TestBurstBesideAnotherTenantStartsSlowly(t *testing.T) {
 		}
 		synctest.Wait()
 		_, err := controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
-		if cost := controller.smallPool.runningCost; err != nil || cost > 9*minCostLimit {
-			t.Errorf("running cost is %v and the light tenant's error %v, expected at most %d and none", cost, err, 9*minCostLimit)
-		}
-	})
-}
-
-func TestModerateLoadOnAColdNodeStartsAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := newControllerForCores(8)
-		_, _ = controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
-		for index := range 500 {
-			if _, err := controller.AdmitCall(t.Context(), Request{Tenant: "busy", Cost: 1}); err != nil {
-				t.Fatalf("call %d has the error %v, expected to start at once", index, err)
-			}
+		if cost := controller.smallPool.runningCost; err != nil || cost > 2*minCostLimit {
+			t.Errorf("running cost is %v and the light tenant's error %v, expected at most %d and none", cost, err, 2*minCostLimit)
 		}
 	})
 }

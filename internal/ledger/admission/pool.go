@@ -91,7 +91,7 @@ func newPool(limit costLimit, minRunningCount int) pool {
 func (pool *pool) hasCapacity(ticket *ticket) bool {
 	limit := pool.limit.value
 	if ticket.isProtected {
-		limit = max(limit, harmlessLimitFraction*pool.limit.idleValue) + protectedCost
+		limit += protectedCost
 	}
 	return pool.runningCount < pool.minRunningCount || pool.runningCost+ticket.Cost <= limit
 }

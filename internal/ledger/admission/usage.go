@@ -10,8 +10,6 @@ const (
 	usageDecay = 0.95
 	// minRecentCost is the recent cost below which a tenant is inactive.
 	minRecentCost = 0.1
-	// A burst is ignored until it fills harmlessLimitFraction of the idle limit, because on a cold node any load is a burst.
-	harmlessLimitFraction = 0.25
 )
 
 // tenantUsage maps each active tenant to the decaying sum of the costs that it has offered.
@@ -51,11 +49,7 @@ func (controller *Controller) recordUsage(request Request) {
 	if controller.burstAllowance -= request.Cost; controller.burstAllowance >= 0 || len(controller.usage) == 1 {
 		return
 	}
-	pool := controller.selectPool(request)
-	if pool.runningCost+request.Cost <= harmlessLimitFraction*pool.limit.idleValue {
-		return
-	}
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant == request.Tenant {
-		pool.limit.value = minCostLimit
+		controller.selectPool(request).limit.value = minCostLimit
 	}
 }

@@ -68,7 +68,7 @@ runs, which failed both latency criteria, the cores were 82 and 85% busy, and tr
 | Leaders' apply queues | 2,500 to 3,800 waits of 10 ms or more. A shard's part of a round takes 1.7 ms, but all 80 replicas applied it at once. |
 | The client's batches | A call waited up to 40 ms for the previous batch, twice |
 
-So followers now apply on one worker, and get another every 25 ms while entries wait. A batch blocks the next for 8 ms.
+So followers now apply on one worker, and get another every 25 ms while entries wait. A batch blocks the next for 4 ms; the runs below had 8.
 
 ## Fewer wake-ups
 
@@ -102,3 +102,14 @@ A fixed interval of only 1 ms cost 12 waiting callers 42%, and 512 callers 15%. 
 in progress, which are about equal. The runtime's scheduling delay was 40 to 400 µs under every setting, too noisy to steer by. So the interval follows
 the utilization of the cores: none below 45%, and 3 ms from 65%. It is also none when a millisecond already fills a pass.
 A ledger with free cores therefore still spends them on latency.
+
+## Short time slices and timer slack, measured again
+
+| | With | Without |
+| --- | --- | --- |
+| Timer slack: one caller's transactions a second, three runs | 319, 301, 294 | 295, 264, 258 |
+| Its service CPU in 4 s | 6.8 s | 8.0 s |
+| Slices of 0.5 ms: 12 callers' transactions a second, three runs | 2,328, 2,312, 2,187 | 2,384, 2,253, 2,281 |
+| Transactions' p99 in 25 s of `consortium_third.json` on 14 cores; above 100 ms the run failed | 126, 194 ms | 111, 70 ms |
+
+The slack stays. The short slices no longer pay, and are deleted, also from the benchmark's child processes.

@@ -64,7 +64,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/cpuusage"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
-	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
+	"github.com/pomona-consortium/pomona/internal/ops/timerslack"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
@@ -128,8 +128,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 // if the node's storage fails.
 func Run(ctx context.Context, configuration *config.Config) error {
 	memory.TuneHeap(heapOptions)
-	timeslice.RequestShortSlices()
-	timeslice.SlowMonitorThread()
+	timerslack.SlowMonitorThread()
 	return RunWithLogger(ctx, configuration, slog.Default())
 }
 

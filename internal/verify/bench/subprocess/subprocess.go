@@ -16,8 +16,6 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
-
-	"github.com/pomona-consortium/pomona/internal/ops/timeslice"
 )
 
 const argumentPrefix = "serve-"
@@ -104,8 +102,6 @@ func ServeIfRequested(name string, newService func() any) {
 	}
 	// The parent handles an interrupt, and needs its children while it stops the cluster.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM)
-	// A child stands for a network, a disk or a remote client, none of which waits for the cluster's CPUs.
-	timeslice.RequestShortSlices()
 	server := rpc.NewServer()
 	if err := errors.Join(server.RegisterName(name, newService()), server.RegisterName("usage", usageService{})); err != nil {
 		panic(err)

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package timeslice
-
-func shortenThreadSlices() {}
-
-func slowMonitorThread() {}

@@ -43,7 +43,7 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 					appendLocked(run, &run.record.Merges, merge)
 					return
 				}
-				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT {
+				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT && run.hasLowerOrder(merge.Duplicate, merge.Kept) {
 					// The error asks to keep the other token, whose policy has the lower order.
 					merge.Kept, merge.Duplicate = merge.Duplicate, merge.Kept
 				}
@@ -54,6 +54,16 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 			}
 		})
 	}
+}
+
+func (run *run) hasLowerOrder(patient, otherPatient uint32) bool {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	return run.record.getOrder(patient) < run.record.getOrder(otherPatient)
+}
+
+func (record *Record) getOrder(patient uint32) uint32 {
+	return record.Policies[record.Patients[patient].PolicyID].Order
 }
 
 func (analysis *analysis) isChargedAfter(patient uint32, start time.Duration) bool {
@@ -85,7 +95,7 @@ func (analysis *analysis) computeMaxOverlap(merge Merge) (units uint64) {
 		})
 		duplicateUnits, duplicateCount := analysis.sumCharges(merge.Duplicate, hasSource)
 		if study, found := analysis.Studies[source]; found && study.SamplingRate < 1 {
-			order := analysis.Policies[analysis.Patients[merge.Kept].PolicyID].Order
+			order := analysis.getOrder(merge.Kept)
 			costUnits := computeCostUnits(order, study.NoiseMultiplier/2, min(1, 2*study.SamplingRate))
 			units += min(keptCount, duplicateCount) * uint64(costUnits*(1+1e-9))
 		} else {
@@ -142,9 +152,8 @@ func checkMerges(analysis *analysis, report reporter) {
 }
 
 func checkMergedRead(analysis *analysis, merge Merge, read BudgetRead, isFinal bool, report reporter) {
-	getOrder := func(patient uint32) uint32 { return analysis.Policies[analysis.Patients[patient].PolicyID].Order }
 	capacity, duplicateUnits := analysis.getCapacity(merge.Kept), analysis.computeFinalSpend(merge.Duplicate)
-	summary, isUnbounded := read.Merge, duplicateUnits > 0 && getOrder(merge.Duplicate) < getOrder(merge.Kept)
+	summary, isUnbounded := read.Merge, duplicateUnits > 0 && analysis.getOrder(merge.Duplicate) < analysis.getOrder(merge.Kept)
 	if summary.SpendUnbounded != isUnbounded || !isUnbounded && summary.SpendUnits != duplicateUnits {
 		report("%+v: expected the %d units of the duplicate", read, duplicateUnits)
 	}
@@ -156,7 +165,7 @@ func checkMergedRead(analysis *analysis, merge Merge, read BudgetRead, isFinal b
 		report("%+v: expected an overlap of at most %d units", read, units)
 	}
 	duplicatePolicy := analysis.Policies[analysis.Patients[merge.Duplicate].PolicyID]
-	withheldUnits := max(0, float64(capacity)-duplicatePolicy.computeCapacityUnits(getOrder(merge.Kept)))
+	withheldUnits := max(0, float64(capacity)-duplicatePolicy.computeCapacityUnits(analysis.getOrder(merge.Kept)))
 	if math.Abs(float64(summary.WithheldUnits)-withheldUnits) > 1e-9*float64(capacity) {
 		report("%+v: expected %.0f withheld units", read, withheldUnits)
 	}

@@ -58,6 +58,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Comparing replicas](replica-comparison.md)
 - [Cluster versions](cluster-versions.md)
 - [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)
+- [Small commands behind large writes](large-entries.md)
 - [Review of storage and replication](storage-review.md)
 - [Backup and restore](backup-and-restore.md)
 

@@ -214,6 +214,69 @@ with 18% steal fell behind until it ran out of memory. 45 were enough without fa
 latency. That peak of 75 s kept a leader that became slow 20 s later, and its shard missed most rounds for 30 s. A leader now also hands over after 3 s of being slower than a quorum's
 current latencies, and those seeds admitted 99.8 and 99.7%. By calculation, capping the peak at 1 s would still have kept the leader for about 20 s.
 
+## 1,000 machines
+
+`thousand_machines.json` has 150 studies of 1,000 clients and 10,000 parameters, 2M patients and 200 transactions a second, for 90 s. Commit 66f3312 ran it once, with relays, and passed.
+
+| Machines | Cores of each | Role |
+| --- | --- | --- |
+| 20 | 4 | Ledger: 20 shards and 10 decision groups of five replicas |
+| 111 | 1 | Aggregators |
+| 28 | 1 | Seven trustees of four processes |
+| 840 | 1 | Generators, 60 by 14, each with one hospital's relay |
+| 1 | 4 | Coordinator |
+
+All 450 rounds were on time, with no violation and no failed request. The overhead had a p50 of 0.45 s and a p99 of 1.2 s, and transactions a p99 of 96 ms. A round cost
+4.1 CPU s, of which the ledger took 3.0. The load is light for these machines: the run shows that the processes work together at this count, not a capacity.
+
+Starting all machines at once took 11 minutes, copying one 11 MB archive 74 s, and the run with its setup and checks 3 minutes: 283 core-hours.
+
+| Rehearsal | Outcome |
+| --- | --- |
+| 40 ledger nodes, 151 aggregators and 300 studies on one busy machine | The generators connected 25 s late. |
+| The same on 25 machines, with half a core for each ledger node | No round was released. The ledger's machines were up to 88% busy before time zero, and then saturated. We did not profile them. |
+| The final service processes and workload on 37 machines, with 120 generators | Passed, with an overhead p99 of 0.83 s |
+
+## Why a doubling gives less than 1.8
+
+One pass on 20 machines of 2 cores, with the method above; every balance was right, and all runs finished. The build was 39a3fe4's code.
+
+| Million charges/s | Four ledgers of 5 nodes | Two of 10 | One of 20 | Gains of the means |
+| --- | --- | --- | --- | --- |
+| 500,000 of 2.4M patients | 26.7, 39.3, 40.8, 41.1 | 45.5, 55.9 | 86.6 | 1.37, 1.71 |
+| 3M of 14M, with half the callers | 34.0, 37.2, 39.1, 39.6 | 62.0, 59.0 | 90.1 | 1.61, 1.49 |
+
+- **The load machines are not the limit.** They were 55 to 89% idle in the first row.
+- **Every transaction waits for the slowest machine.** The three ledgers that contain the first five machines gain 1.70 and 1.90 in the first row. On 20 nodes, steal ranged from 3 to 16%,
+  and refusals for CPU from 0 to 155 a node. A key fixes its decision group, so closed-loop callers collect at the slow nodes: the p99 was 5 s and the median 0.5 s.
+- **The kernel takes twice the ledger's user time**, 47% of a machine against 24%, partly for the tunnels. The nodes received about 3.5 MB for each transaction on the slowest five nodes, and 4.5 MB on 20.
+  Unlike a round, a direct transaction logs its whole set in the decision group too.
+- We had expected larger cohorts to amortize the cost for each shard. Over both doublings they did not: 2.40 against 2.34.
+
+Nothing was changed. Settlement sends up to ten commands a second for each pair of a decision group and a shard; a longer interval on large clusters was not tried.
+
+## 2,000 separate agents
+
+`separate_agents.json` ran with five replicas and seven trustees. A script killed the holder of model 4 at 180 s, and restarted it 20 s later.
+
+| Agents | Commit | Aggregator machines | On time; in the fault window | Admitted | Overhead p99 | CPU s a round | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Shared, with relays | 07a92c4 | 3 of 4 cores | 100%; 100% | 100% | 0.47 s | 1.06 | Passed |
+| Separate, with relays, on the same machines | 07a92c4 | 3 of 4 | 100%; 100% | 99.9% | 1.6 s | 1.18 | **Failed**: six violations of check 7 |
+| The same on other machines | a855bfb | 3 of 4 | 100%; 100% | 99.5% | 6.8 s | 1.10 | **Failed** the overhead limit, 2 s |
+| Separate, no relays; we did not inject the fault | 07a92c4 | 6 of 4 | 100% | 99.0% | 2.9 s | 2.33 | **Failed** that limit |
+| Separate, no relays | 31700e6 | 6 of 4 | 99.9%; 68% | 96.9% | 15 s | 2.67 | **Failed** three criteria |
+| The same | a855bfb | 8 of 8 | 100%; 100% | 100% | 1.1 s | 2.86 | Passed |
+
+With relays, separate agents cost the service 12% more CPU than shared ones. Without them, aggregators cost seven times as much and hold 6,000 to 11,000 connections each.
+Six of 4 cores were up to 82% busy, and in both of their runs the largest hospital's generator had over 40% steal. In the third row, two generators on one machine lagged by about 4 s at p99.
+
+**We attribute the six violations to the generator.** In each of two attempts, one client was a survivor whose plaintext was missing from the generator's sum. Its agents had just bypassed their relay, and
+the aggregator had then refused the relay's sum. The generator adds the plaintexts of a relay's sum together at each receipt, so it lost that of a client whose other copy arrived directly.
+It now keeps the plaintext apart if an upload was sent twice. A unit test reproduces the loss. The two sums could not be recomputed; the next run had 533 bypasses and no violation.
+
+A first try stopped before its rounds, because 300,000 reads of studies took 55 s. The start delay now allows for them.
+
 ## Left open before that rebuild
 
 - Repeated reservations keep an overloaded ledger overloaded, as [above](#ten-times-the-consortium).

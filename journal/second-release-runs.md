@@ -128,9 +128,89 @@ From the commit log: the later harness repeats one upload of each attempt while 
 least 10 s, and counts unread evidence as unchecked. The cost of the repeated upload was not isolated. In A, the scheduled round and
 transaction counts are equal, and the budget read counts are within 0.5%.
 
-## Fault, overload and simulation runs
+## Fault, overload and simulation runs of db60594
 
-Each ran once, alone on one virtual machine of 8 cores, with transparent huge pages on. a668d99 is the final service commit.
+Each ran once, alone on one virtual machine of 8 cores, with transparent huge pages at `madvise`. Under a 10 s load before its run, each machine had
+under 1% steal time. The tables have the mean of the whole run, over all cores.
+
+| Run | Verdict | Violations | On time | Worst fault window | Admitted | Overhead p99 s | Direct p99 ms | Longest reservation s | Steal % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults_aggregators.json --seed 120` | Passed | 0 | 1.000 | 1.000 | 0.9993 | 0.39 | 100 | 30.5 | 9.3 |
+| `faults_aggregators.json --seed 20` | Passed | 0 | 1.000 | 0.987 | 0.9996 | 0.36 | 49 | 30.5 | 2.9 |
+| `faults_aggregators.json --seed 220` | Passed | 0 | 1.000 | 1.000 | 0.9997 | 0.40 | 59 | 30.5 | 0.8 |
+| `faults_groups.json --seed 119` | Passed | 0 | 1.000 | 0.554 | 1.0000 | 0.41 | 98 | 35.6 | 1.4 |
+| `faults_groups.json --seed 19` | Passed | 0 | 1.000 | 0.571 | 1.0000 | 0.64 | 165 | 35.4 | 12.6 |
+| `faults_groups.json --seed 219` | Passed | 0 | 1.000 | 0.571 | 0.9999 | 0.49 | 199 | 35.5 | 3.1 |
+| `faults_replicas.json --seed 118` | Passed | 0 | 1.000 | 1.000 | 1.0000 | 0.42 | 141 | 32.0 | 7.8 |
+| `faults_replicas.json --seed 18` | Passed | 0 | 1.000 | 1.000 | 1.0000 | 0.37 | 96 | 31.7 | 4.5 |
+| `faults_replicas.json --seed 218` | Passed | 0 | 1.000 | 1.000 | 1.0000 | 0.43 | 129 | 32.1 | 3.8 |
+| `full_round.json --cores 8` | Passed | 0 | 1.000 |  | 1.0000 | 0.66 |  | 0.1 | 5.2 |
+| Three aggregator kills | Passed | 0 | 1.000 | 1.000 | 0.9990 | 0.57 | 43 | 5.4 | 0.1 |
+| The same, with a leader's fault at each | Passed | 0 | 1.000 | 1.000 | 0.9999 | 1.10 | 43 | 5.4 | 0.6 |
+| `faults_relays.json --relays` | Passed | 0 | 1.000 | 1.000 | 0.9969 | 0.22 | 45 | 30.5 | 4.2 |
+| `smoke.json` | Passed | 0 | 1.000 |  | 1.0000 | 0.24 | 26 | 0.1 | 0.2 |
+| `soak.json --soak` | Passed | 0 | 1.000 |  | 1.0000 | 0.25 | 59 | 30.5 | 10.1 |
+| `upgrade.json`, without an upgrade | Passed | 0 | 1.000 |  | 1.0000 | 0.15 | 19 | 0.0 | 2.4 |
+
+- The aggregator kills are the first 130 s of `faults_aggregators.json` without abandoned transactions, so only the killed aggregators' reservations
+  count. The second run also kills or pauses a decision leader at each trigger, and has no limit for its fault windows.
+- In each `faults_groups.json` run, the three windows of a shard's fault had every round on time. The worst window is the decision group's partition.
+- Soak, by thirds: memory 1.43, 1.55, 1.56 GB; disk 1.41, 2.44, 2.51 GB.
+
+| `overload --job` | Verdict | Violations | Capacity/s | Goodput at 2, 5, 10 times | Bystanders on time | Memory ratio | Recovery s | Longest reservation s | Bystander p99 ms, worst step | Steal % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `batch-large` | Passed | 0 |  |  | 1.000 |  |  | 30.5 | 103 | 1.6 |
+| `batch-small` | Passed | 0 |  |  | 1.000 |  |  | 30.5 | 126 | 0.5 |
+| `downloads` | **Failed**: goodput_fraction at 10 times capacity is 0.4854, expected at least 0.85 | 0 | 67.5 | 1.18, 1.01, 0.49 | 1.000 | 1.04 | 8 | 30.6 | 184 | 4.2 |
+| `enrollment` | Passed | 0 | 588.8 | 1.30, 1.30, 1.75 | 1.000 | 1.23 | 2 | 30.7 | 567 | 0.8 |
+| `large-transactions` | Passed | 0 | 9.5 | 0.93, 0.98, 0.89 | 1.000 | 1.05 | 9 | 30.7 | 430 | 2.1 |
+| `reads` | Passed | 0 | 2,297.7 | 1.28, 1.40, 1.62 | 1.000 | 1.34 | 1 | 30.6 | 159 | 0.8 |
+| `rounds` | **Failed**: goodput_fraction at 10 times capacity is 0.837, expected at least 0.85 | 0 | 9.7 | 1.40, 1.21, 0.84 | 1.000 | 1.30 | 6 | 30.7 | 1007 | 0.0 |
+| `transactions --kill-aggregator --kill-ledger-leader` | Passed | 0 | 2,297.1 | 1.08, 1.06, 0.86 | 1.000 | 1.35 | 1 | 30.6 | 241 | 0.0 |
+| `transactions` | Passed | 0 | 1,138.8 | 1.10, 1.18, 1.25 | 1.000 | 1.15 | 1 | 30.6 | 364 | 0.0 |
+| `rounds` again, with CPU profiling, for diagnosis | Passed | 0 | 6.0 | 1.36, 1.12, 0.91 | 1.000 | 1.18 | 5 | 31.4 | 1394 | 2.4 |
+
+**`downloads`** had at most 2% steal time until the step at 10 times, and 12 to 22% throughout that step, while it used 23% of the machine.
+That probably explains the failure. The run was not repeated, so a cause in the service is not excluded.
+
+**`rounds`** had no steal time, so the service is the cause. Both runs lose a third or more of their goodput between 2 and 10 times.
+The profiled run's ledger used 53 CPU s in each step, and no single function explains the loss:
+
+| Profiled run | 2 times | 10 times |
+| --- | --- | --- |
+| Rounds released in time | 492 | 328 |
+| `Shard.Apply`, CPU s | 19.5 | 15.0 |
+| Of that, `getLatestSet`, which rebuilds a set after a cache miss | 0.5 | 1.5 |
+| The value store's `writeValues` | 1.2 | 2.3 |
+| `OpenAttempt`, which includes shedding | 0.1 | 1.2 |
+| The decision groups' `Apply` | 3.8 | 4.3 |
+
+So shedding is a small part, and each admitted round costs more. In the failed run, disk writes rose from 5.6 to 8.4 MiB a round. The likely cause is that
+more studies take turns than the patient set caches hold. That was not tested.
+
+### Capped disks
+
+`consortium.json` on five ledger machines of 8 cores at 33 MiB/s, with 14 aggregators and 16 generators of 4 cores. One run, without a violation.
+**It missed the goal of 40%:** of 600 rounds it released 277, and 233 (38.8%) on time. b162089 had 36.8%. Overhead p99 was 30 s, direct p99 10 s, the longest
+reservation 37.7 s, and the longest interval without a release 14 s. Every study released at least one round.
+
+Nothing was shed in the first 20 s, in which 91 rounds opened. Their commits took up to 22 s, and about a quarter of them were late. The ledger machines had
+14.5, 3.8, 28.8, 1.6 and 3.2% steal time, and the others at most 10.4%.
+
+### Power loss
+
+Five machines of 3 cores ran all roles, under 210 s of `faults_random.json`'s load. The declared fault windows are 60 s wide, with a limit of 40% on time,
+so their fractions are not comparable with a864c95's. No run lost a transaction or a model.
+
+| Commit | Power loss | Verdict | Transactions | Releases | Longest interval without a release | On time in the windows | Highest steal % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| db60594 | Two machines; the second fault was not injected | Passed, but **incomplete** | 209,711 | 623 | 6.5 s | 0.976 | 3.5 |
+| db60594 | Two for 11 s, then all five for 5 s | Passed | 209,711 | 582 | 17.4 s | 0.981, 0.829 | 5.1 |
+| a864c95 | Two, then all five | **Failed** the second window's limit | 130,144 | 359 | 16 s | 0.52 in the second | |
+
+## Earlier fault, overload and simulation runs
+
+Each ran once, alone on one virtual machine of 8 cores, with transparent huge pages on.
 
 | Commit | Run | Verdict | Violations | On time | Worst fault window | Admitted | Overhead p99 s | Direct p99 ms | Longest reservation s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

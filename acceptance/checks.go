@@ -25,6 +25,8 @@ var checks = []struct {
 	{"ceilings", checkCeilings},
 	{"prior-spend", checkPriorSpend},
 	{"transactions", checkTransactions},
+	{"sequences", checkSequences},
+	{"refusals", checkRefusals},
 	{"costs", checkCosts},
 	{"gate", checkGate},
 	{"rounds", checkRounds},
@@ -101,6 +103,7 @@ func countEvents(analysis *analysis) []eventCount {
 	countRounds := func(study string) int {
 		return countMatches(analysis.rounds, func(charged round) bool { return charged.ID.Study == study })
 	}
+	sequenceCounts := analysis.replaySequences(func(string, ...any) {})
 	return []eventCount{
 		{"fault scenarios", len(analysis.Faults), true},
 		{"charged rounds", len(analysis.rounds), true},
@@ -144,6 +147,12 @@ func countEvents(analysis *analysis) []eventCount {
 			countMatches(analysis.FinalBudgets, func(read BudgetRead) bool { return read.Remaining < unitsPerRenyi/100 }),
 			false,
 		},
+		{"sequences", len(analysis.Sequences), hasFullLoad},
+		{"admissions in sequences", sequenceCounts.admitted, hasFullLoad},
+		{"denials of exhausted patients in sequences", sequenceCounts.exhausted, hasFullLoad},
+		{"answers in sequences that depend on one unit", sequenceCounts.withinOneUnit, hasFullLoad},
+		{"answers in sequences that a fault made ambiguous", sequenceCounts.ambiguous, false},
+		{"calls that must be refused", len(analysis.Refusals), hasFullLoad},
 		{"withdrawals", len(analysis.Withdrawals), true},
 		{"merges", len(analysis.Merges), hasFullLoad},
 		{"persons charged after their merge", countMatches(analysis.Merges, analysis.isChargedAfterMerge), false},

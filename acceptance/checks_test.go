@@ -178,7 +178,7 @@ type recordDefect struct {
 	modify                 func(*Record)
 }
 
-// defects, pythonDefects and featureDefects modify a valid record at least once for each message of each check.
+// defects, pythonDefects, featureDefects and sequenceDefects modify a valid record at least once for each message of each check.
 var defects = []recordDefect{
 	{"allowance", "has capacity", func(r *Record) { r.Policies[0].Epsilon -= 0.001 }},
 	{"allowance", "above the capacity", func(r *Record) {
@@ -309,7 +309,7 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 
 func TestEachCheckReportsItsDefects(t *testing.T) {
 	isTested := map[string]bool{}
-	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects) {
+	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects, sequenceDefects) {
 		record := newValidRecord()
 		if index < len(pythonDefects) {
 			addPythonStudy(record)

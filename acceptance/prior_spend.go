@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/pomona-consortium/pomona/client"
@@ -45,6 +48,42 @@ func (run *run) statePriorSpend(ctx, loadCtx context.Context) {
 		statement.End = run.getTime()
 		appendLocked(run, &run.record.PriorStatements, statement)
 	}
+}
+
+// importPriorSpend states one patient's prior spend with `pomona patients import`, and reads the balance after each import.
+func (run *run) importPriorSpend(ctx context.Context) error {
+	const operator = hospitalCount
+	sender, path := run.newSequenceClient("imports"), run.cluster.getPath("prior-spend.csv")
+	token := drawToken(sender.random)
+	for index, statement := range []struct {
+		hospital   int
+		renyiValue uint64
+		isConflict bool
+	}{
+		{0, 2, false}, {0, 2, false}, {1, 2, true}, {1, 2, false}, {0, 2, false}, {operator, 2, true}, {operator, 2, false},
+		{1, 1, true}, {1, 3, true}, {0, 3, true}, {2, 0, false},
+	} {
+		config := formatHospitalName(statement.hospital) + ".toml"
+		if statement.hospital == operator {
+			config = "admin.toml"
+		}
+		if err := os.WriteFile(path, fmt.Appendf(nil, "token,prior_spend\n%x,%d\n", token[:], statement.renyiValue), 0o600); err != nil {
+			return err
+		}
+		importErr := run.cluster.runCommand(ctx, "patients", "import", path, "--policy", "large", "--config", run.cluster.getPath(config))
+		if run.recordError(importErr) != statement.isConflict {
+			run.reportIncident("import %d of prior spend, %+v, ended with the error %v", index, statement, importErr)
+		}
+		patients, err := run.hospitals[0].ResolveTokens(ctx, []client.Token{token})
+		if err != nil {
+			return errors.Join(importErr, err)
+		}
+		sender.tokens[patients[0]], sender.PolicyIDs[patients[0]] = token, 0
+		units := []uint64{statement.renyiValue * unitsPerRenyi}
+		sender.recordStep(&Step{Kind: stepPriorSpend, Hospital: statement.hospital, Patients: patients, Units: units})
+		sender.readBalance(ctx, patients[0])
+	}
+	return sender.err
 }
 
 // computePrior applies the rules of docs/hospital/token-files.md to the patient's statements that satisfy include.

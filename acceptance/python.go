@@ -98,7 +98,10 @@ func (run *run) startPythonClients(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	if cluster.python == "" {
+		return nil
+	}
+	return run.openStudyWithoutTrainingTime(ctx)
 }
 
 // stopPythonClients kills the programs and daemons for good, and records their events and approvals.
@@ -151,16 +154,24 @@ func (cluster *cluster) readUsedRoundCount(ctx context.Context, index int) (int,
 		"agent", "approvals", "--json", "--config", cluster.getPath(fmt.Sprintf("agent-%d.toml", index))).Output()
 	var result struct {
 		Approvals []struct {
+			Study          string
 			UsedRoundCount int `json:"used_round_count"`
 		}
 	}
 	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
 		return 0, fmt.Errorf("the approvals of agent-%d: %w", index, err)
 	}
-	if len(result.Approvals) != 1 {
-		return 0, fmt.Errorf("agent-%d has %d approvals, expected 1", index, len(result.Approvals))
+	var counts []int
+	for _, approval := range result.Approvals {
+		// openStudyWithoutTrainingTime adds one approval, which must remain unused.
+		if index != 0 || approval.Study != "sampled" || approval.UsedRoundCount > 0 {
+			counts = append(counts, approval.UsedRoundCount)
+		}
 	}
-	return result.Approvals[0].UsedRoundCount, nil
+	if len(counts) != 1 {
+		return 0, fmt.Errorf("agent-%d has the approvals %+v, expected only that of study %s in use", index, result.Approvals, pythonStudy)
+	}
+	return counts[0], nil
 }
 
 // waitForPythonClients waits until each daemon is a survivor of a new version.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordFormatVersion = 4
+	recordFormatVersion = 5
 	never               = time.Duration(math.MaxInt64)
 
 	stateOpen      = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
@@ -43,6 +43,8 @@ type Record struct {
 	AuditHeads    []AuditHead
 	Faults        []Fault
 	Renewals      []Renewal
+	Sequences     []*Sequence
+	Refusals      []Refusal
 
 	PriorStatements []PriorStatement // in order of time, without overlap
 	ClusterVersions []uint32         // in order of time, one for each recovery of the cluster

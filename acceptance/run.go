@@ -170,6 +170,10 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 	if err := run.enrollPatients(ctx); err != nil {
 		return err
 	}
+	run.sendKeysWithTokens(ctx)
+	if err := errors.Join(run.importPriorSpend(ctx), run.sendIdleSequences(ctx, injector)); err != nil {
+		return err
+	}
 	if err := run.createStudies(ctx); err != nil {
 		return err
 	}
@@ -238,6 +242,7 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	workers.Go(func() { run.mergePatients(ctx, loadCtx) })
 	workers.Go(func() { run.statePriorSpend(ctx, loadCtx) })
 	workers.Go(func() { run.withdrawFiles(ctx, loadCtx) })
+	workers.Go(func() { run.sendLoadedSequences(ctx, loadCtx) })
 	workers.Go(func() { run.readStatements(loadCtx) })
 	workers.Go(func() { run.readModelRanges(loadCtx) })
 	workers.Go(func() { run.resumeNoisyStudy(loadCtx) })

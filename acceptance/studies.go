@@ -152,6 +152,9 @@ func (trainer *trainingClient) joinAttempts(ctx context.Context, approval client
 	random := trainer.run.newRandom(trainer.name[len(trainer.name)-8:] + approval.Study)
 	study, err := trainer.agent.OpenStudy(ctx, approval)
 	if err == nil {
+		if studies[approval.Study].SamplingRate < 1 {
+			trainer.joinWithoutRehearsal(ctx, approval, study)
+		}
 		err = study.SetTrainingTime(time.Millisecond)
 	}
 	for err == nil {

@@ -147,6 +147,7 @@ under 1% steal time. The tables have the mean of the whole run, over all cores.
 | `full_round.json --cores 8` | Passed | 0 | 1.000 |  | 1.0000 | 0.66 |  | 0.1 | 5.2 |
 | Three aggregator kills | Passed | 0 | 1.000 | 1.000 | 0.9990 | 0.57 | 43 | 5.4 | 0.1 |
 | The same, with a leader's fault at each | Passed | 0 | 1.000 | 1.000 | 0.9999 | 1.10 | 43 | 5.4 | 0.6 |
+| `faults_random.json --random-faults --fault-seed 2044292761` | Passed | 0 | 1.000 | 0.607 | 0.9987 | 0.49 | 144 | 36.6 | 1.7 |
 | `faults_relays.json --relays` | Passed | 0 | 1.000 | 1.000 | 0.9969 | 0.22 | 45 | 30.5 | 4.2 |
 | `smoke.json` | Passed | 0 | 1.000 |  | 1.0000 | 0.24 | 26 | 0.1 | 0.2 |
 | `soak.json --soak` | Passed | 0 | 1.000 |  | 1.0000 | 0.25 | 59 | 30.5 | 10.1 |
@@ -155,6 +156,7 @@ under 1% steal time. The tables have the mean of the whole run, over all cores.
 - The aggregator kills are the first 130 s of `faults_aggregators.json` without abandoned transactions, so only the killed aggregators' reservations
   count. The second run also kills or pauses a decision leader at each trigger, and has no limit for its fault windows.
 - In each `faults_groups.json` run, the three windows of a shard's fault had every round on time. The worst window is the decision group's partition.
+- The random run had 41 faults in 30 minutes. It left 6,669 budget reads and 28 cases of `reveal_after_commit` unchecked.
 - Soak, by thirds: memory 1.43, 1.55, 1.56 GB; disk 1.41, 2.44, 2.51 GB.
 
 | `overload --job` | Verdict | Violations | Capacity/s | Goodput at 2, 5, 10 times | Bystanders on time | Memory ratio | Recovery s | Longest reservation s | Bystander p99 ms, worst step | Steal % |

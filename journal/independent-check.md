@@ -22,6 +22,8 @@ The check imports no internal package and does not use `pomona-bench`.
 | A charge is the documented cost, rounded up. | Privacy | `costs` |
 | One attempt of a round commits, and one round in a slot. A patient is at one client. A charged round is released. | Rounds | `rounds` |
 | A key has one admitted set and one outcome. A repeated call succeeds, and another request is a conflict. A patient with room is admitted. | Ledger | `transactions` |
+| A reservation admits exactly the patients who have consent and enough allowance. Hospitals' equal prior spends add up, and a repeat does not. | Privacy, token files | `sequences` |
+| A key with a token is refused, as is a sampled study's trainer without a rehearsal or a declared time. Nobody is charged. | Changelog, Go library, Python | `refusals`, `exactly-once` |
 | Withdrawal denies every later reservation, at every hospital, for good. | Ledger | `withdrawal` |
 | A study spends at most `max_allowance_share`. | Ledger | `study-cap` |
 | No study or transaction passes a policy's ceiling. | Allowances | `study-cap`, `ceilings` |
@@ -54,6 +56,8 @@ These promises are **not checked**:
 - Most permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse` and changes of the manifest.
 - The balance of studies over aggregators, skipped slots under overload, and upgrades between releases.
 - Of the daemon and Python: the masks, secret sampling, linear layers, and stopping at `--rounds`.
+- That a round admits every patient who has enough allowance. Only direct transactions are checked for wrong denials.
+- A rehearsal that passes, `AddGradients`, and the checks of `train_model` before it joins.
 - The 2 s within which a certificate is reloaded. The check looks after 4 s or more.
 - Clock jumps, slow links and disks, and any figure of speed or scale. It has 281,000 patients and 12 clients.
 
@@ -106,7 +110,7 @@ bound every budget read from both sides, and the final balances must match to th
 
 ## Can it fail?
 
-`go test ./acceptance` makes 150 modifications of a valid record, at least one for each message, and requires that message.
+`go test ./acceptance` makes 162 modifications of a valid record, at least one for each message, and requires that message.
 
 A real record with 264 Python rounds was also modified in four ways. One patient fewer in one attempt failed `exactly-once`,
 `committed` and `rounds`. One survivor fewer failed those and `python`. Noise 5% too low failed `python`, and a revocation
@@ -204,6 +208,29 @@ The violation was in an error's form. A call by the wrong role was refused, but 
 Two reports were errors of the new checks. Seed 101 expected a receipt not to verify with the previous version, which after a
 rejected round is the same file. Seed 545276058 put one token twice in a withdrawal file, and expected two access records of that
 one call. Its saved record passes the corrected check, which still requires a record for each call. No seed was run twice.
+
+### Exact admissions and refusals
+
+For a patient who runs out of allowance, the check found an overspend but not a wrong denial, because concurrent holds permit either
+answer. `sequences` and `refusals` bring the checks to 33.
+
+A sequence is one client's consecutive calls on 24,000 patients of its own, 6,000 a shard, so each answer has one correct value. It sends 40 large
+transactions of one cost, a third with partial commits, and then 40 among small and overlapping transactions, withdrawals and prior spend.
+Limited patients have a multiple of the cost, or one unit more or less. Three sequences run on an idle ledger, whose nodes all restart twice
+in each, and the others under the load and faults. Either answer is accepted only where it depends on the hold of an expired transaction, or of
+a shard that was left out in the last 60 s. The table counts those as ambiguous.
+
+| Seed | Commit | Replicas | Duration | Scenarios | Charged rounds (Python) | Transactions | Admissions in sequences | Ambiguous | Holds ended after | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 741637245 | 22e780d | 3 | 25 s | 2 | 114 (27) | 3,187 | 6,578,538 | 0 | 7.6 s | 0 |
+| 845530758 | 22e780d | 3 | 300 s | 28 | 1,436 (346) | 23,039 | 15,911,616 | 32 | 9.6 s | 0 |
+| 751793794 | 22e780d | 5 | 300 s | 31 | 1,414 (320) | 22,458 | 15,391,381 | 8,465 | 6.5 s | 0 |
+
+The last two ran side by side, and each drew all 18 scenarios. The one with five replicas skipped `shard-outage`.
+
+Two runs of 10 s had temporary defects in the clients, and failed as expected. At seed 932391935, `sequences` reported a prior spend that was one
+unit too low, an unrecorded withdrawal, and equal prior spends that counted once. `refusals` reported a key without a token, and a join with
+a declared time. Seed 832675878 also set `training_seconds` in Python, and stopped early because the daemon had used a round of the sampled study.
 
 ### Review of the implementers' changes to the check
 

@@ -47,4 +47,5 @@ Both changes stay. The window adds about 0.1 s to a round in one site and 0.3 s 
 A window without the 40 ms bound would carry one chunk in each round trip. It would also keep a slow disk's backlog out of the log, where admission measures it.
 A background write pauses at most 32 times, so a large checkpoint takes at most 1 s longer.
 
-The margin to 250 ms is within the variation between runs. The median is 70 ms on these machines, whose tunnels take a round trip to 3 ms.
+The margin to 250 ms is within the variation between runs, and the full workload then **failed** with 469 ms on other machines.
+The median is 70 ms on these machines, whose tunnels take a round trip to 3 ms.

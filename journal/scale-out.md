@@ -267,8 +267,11 @@ Nothing was changed. Settlement sends up to ten commands a second for each pair 
 | Separate, no relays; we did not inject the fault | 07a92c4 | 6 of 4 | 100% | 99.0% | 2.9 s | 2.33 | **Failed** that limit |
 | Separate, no relays | 31700e6 | 6 of 4 | 99.9%; 68% | 96.9% | 15 s | 2.67 | **Failed** three criteria |
 | The same | a855bfb | 8 of 8 | 100%; 100% | 100% | 1.1 s | 2.86 | Passed |
+| Separate, with relays, and a machine for each of 31 generators | 7dca5c0 | 3 of 4 | 100%; 100% | 100% | 0.60 s | 1.48 | Passed |
+| Shared, on the same machines | 7dca5c0 | 3 of 4 | 100%; 100% | 100% | 0.47 s | 1.42 | Passed |
 
-With relays, separate agents cost the service 12% more CPU than shared ones. Without them, aggregators cost seven times as much and hold 6,000 to 11,000 connections each.
+With relays, separate agents cost the service 12% and 4% more CPU than shared ones. The second pair's ledger had 40 cores instead of 12, and used more CPU time in both runs.
+The killed aggregator counts only from its restart. Without relays, aggregators cost seven times as much and hold 6,000 to 11,000 connections each.
 Six of 4 cores were up to 82% busy, and in both of their runs the largest hospital's generator had over 40% steal. In the third row, two generators on one machine lagged by about 4 s at p99.
 
 **We attribute the six violations to the generator.** In each of two attempts, one client was a survivor whose plaintext was missing from the generator's sum. Its agents had just bypassed their relay, and
@@ -276,6 +279,28 @@ the aggregator had then refused the relay's sum. The generator adds the plaintex
 It now keeps the plaintext apart if an upload was sent twice. A unit test reproduces the loss. The two sums could not be recomputed; the next run had 533 bypasses and no violation.
 
 A first try stopped before its rounds, because 300,000 reads of studies took 55 s. The start delay now allows for them.
+
+## The last runs of the second release
+
+Commit 7dca5c0 ran the following once each, with relays. None had a violation.
+
+| Run | Ledger; aggregators; generator cores | On time | Admitted | Overhead p50, p99 | Direct p99 | CPU s a round (ledger) | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ceiling_4mb.json`, 125 MiB/s | 5 of 4; 16 of 4; 408 | 100% | 99.95% | 1.5, 3.1 s | 469 ms | 3.35 (1.52) | **Failed** the direct limit |
+| 180 s of it on three sites, with faults | The same | 99.7%; 100% in fault windows | 99.1% | 2.6, 7.5 s | 3.7 s | | **Invalid**: lag 2.2 s. It also failed both p99 limits. |
+| A tenth of `tenfold.json` | 5 of 8; 4 of 8; 120 | 100% | 99.4% | 1.1, 4.1 s | | 4.05 (1.92) | Passed |
+
+**The ceiling** had a direct p99 of 265 to 691 ms in each 10 s after the first, where [its small copy](large-entries.md) had 235 ms. Two of its decision leaders were 23 and 26% idle,
+against 30 to 40% in the copy. We did not separate the machines' speed from the load's differences.
+
+**Three sites.** A ledger machine and an aggregator were destroyed at 75 s, and the third site was cut off from 115 to 154 s. The direct p99 was 0.4 to 1.1 s in each 6 s before the partition, and 3 to 6 s after
+it, probably because the returning node was catching up. The faults cause 1.3M replays, and about half of the generators then exceeded the lag limit. That is this run's second invalid result:
+it needs more than the 408 generator cores that suffice without faults.
+
+**The tenth** shows that an aggregator still keeps thousands of connections: about 4,000 for 1,200 relays, and 17,600 on one machine, for which we have no explanation. It still caches every hospital of its studies.
+
+**The doublings** gave 35.1, 55.8 and 71.0 million charges a second, as medians of three: 1.59 and 1.27. A fourth run on 20 nodes is left out, because two of its four processes missed their start time.
+The 86.6 above was on other machines and an earlier commit, so we cannot exclude a regression on 20 nodes.
 
 ## Left open before that rebuild
 

@@ -142,6 +142,7 @@ store, and was invalid for its lag.
 
 The whole `consortium.json` then ran three times with each design, alternately, on a quiet 32-core machine. [All six runs](second-release-runs.md) failed
 both latency criteria. The ranges overlapped for CPU (2.8 to 2.9 s a round), disk writes (66 to 68 MB) and every p99: on that machine
-the cores, not the log's order, delay the transactions. `uneven.json` was not run.
+the cores, not the log's order, delay the transactions. `uneven.json --duration 30` ran once with each, on a busy host. The log took 0.47 s of ledger CPU a
+round with a p99 of 609 ms, and the store 0.44 s with 204 ms. Both failed, and the log's run lost four times as much to steal, so the latencies do not compare.
 
 Values stay in the log, which gives them recovery, snapshots and backups without further code.

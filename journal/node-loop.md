@@ -113,3 +113,12 @@ A ledger with free cores therefore still spends them on latency.
 | Transactions' p99 in 25 s of `consortium_third.json` on 14 cores; above 100 ms the run failed | 126, 194 ms | 111, 70 ms |
 
 The slack stays. The short slices no longer pay, and are deleted, also from the benchmark's child processes.
+
+## Result, and a long run
+
+Three full runs of `consortium.json` had 1.66 to 1.69 s of ledger CPU a round, where a2a478d had 1.83 to 2.01 on another machine. All failed both latency
+criteria, the best with 1.24 s and 142 ms. One run of 50 s came closer, with 0.85 s and 105 ms at 1.86 CPU s. Its build had a batch delay of 8 ms, and
+by mistake sent both before and after each log write. The two settings were not compared at the same duration.
+
+Twelve minutes into a long run, Pebble's compactions took 11% of the ledger's CPU, against 2% after one minute. The ledger went from 8.7 to 9.9 cores.
+Once, after nine minutes, 220 budget reads exceeded 2 s; we did not find the cause.

@@ -86,3 +86,16 @@ both may still gain on an idle machine.
 
 **What remains** at 2,000 a second is flat: system calls 19%, scheduling 11%, the replication loop 15%, and the state machines 20%.
 The last is about 110 µs for each transaction on each replica, of which the decision group takes 60; alone in a loop it takes 20 to 30.
+
+## Under the workloads
+
+One run each of db60594, without and with the patch, on a 32-core machine whose host was busy at times.
+
+| | Commits | Steal, CPU s | Transactions' p99 | Ledger CPU a round | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `uneven.json --duration 30` | Two | 1 | 119 ms | 0.453 s | Passed |
+| | Four | 7 | 169 ms | 0.448 s | Passed |
+| `consortium.json --duration 35` | Two | 19 | 116 ms | 2.40 s | Failed that p99 |
+| | Four | 339 | 1,001 ms | 2.58 s | Invalid for lag |
+
+The first pair has equal CPU and favors two commits. The steal makes the second say nothing.

@@ -322,3 +322,25 @@ The history passed, with 336 of 336 rounds on time. See journal/replica-comparis
 
 Old CLI, four agent daemons with the old Python package, one relay and four trustees ran 47448c2's tutorials: 12 of 12 rounds,
 accuracy 0.787, both on a new cluster and on one that 47448c2 had initialized.
+
+## Later alternating runs
+
+Three runs of 60 s each on a 32-core machine with a busy host. Steal is the time that all cores together waited for the host.
+
+| | 47448c2 | 93475e1 for the third; d338f0d otherwise |
+| --- | --- | --- |
+| `consortium_third.json`: verdicts | All failed the direct p99 | All passed |
+| Steal, s | 1,070, 805, 633 | 496, 550, 227 |
+| Service CPU a round, s | 6.82, 6.57, 6.60 | 5.08, 5.06, 5.34 |
+| Overhead p99, s | 1.84, 1.38, 1.32 | 1.00, 1.12, 0.66 |
+| Direct p99, ms | 738, 398, 361 | 154, 190, 83 |
+| `uneven.json`: verdicts | Invalid with violations of check 4, passed, passed | Invalid, passed, passed |
+| Steal with the ledger jobs, s | 1,565, 77, 41 | 865, 191, 36 |
+| On time | 24%, 99.9%, 100% | 93%, 100%, 100% |
+| Ledger CPU, s | 876, 408, 421 | 380, 404, 399 |
+| Hot keys a second, 12 callers | 282, 303, 302 | 950, 827, 2,555 |
+| With 512 callers | 15,225, 13,669, 15,480 | 10,914, 18,657, 27,921 |
+| Million charges a second | 33, 60, 55 | 61, 58, 75 |
+
+Steal counts as utilization, so it may have switched on the [loop's pacing](node-loop.md#pacing-whole-passes). That would explain both the third's gain
+and the two slow runs with 12 callers. We did not confirm it.

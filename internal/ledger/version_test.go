@@ -41,7 +41,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	newClient := func(principal string, version uint32) pomonav1connect.LedgerServiceClient {
 		return pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, principal, version))
 	}
-	const refusal = "has version 1, but this ledger node has version 2"
+	const refusal = "has version 1, but this ledger node has version 3"
 	_, err := newClient("aggregator/old", 1).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
@@ -53,14 +53,14 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	for _, server := range status.ServerVersions {
 		versions[server.Principal] = server.Version
 	}
-	expected := map[string]uint32{"cluster": 2, "node": 2, "aggregator/old": 1, "relay/hospital-0/old": 1}
+	expected := map[string]uint32{"cluster": 3, "node": 3, "aggregator/old": 1, "relay/hospital-0/old": 1}
 	checkEqual(t, "versions", versions, expected)
 
-	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 3)
+	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 4)
 	testutil.Must(laterOperator.CreatePolicy(f.ctx, request))
 	request.ProtoReflect().SetUnknown(unknownField)
 	_, err = laterOperator.CreatePolicy(f.ctx, request)
-	checkError(t, err, apierror.InvalidArgument, "version 3, and this ledger node has version 2: unknown field 99")
+	checkError(t, err, apierror.InvalidArgument, "version 4, and this ledger node has version 3: unknown field 99")
 }
 
 var unknownField = append(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
@@ -103,11 +103,11 @@ func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version 
 func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1})
-	setCachedClusterVersion(t, cluster, 3)
+	setCachedClusterVersion(t, cluster, 4)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	testutil.RequireErrorText(t, ledger.RunWithLogger(ctx, cluster.Configs[0], slog.New(slog.DiscardHandler)),
-		"is at cluster version 3, and this binary has version 2")
+		"is at cluster version 4, and this binary has version 3")
 }
 
 func TestClusterVersionAwaitsEveryNode(t *testing.T) {
@@ -155,7 +155,7 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			checkEqual(t, "ID of the first policy that was not refused", policy.Id, 0)
 			testutil.Must(cluster.NewClient("researcher/alice").CreateStudy(ctx, newStudyRequest("study", 10)))
 			status := testutil.Must(operator.GetStatus(ctx, &pomonav1.GetStatusRequest{}))
-			checkEqual(t, "cluster_version", status.ClusterVersion, 2)
+			checkEqual(t, "cluster_version", status.ClusterVersion, 3)
 			hasNode := slices.ContainsFunc(status.Nodes, func(node *pomonav1.NodeStatus) bool { return node.Id == 4 })
 			checkEqual(t, "whether node 4 is listed", hasNode, !isRemoved)
 		})

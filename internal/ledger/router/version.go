@@ -35,9 +35,19 @@ type awaitedNodeCache struct {
 	expiryTime time.Time
 }
 
+// getProposalVersion returns the version that a group must enter before it receives command. It is at least the
+// cluster version, so that a caller that has seen a version gets that version's logic, even without a new field.
+func (router *Router) getProposalVersion(command proto.Message, encoded []byte) (uint32, error) {
+	version, err := versioned.GetRequiredVersion(command, encoded)
+	if _, isEntry := command.(*statev1.VersionCommand); !isEntry {
+		version = max(version, router.options.Placements.GetClusterVersion())
+	}
+	return version, err
+}
+
 // startProposal starts a call whose payload is command, once the group is known to be at the command's version.
 func (pending *pendingCall) startProposal(command proto.Message) {
-	switch version, err := versioned.GetRequiredVersion(command, pending.call.Payload); {
+	switch version, err := pending.group.router.getProposalVersion(command, pending.call.Payload); {
 	case err != nil:
 		pending.rejectCall("the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)
 	case version <= clusterversion.Normalize(pending.group.enteredVersion.Load()):
@@ -56,7 +66,7 @@ func (pending *pendingCall) startProposal(command proto.Message) {
 // PrepareProposal marshals a command that the caller proposes itself, once the group is at the command's version.
 func (router *Router) PrepareProposal(ctx context.Context, id sharding.GroupID, command proto.Message) ([]byte, error) {
 	encoded := protocodec.MustMarshal(command)
-	version, err := versioned.GetRequiredVersion(command, encoded)
+	version, err := router.getProposalVersion(command, encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@
 //
 //   - 1: the first release, which announces no version and ignores unknown fields.
 //   - 2: log commands are the ledger's own messages, and a replica stops at an unknown field.
+//   - 3: the state machines' logic depends on the version that their group has entered.
 //
 // docs/formats.md says how to add a version.
 package clusterversion
@@ -9,8 +10,10 @@ package clusterversion
 const (
 	// First is the version of a process, cluster or group that states none.
 	First uint32 = 1
+	// Third is the version at which a group changes from the logic of version 2.
+	Third uint32 = 3
 	// Current is the version of this binary, and the highest that it supports.
-	Current uint32 = 2
+	Current = Third
 	// MinCompatible is the lowest version of a ledger node or aggregator that this binary works with, and of a
 	// group to which it proposes anything but maintenance.
 	MinCompatible uint32 = 2

@@ -65,6 +65,19 @@ func ReadVersion(reader statestore.Reader) (uint32, error) {
 	return version, checkSupported(version)
 }
 
+// WriteVersion stores the version of a key space.
+func WriteVersion(store statestore.Store, version uint32) {
+	store.Set([]byte(versionKey), binary.BigEndian.AppendUint32(nil, version))
+}
+
+// HasEntered reports whether the group that owns a key space is at version or above. A state machine calls it
+// to select its logic. The answer changes between two commands, so it must not be kept from the opening.
+func HasEntered(reader statestore.Reader, version uint32) bool {
+	// Open has refused a record that ReadVersion rejects.
+	enteredVersion, _ := ReadVersion(reader)
+	return enteredVersion >= version
+}
+
 func checkSupported(version uint32) error {
 	if version > clusterversion.Current {
 		return fmt.Errorf("%w: the group is at version %d, and this binary has version %d",
@@ -115,7 +128,7 @@ func (machine *Machine) enterVersion(version uint32) {
 	}
 	if version > machine.version {
 		machine.version = version
-		machine.store.Set([]byte(versionKey), binary.BigEndian.AppendUint32(nil, version))
+		WriteVersion(machine.store, version)
 	}
 }
 

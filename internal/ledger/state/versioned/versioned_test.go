@@ -92,9 +92,20 @@ func TestReplicaAppliesOnlyCommandsOfItsVersion(t *testing.T) {
 	}
 }
 
+func TestHasEnteredFollowsTheLog(t *testing.T) {
+	store := statestore.MemoryStore{}
+	machine := testutil.Must(openMachine(store))
+	for _, version := range []uint32{clusterversion.First, 2, clusterversion.Third} {
+		machine.Apply(marshalEntry(version))
+		if !HasEntered(store, version) || HasEntered(store, version+1) {
+			t.Errorf("HasEntered disagrees with a group at version %d", version)
+		}
+	}
+}
+
 func TestStateOfLaterVersionIsRefused(t *testing.T) {
 	_, err := openMachine(statestore.MemoryStore{versionKey: {0, 0, 0, 99}})
-	testutil.RequireErrorText(t, err, "the group is at version 99, and this binary has version 2")
+	testutil.RequireErrorText(t, err, fmt.Sprint("the group is at version 99, and this binary has version ", clusterversion.Current))
 }
 
 func TestOnlyMaintenanceIsProposedAtFirstVersion(t *testing.T) {

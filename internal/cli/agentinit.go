@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,14 +17,15 @@ import (
 
 func (app *application) newAgentInitCommand() *cobra.Command {
 	var directory, accountDirectory, privateKeyPath string
+	var isKeyReplaced bool
 	command := &cobra.Command{
 		Use:   "init NAME --dir DIRECTORY --ca-key FILE",
 		Short: "Certify a training client, and write its configuration",
 		Long: `Certify a training client with the hospital's CA, and write DIRECTORY/agent.toml with its key, certificate
 and manifest. The manifest, ledger addresses and proxy come from the hospital's own configuration.
 
-Repeat the command to replace the key and the certificate, which a running agent reloads. It keeps
-agent.toml, the approvals and the account.`,
+Repeat the command to renew the certificate, which a running agent reloads. It keeps agent.toml, the approvals,
+the account, and without --replace-key the key.`,
 		Example: "  pomona agent init cardiology --config hospital.toml --ca-key ca.key --dir agent",
 		Args:    requireArguments("NAME"),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -40,7 +42,7 @@ agent.toml, the approvals and the account.`,
 				Hospital: hospital.Identity.GetPrincipal().Hospital,
 				Name:     arguments[0],
 			}
-			credential, err := authority.IssueCredential(principal, identity.IssueOptions{})
+			credential, err := issueAgentCredential(directory, hospital.Identity.GetManifest(), authority, principal, isKeyReplaced)
 			if err != nil {
 				return err
 			}
@@ -58,9 +60,42 @@ agent.toml, the approvals and the account.`,
 	command.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` for the agent's files")
 	command.Flags().StringVar(&accountDirectory, "account-dir", "",
 		"`DIRECTORY` of the account of spend, which agents with common patients must share")
+	command.Flags().BoolVar(&isKeyReplaced, "replace-key", false,
+		"discard the existing key, and keep its certificate in DIRECTORY/replaced for its revocation")
 	addAuthorityFlag(command, &privateKeyPath)
 	requireFlags(command, "dir", "ca-key")
 	return command
+}
+
+const agentCertificateName, agentKeyName = "agent.crt", "agent.key"
+
+// issueAgentCredential certifies the key in directory, or a new one if it has none or isKeyReplaced is true.
+func issueAgentCredential(
+	directory string, manifest *identity.Manifest, authority *identity.Authority, principal identity.Principal, isKeyReplaced bool,
+) (*identity.Credential, error) {
+	keyPath := filepath.Join(directory, agentKeyName)
+	if isKeyReplaced || config.IsMissingFile(keyPath) {
+		return authority.IssueCredential(principal, identity.IssueOptions{})
+	}
+	if existing, err := parseKeyFile(filepath.Join(directory, agentCertificateName), manifest.ParseRequest); err == nil &&
+		existing.Principal != principal {
+		return nil, newUsageError("--dir %s belongs to %s, expected %s: choose another directory, or pass --replace-key",
+			directory, existing.Principal, principal)
+	}
+	key, err := parseKeyFile(keyPath, identity.ParseSigningKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: pass --replace-key for a new key", err)
+	}
+	certificate, err := authority.IssueCertificate(
+		&identity.Request{Principal: principal, PublicKey: key.GetPublicKey()}, time.Now().Add(identity.DefaultCertificateLifetime))
+	if err != nil {
+		return nil, err
+	}
+	credential, err := identity.ParseCredential(manifest, certificate, key.EncodePEM(), time.Now())
+	if err != nil {
+		return nil, fmt.Errorf("renew the certificate of %s: %w; if only its key is revoked, pass --replace-key", keyPath, err)
+	}
+	return credential, nil
 }
 
 // writeAgentDirectory returns the configuration's path. The directory is also the data directory.
@@ -72,12 +107,13 @@ func writeAgentDirectory(
 	}
 	const configName = "agent.toml"
 	file := config.File{
-		ManifestPath: "agent-manifest.json", CertificatePath: "agent.crt", PrivateKeyPath: "agent.key",
+		ManifestPath: "agent-manifest.json", CertificatePath: agentCertificateName, PrivateKeyPath: agentKeyName,
 		LedgerAddresses: hospital.LedgerAddresses, Proxy: hospital.Proxy, Agent: &config.Agent{DataDirectory: "."},
 	}
-	contentsByName := map[string][]byte{
-		file.CertificatePath: credential.EncodeCertificatePEM(),
-		file.PrivateKeyPath:  credential.EncodePrivateKeyPEM(),
+	certificatePath := filepath.Join(directory, agentCertificateName)
+	contentsByPath := map[string][]byte{
+		certificatePath:                        credential.EncodeCertificatePEM(),
+		filepath.Join(directory, agentKeyName): credential.EncodePrivateKeyPEM(),
 	}
 	path := filepath.Join(directory, configName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -86,7 +122,7 @@ func writeAgentDirectory(
 				return "", err
 			}
 		}
-		if contentsByName[configName], err = file.EncodeTOML(); err != nil {
+		if contentsByPath[path], err = file.EncodeTOML(); err != nil {
 			return "", err
 		}
 	} else if accountDirectory != "" {
@@ -95,10 +131,8 @@ func writeAgentDirectory(
 	if _, err := config.PinManifest(filepath.Join(directory, file.ManifestPath), hospital.Identity.GetManifest()); err != nil {
 		return "", err
 	}
-	for name, content := range contentsByName {
-		if err := config.WriteSyncedFile(filepath.Join(directory, name), content, 0o600); err != nil {
-			return "", err
-		}
+	if err := archiveCertificate(certificatePath, contentsByPath[certificatePath]); err != nil {
+		return "", err
 	}
-	return path, nil
+	return path, config.WriteSyncedFiles(contentsByPath, privateFileMode)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -135,14 +136,14 @@ func addManifestFlag(command *cobra.Command, path *string) {
 
 // loadManifest returns the manifest at path, or the configuration's if path is empty.
 func (app *application) loadManifest(path string) (*identity.Manifest, error) {
-	if path == "" {
-		loaded, err := app.loadConfig()
-		if err != nil {
-			return nil, err
-		}
-		return loaded.Identity.GetManifest(), nil
+	if path != "" {
+		return config.ReadManifest(path)
 	}
-	return config.ReadManifest(path)
+	manifest, err := config.LoadManifest(app.configPath)
+	if errors.Is(err, config.ErrNoPath) {
+		return nil, usageError{err}
+	}
+	return manifest, err
 }
 
 func (app *application) newReceiptCommand() *cobra.Command {

@@ -120,10 +120,14 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 	if name := filepath.Base(options.stem); name == "ca" || strings.HasSuffix(name, "-ca") || strings.HasSuffix(name, "-manifest") {
 		return newUsageError("--out is %q, expected a name other than an authority's or a trustee's manifest key", options.stem)
 	}
-	isKeyKept := !options.isKeyReplaced && !isMissingFile(keyPath)
+	isKeyKept := !options.isKeyReplaced && !config.IsMissingFile(keyPath)
 	if isKeyKept {
 		var err error
 		if key, err = parseKeyFile(keyPath, identity.ParseSigningKey); err != nil {
+			return err
+		}
+	} else if !config.IsMissingFile(keyPath) {
+		if err := checkReplaceableKey(options.stem); err != nil {
 			return err
 		}
 	}
@@ -131,7 +135,7 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 	if err != nil {
 		return err
 	}
-	if directory := filepath.Dir(keyPath); isMissingFile(directory) {
+	if directory := filepath.Dir(keyPath); config.IsMissingFile(directory) {
 		if err := config.CreatePrivateDirectory(directory); err != nil {
 			return err
 		}
@@ -141,7 +145,7 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 			return err
 		}
 	}
-	if configPath := options.stem + ".toml"; configText != nil && isMissingFile(configPath) {
+	if configPath := options.stem + ".toml"; configText != nil && config.IsMissingFile(configPath) {
 		if err := config.WriteSyncedFile(configPath, configText, privateFileMode); err != nil {
 			return err
 		}
@@ -163,7 +167,8 @@ func (app *application) newCertificateIssueCommand() *cobra.Command {
 		Use:   "issue FILE... --ca-key FILE",
 		Short: "Certify requests, or renew certificates",
 		Long: `Certify requests, or renew certificates with their existing keys. Each FILE is a NAME.csr or a NAME.crt, and
-the result is written to NAME.crt. A running process reloads its certificate within two seconds.
+the result is written to NAME.crt. A running process reloads its certificate within two seconds. A previous
+NAME.crt with another key is kept in the subdirectory "replaced", for its revocation.
 
 A request names its own role, so it needs --principal unless its NAME.key is beside it, which shows that it was
 made here. If any FILE is refused, none is written.`,
@@ -226,10 +231,15 @@ func hasPrivateKey(stem string, request *identity.Request) bool {
 }
 
 func (app *application) writeCertificates(certificates []issuedCertificate) error {
+	contentsByPath := map[string][]byte{}
 	for _, certificate := range certificates {
-		if err := config.WriteSyncedFile(certificate.Path, certificate.encoded, publicFileMode); err != nil {
+		if err := archiveCertificate(certificate.Path, certificate.encoded); err != nil {
 			return err
 		}
+		contentsByPath[certificate.Path] = certificate.encoded
+	}
+	if err := config.WriteSyncedFiles(contentsByPath, publicFileMode); err != nil {
+		return err
 	}
 	return app.printResult(map[string]any{"certificates": certificates}, func(writer io.Writer) {
 		fmt.Fprintln(writer, "PRINCIPAL\tEXPIRES\tCERTIFICATE")

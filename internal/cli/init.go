@@ -16,22 +16,26 @@ import (
 
 func (app *application) newDeploymentInitCommand() *cobra.Command {
 	var directory, manifestPath, authorityKeyPath string
+	var allowsTestKeys bool
 	command := &cobra.Command{
 		Use:   "init FILE --dir DIRECTORY",
 		Short: "Turn a description of machines and zones into keys and configurations",
 		Long: `Turn a TOML description of machines and zones into keys and configurations.
 
-DIRECTORY/machines/HOST holds what to copy to each machine. The rest of DIRECTORY holds the users'
-configurations and every authority's private key. Run the command again with more machines to
-extend the deployment. The smallest description with five replicas and seven trustees is:
+DIRECTORY/machines/HOST holds what to copy to each machine, and the rest of DIRECTORY the operator's users'
+configurations. The smallest description with five replicas is:
 
   [[machines]]
-  hosts = ["node{1..7}.example"]
-  roles = ["ledger", "aggregator", "trustee"]
+  hosts = ["node{1..5}.example"]
+  roles = ["ledger", "aggregator"]
 
-That makes every party's keys in one directory. With --manifest and --ca-key it makes only the operator's
-servers and users, for a consortium whose hospitals keep their own keys.`,
-		Args: requireArguments("FILE"),
+Run the command again with more machines to extend the deployment. That keeps every key, certificate and
+edited setting.
+
+Without --manifest, it also creates the hospitals and trustees, and DIRECTORY holds their private keys. That
+suits only tests, so it needs --insecure-test-keys unless every host is a loopback address.`,
+		Example: "  pomona init cluster.toml --dir cluster --manifest manifest.json --ca-key ca.key",
+		Args:    requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			data, err := config.ReadBoundedFile(arguments[0], provision.MaxDescriptionBytes)
 			if err != nil {
@@ -41,6 +45,7 @@ servers and users, for a consortium whose hospitals keep their own keys.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
+			description.AllowsTestKeys = allowsTestKeys
 			if manifestPath != "" {
 				if description.Operator, err = readOperator(manifestPath, authorityKeyPath); err != nil {
 					return err
@@ -49,6 +54,9 @@ servers and users, for a consortium whose hospitals keep their own keys.`,
 			inventory, err := provision.Init(directory, description)
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
+			}
+			if allowsTestKeys {
+				slog.Warn("the directory has every party's private keys, which unmask any client; use it only for tests", "dir", directory)
 			}
 			if zone, found := inventory.FindZoneWithQuorum(); found {
 				slog.Warn("losing one zone can stop the ledger; spread the ledger nodes over at least three zones", "zone", zone)
@@ -60,6 +68,8 @@ servers and users, for a consortium whose hospitals keep their own keys.`,
 	command.Flags().StringVar(&manifestPath, "manifest", "", "the consortium's signed manifest `FILE`")
 	addAuthorityFlag(command, &authorityKeyPath)
 	command.MarkFlagsRequiredTogether("manifest", "ca-key")
+	command.Flags().BoolVar(&allowsTestKeys, "insecure-test-keys", false, "create every party's keys, for a test on several machines")
+	command.MarkFlagsMutuallyExclusive("manifest", "insecure-test-keys")
 	requireFlags(command, "dir")
 	return command
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -47,8 +45,13 @@ Keep the .key file, and send the .json file to whoever drafts the manifest. No k
 			if err := config.CreatePrivateDirectory(directory); err != nil {
 				return fmt.Errorf("--dir: %w", err)
 			}
+			lock, err := config.LockDirectory(directory)
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 			keyPath, entryPath := filepath.Join(directory, stem+".key"), filepath.Join(directory, stem+".json")
-			if !isMissingFile(keyPath) {
+			if !config.IsMissingFile(keyPath) {
 				return fmt.Errorf("%s exists, expected a directory without it", keyPath)
 			}
 			entryJSON, err := json.MarshalIndent(entry, "", "  ")
@@ -103,11 +106,6 @@ func generatePartyKey(party string, addresses []string) (stem string, keyPEM []b
 		return "ca", authority.EncodePrivateKeyPEM(), authority.ToEntry(), nil
 	}
 	return "", nil, entry, fmt.Errorf("PARTY is %.200q, expected operator, hospital/NAME or trustee/HOSPITAL/NAME", party)
-}
-
-func isMissingFile(path string) bool {
-	_, err := os.Lstat(path)
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 // parseKeyFile reads a key, certificate, request or entry, and names the file in any error.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -138,6 +139,9 @@ The key's .signed file remembers the last draft, because signing two with the sa
 			if err := checkDigestFlag(digestText, draft.ComputeDigest()); err != nil {
 				return err
 			}
+			if err := draft.CheckDraftAge(time.Now()); err != nil {
+				return err
+			}
 			if draft.Previous != nil {
 				pinned, err := app.loadManifest(manifestPath)
 				if err != nil {
@@ -155,7 +159,7 @@ The key's .signed file remembers the last draft, because signing two with the sa
 			if _, err := draft.AddSignature(keys); err != nil {
 				return fmt.Errorf("--key %s: %w", keyPath, err)
 			}
-			if err := recordSignature(keyPath+".signed", draft, isAbandoning); err != nil {
+			if err := recordSignature(keyPath, draft, isAbandoning); err != nil {
 				return err
 			}
 			if err := config.WriteSyncedFile(arguments[0], draft.EncodeJSON(), publicFileMode); err != nil {
@@ -174,29 +178,53 @@ The key's .signed file remembers the last draft, because signing two with the sa
 }
 
 // recordSignature must succeed before a signature leaves the process. Any two quorums share an
-// honest trustee, so no two manifests with one sequence can then be valid. The file is one line:
-// "1 SEQUENCE DIGEST", where 1 is the format version.
-func recordSignature(path string, draft *identity.Draft, isAbandoning bool) error {
-	const format = "1 %d %s\n"
-	record := fmt.Sprintf(format, draft.Sequence, draft.ComputeDigest())
-	previous, err := config.ReadBoundedFile(path, maxKeyFileBytes)
-	if !errors.Is(err, fs.ErrNotExist) && !isAbandoning && string(previous) != record {
-		var sequence uint64
-		var digest string
-		if err == nil {
-			_, err = fmt.Sscanf(string(previous), format, &sequence, &digest)
-		}
-		if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
-		}
-		if sequence >= draft.Sequence {
-			return fmt.Errorf(
-				"this key has signed another draft, number %d with digest %s: pass --abandon-previous only if that one cannot be published",
-				sequence, digest,
-			)
+// honest trustee, so no two manifests with one sequence can then be valid. The record is beside the
+// key's real file, whichever symbolic link names it.
+func recordSignature(keyPath string, draft *identity.Draft, isAbandoning bool) error {
+	targetPath, err := filepath.EvalSymlinks(keyPath)
+	if err != nil {
+		return err
+	}
+	lock, err := config.LockDirectory(filepath.Dir(targetPath))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	record := fmt.Sprintf(signatureRecordFormat, draft.Sequence, draft.ComputeDigest())
+	if !isAbandoning {
+		// Cluster version 2's command left its record beside the link.
+		for _, path := range []string{targetPath, keyPath} {
+			if err := checkSignatureRecord(path+".signed", record, draft.Sequence); err != nil {
+				return err
+			}
 		}
 	}
-	return config.WriteSyncedFile(path, []byte(record), privateFileMode)
+	return config.WriteSyncedFile(targetPath+".signed", []byte(record), privateFileMode)
+}
+
+// signatureRecordFormat has the format version, the sequence and the digest.
+const signatureRecordFormat = "1 %d %s\n"
+
+func checkSignatureRecord(path, record string, sequence uint64) error {
+	previous, err := config.ReadBoundedFile(path, maxKeyFileBytes)
+	if errors.Is(err, fs.ErrNotExist) || string(previous) == record {
+		return nil
+	}
+	var signedSequence uint64
+	var digest string
+	if err == nil {
+		_, err = fmt.Sscanf(string(previous), signatureRecordFormat, &signedSequence, &digest)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if signedSequence >= sequence {
+		return fmt.Errorf(
+			"this key has signed another draft, number %d with digest %s: pass --abandon-previous only if that one cannot be published",
+			signedSequence, digest,
+		)
+	}
+	return nil
 }
 
 func readSignedManifest(paths []string) (*identity.Manifest, error) {
@@ -242,6 +270,7 @@ process adopts it within a few seconds. The command can be repeated.`,
 
 func (app *application) newManifestPinCommand() *cobra.Command {
 	var manifestPath, digestText string
+	var isInForce bool
 	command := &cobra.Command{
 		Use:   "pin FILE... --manifest FILE",
 		Short: "Trust a signed manifest, without asking the ledger",
@@ -249,16 +278,24 @@ func (app *application) newManifestPinCommand() *cobra.Command {
 of one draft, whose signatures are merged. A running process reloads its manifest within two seconds.
 
 An existing file is replaced only by a descendant. A new one needs --digest, which you must get from the
-other hospitals, and not only from the operator.`,
+other hospitals, and not only from the operator.
+
+A descendant that was drafted over 7 days ago needs --in-force. If it came into force only now, the audit log
+of the days since would never verify again.`,
 		Args: requireFiles,
 		RunE: func(_ *cobra.Command, paths []string) error {
 			offered, err := readSignedManifest(paths)
 			if err != nil {
 				return err
 			}
-			if digestText == "" && isMissingFile(manifestPath) {
+			switch existing, err := config.ReadManifest(manifestPath); {
+			case errors.Is(err, fs.ErrNotExist) && digestText == "":
 				return newUsageError("--digest is missing, and %s does not exist yet: get the digest from the other hospitals",
 					manifestPath)
+			case err == nil && !isInForce:
+				if err := offered.CheckDraftAges(existing.Sequence, time.Now()); err != nil {
+					return fmt.Errorf("%w, or pass --in-force if the consortium already uses it", err)
+				}
 			}
 			if digestText != "" {
 				if err := checkDigestFlag(digestText, offered.GetDigest()); err != nil {
@@ -276,6 +313,7 @@ other hospitals, and not only from the operator.`,
 	}
 	command.Flags().StringVar(&manifestPath, "manifest", "", "the pinned manifest's `FILE`")
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the manifest, as the other hospitals state it")
+	command.Flags().BoolVar(&isInForce, "in-force", false, "accept a manifest over 7 days old, which the consortium already uses")
 	requireFlags(command, "manifest")
 	return command
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 type draftOptions struct {
@@ -52,8 +53,8 @@ the authority or the addresses of the party that has its name. A draft must be p
 			if len(draft.ListChanges()) == 0 {
 				return errors.New("the draft changes nothing: pass a new ENTRY, --remove or --revoke")
 			}
-			if _, err := config.ReadManifest(options.outputPath); err == nil {
-				return fmt.Errorf("--out %s is a signed manifest, expected a new file or an unfinished draft", options.outputPath)
+			if err := checkDraftOutput(options.outputPath); err != nil {
+				return err
 			}
 			if err := config.WriteSyncedFile(options.outputPath, draft.EncodeJSON(), publicFileMode); err != nil {
 				return err
@@ -75,6 +76,30 @@ the authority or the addresses of the party that has its name. A draft must be p
 		command.MarkFlagsMutuallyExclusive("first", name)
 	}
 	return command
+}
+
+// checkDraftOutput allows a draft to replace only an empty file or a draft without signatures.
+func checkDraftOutput(path string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	description := "exists and is not a draft"
+	if info.Mode().IsRegular() {
+		draft, err := config.ParseFile(path, identity.MaxManifestBytes, identity.ParseDraft)
+		switch {
+		case info.Size() == 0 || (err == nil && len(draft.Signatures) == 0):
+			return nil
+		case err != nil:
+		case draft.CheckQuorums() == nil:
+			description = "is a signed manifest"
+		default:
+			description = "is a draft that has signatures"
+		}
+	}
+	return fmt.Errorf("--out %s %s, expected a new file or an unsigned draft", path, description)
 }
 
 func (options draftOptions) applyChanges(draft *identity.Draft, entryPaths []string) error {
@@ -144,8 +169,8 @@ func validateDraft(draft *identity.Draft) error {
 	if len(draft.OperatorCA) == 0 {
 		return errors.New("the draft has no operator, expected the ENTRY from 'pomona key create operator'")
 	}
-	if len(draft.Trustees) > secagg.MaxTrusteeCount {
-		return fmt.Errorf("trustee count is %d, expected at most %d", len(draft.Trustees), secagg.MaxTrusteeCount)
+	if len(draft.Trustees) > identity.MaxTrusteeCount {
+		return fmt.Errorf("trustee count is %d, expected at most %d", len(draft.Trustees), identity.MaxTrusteeCount)
 	}
 	return draft.Validate()
 }

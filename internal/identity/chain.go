@@ -58,6 +58,25 @@ func (manifest *Manifest) SelectNewer(other *Manifest) (*Manifest, error) {
 	return newer, nil
 }
 
+// CheckDraftAge returns an error unless the content may come into force at now. A first manifest has no DraftTime, and always may.
+func (content *ManifestContent) CheckDraftAge(now time.Time) error {
+	if age := now.Sub(content.DraftTime); content.Sequence > 1 && (age > MaxDraftAge || age < -clockSkewMargin) {
+		return fmt.Errorf("manifest %d has draft_time %s, expected a time within the last %s: draft the change again",
+			content.Sequence, content.DraftTime.Format(time.RFC3339), MaxDraftAge)
+	}
+	return nil
+}
+
+// CheckDraftAges is CheckDraftAge for each manifest of the chain after number sequence.
+func (manifest *Manifest) CheckDraftAges(sequence uint64, now time.Time) error {
+	for link := manifest; link != nil && link.Sequence > sequence; link = link.previous {
+		if err := link.CheckDraftAge(now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // VerifyInPeriod calls verify with each manifest of the chain that may have been in force at some
 // time from start to end, newest first, until one call succeeds. Otherwise it returns the first error.
 func (manifest *Manifest) VerifyInPeriod(start, end time.Time, verify func(*Manifest) error) (firstErr error) {

@@ -37,7 +37,7 @@ func FormatTrusteeName(index int) string { return fmt.Sprintf("trustee-%d", inde
 func NewDeployment(options DeploymentOptions) (*Deployment, error) {
 	trusteeCount := cmp.Or(options.TrusteeCount, 4)
 	hospitalCount := cmp.Or(options.HospitalCount, trusteeCount)
-	if err := validateTrusteeCount(trusteeCount); err != nil {
+	if err := validateTrusteeCount(trusteeCount, MaxTrusteeCount); err != nil {
 		return nil, err
 	}
 	if hospitalCount < trusteeCount {

@@ -19,19 +19,19 @@ type Change struct {
 func (entry Entry) DescribeEntry() (party, detail string) {
 	switch {
 	case entry.Hospital != nil:
-		return formatHospitalParty(entry.Hospital.Name), "authority " + formatFingerprint(entry.Hospital.CA)
+		return formatHospitalParty(entry.Hospital.Name), "authority " + FormatFingerprint(entry.Hospital.CA)
 	case entry.Trustee != nil:
-		detail = "keys " + formatFingerprint(slices.Concat(entry.Trustee.SigningKey[:], entry.Trustee.ExchangeKey[:]))
+		detail = "keys " + FormatFingerprint(slices.Concat(entry.Trustee.SigningKey[:], entry.Trustee.ExchangeKey[:]))
 		if len(entry.Trustee.Addresses) > 0 {
 			detail += " at " + strings.Join(entry.Trustee.Addresses, ", ")
 		}
 		return entry.Trustee.GetPrincipal().String(), detail
 	}
-	return string(RoleOperator), "authority " + formatFingerprint(entry.OperatorCA)
+	return string(RoleOperator), "authority " + FormatFingerprint(entry.OperatorCA)
 }
 
-// formatFingerprint returns 128 bits of the SHA-256 hash, which resist a second preimage.
-func formatFingerprint(data []byte) string {
+// FormatFingerprint returns 128 bits of the SHA-256 hash, which resist a second preimage.
+func FormatFingerprint(data []byte) string {
 	hash := sha256.Sum256(data)
 	return fmt.Sprintf("%x", hash[:16])
 }
@@ -53,7 +53,7 @@ func (content *ManifestContent) listAdditions() []Change {
 	for _, revocation := range content.Revocations {
 		detail := "every certificate"
 		if revocation.Key != (SigningPublicKey{}) {
-			detail = "key " + formatFingerprint(revocation.Key[:])
+			detail = "key " + FormatFingerprint(revocation.Key[:])
 		}
 		changes = append(changes, Change{"revoke", revocation.Principal, detail})
 	}

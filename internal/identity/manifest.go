@@ -293,18 +293,22 @@ func ValidateAddress(fieldName, address string) error {
 	return nil
 }
 
-// maxTrusteeCount keeps every trustee's Shamir coordinate within one nonzero byte.
-const maxTrusteeCount = 253
+const (
+	// MaxTrusteeCount bounds the committee of a new manifest, and of a round.
+	MaxTrusteeCount = 13
+	// maxStoredTrusteeCount bounds the committee of a manifest that is read, which may be an earlier link of a chain.
+	maxStoredTrusteeCount = 253
+)
 
-func validateTrusteeCount(count int) error {
-	if count < 4 || count > maxTrusteeCount || count%3 != 1 {
-		return fmt.Errorf("trustee count is %d, expected 3f+1 from 4 to %d", count, maxTrusteeCount)
+func validateTrusteeCount(count, limit int) error {
+	if count < 4 || count > limit || count%3 != 1 {
+		return fmt.Errorf("trustee count is %d, expected 3f+1 from 4 to %d", count, MaxTrusteeCount)
 	}
 	return nil
 }
 
 func (manifest *Manifest) validateTrustees() error {
-	if err := validateTrusteeCount(len(manifest.Trustees)); err != nil {
+	if err := validateTrusteeCount(len(manifest.Trustees), maxStoredTrusteeCount); err != nil {
 		return err
 	}
 	for index, trustee := range manifest.Trustees {

@@ -47,17 +47,9 @@ func (manifest *Manifest) ParseRequest(data []byte) (*Request, error) {
 		}
 		return &Request{certificate.Principal, certificate.PublicKey, joinHosts(leaf.IPAddresses, leaf.DNSNames), true}, nil
 	}
-	der, _, err := decodePEM(data, requestBlockType)
+	parsed, key, err := parseCertificateRequest(data)
 	if err != nil {
 		return nil, err
-	}
-	parsed, err := x509.ParseCertificateRequest(der)
-	if err != nil {
-		return nil, err
-	}
-	key, isEd25519 := parsed.PublicKey.(ed25519.PublicKey)
-	if !isEd25519 {
-		return nil, fmt.Errorf("request's key algorithm is %s, expected Ed25519", parsed.PublicKeyAlgorithm)
 	}
 	if err := parsed.CheckSignature(); err != nil {
 		return nil, fmt.Errorf("request's signature: %w", err)
@@ -66,10 +58,39 @@ func (manifest *Manifest) ParseRequest(data []byte) (*Request, error) {
 	if err != nil {
 		return nil, fmt.Errorf("request's common name: %w", err)
 	}
-	if err := manifest.checkRevocation(principal, SigningPublicKey(key)); err != nil {
+	if err := manifest.checkRevocation(principal, key); err != nil {
 		return nil, err
 	}
-	return &Request{principal, SigningPublicKey(key), joinHosts(parsed.IPAddresses, parsed.DNSNames), false}, nil
+	return &Request{principal, key, joinHosts(parsed.IPAddresses, parsed.DNSNames), false}, nil
+}
+
+// ParseCertifiedKey returns the public key of a principal's PEM certificate or request. It verifies no signature.
+func ParseCertifiedKey(data []byte) (SigningPublicKey, error) {
+	if der, _, err := decodePEM(data, certificateBlockType); err == nil {
+		certificate, key, err := parseCertificate(der)
+		if err == nil && certificate.IsCA {
+			return key, fmt.Errorf("certificate %.200q is a CA certificate, expected a principal's", certificate.Subject)
+		}
+		return key, err
+	}
+	_, key, err := parseCertificateRequest(data)
+	return key, err
+}
+
+func parseCertificateRequest(data []byte) (*x509.CertificateRequest, SigningPublicKey, error) {
+	der, _, err := decodePEM(data, requestBlockType)
+	if err != nil {
+		return nil, SigningPublicKey{}, err
+	}
+	parsed, err := x509.ParseCertificateRequest(der)
+	if err != nil {
+		return nil, SigningPublicKey{}, err
+	}
+	key, isEd25519 := parsed.PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return nil, SigningPublicKey{}, fmt.Errorf("request's key algorithm is %s, expected Ed25519", parsed.PublicKeyAlgorithm)
+	}
+	return parsed, SigningPublicKey(key), nil
 }
 
 func joinHosts(addresses []net.IP, names []string) []string {

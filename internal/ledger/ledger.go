@@ -107,6 +107,9 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 		return fmt.Errorf("ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d",
 			nodeCount, configuration.Ledger.ReplicaCount)
 	}
+	if err := config.RestrictDirectory(configuration.Server.DataDirectory); err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
 	initial := newInitialPlacement(configuration.Ledger)
 	votersByGroup := map[uint32][]uint64{}
 	for _, group := range initial.Groups {
@@ -142,6 +145,9 @@ func runNode(
 ) (err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
+	}
+	if err := config.RestrictDirectory(configuration.Server.DataDirectory); err != nil {
+		return fmt.Errorf("data_directory: %w", err)
 	}
 	dialer := configuration.NewDialer()
 	placements := openPlacementCache(configuration, logger)

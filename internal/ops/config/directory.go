@@ -3,12 +3,12 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 
-	"github.com/google/renameio/v2"
+	"github.com/gofrs/flock"
 )
 
 // CreatePrivateDirectory creates a directory that only this user can enter, or checks an existing one.
@@ -22,6 +22,26 @@ func CreatePrivateDirectory(path string) error {
 		}
 	}
 	return CheckPrivatePath(path)
+}
+
+// RestrictDirectory creates a directory that only this user can enter, or removes the others' access to an existing one.
+// A volume that belongs to another user, and that this one enters through its group, keeps the group's access.
+func RestrictDirectory(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return CreatePrivateDirectory(path)
+	}
+	if err != nil || info.Mode()&0o077 == 0 {
+		return err
+	}
+	if !info.IsDir() || info.Mode()&os.ModeSticky != 0 {
+		return fmt.Errorf("%s has mode %s, expected a directory that is not shared with other users", path, info.Mode())
+	}
+	if err := os.Chmod(path, info.Mode()&^0o077); err != nil && info.Mode()&0o007 != 0 {
+		return fmt.Errorf("%s has mode %04o, expected no access for other users: run 'chmod o= %s' as its owner: %w",
+			path, info.Mode().Perm(), path, err)
+	}
+	return nil
 }
 
 // CheckPrivatePath returns an error unless a file or directory belongs to this user, and grants
@@ -40,12 +60,13 @@ func CheckPrivatePath(path string) error {
 	return nil
 }
 
-// WriteSyncedFile replaces a file atomically and durably. An existing file keeps its mode.
-func WriteSyncedFile(path string, data []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
+// LockDirectory waits for an exclusive lock on a directory, which orders the processes that check a file in it and then write it.
+func LockDirectory(path string) (io.Closer, error) {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock the directory %s: %w", path, err)
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return lock, nil
 }
 
 // SyncDirectory makes the creation and renaming of a directory's entries durable.

@@ -28,7 +28,9 @@ var ErrNoPath = errors.New("no configuration file: pass --config FILE or set " +
 
 // Load reads and validates the file at path, or at $POMONA_CONFIG if path is empty, and the
 // manifest, certificate and keys that it names.
-func Load(path string) (*Config, error) {
+func Load(path string) (*Config, error) { return loadFile(path, (*Config).parse) }
+
+func loadFile(path string, parse func(*Config, []byte) error) (*Config, error) {
 	path = cmp.Or(path, os.Getenv(EnvironmentVariable))
 	if path == "" {
 		return nil, ErrNoPath
@@ -41,7 +43,7 @@ func Load(path string) (*Config, error) {
 	if config.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	if err := config.parse(data); err != nil {
+	if err := parse(config, data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil

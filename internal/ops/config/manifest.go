@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 )
@@ -16,6 +13,22 @@ import (
 // ReadManifest reads and verifies a manifest file.
 func ReadManifest(path string) (*identity.Manifest, error) {
 	return ParseFile(path, identity.MaxManifestBytes, identity.ParseManifest)
+}
+
+// LoadManifest reads the manifest that the configuration at path names, as Load does. It does not read the certificate, which
+// may have expired.
+func LoadManifest(path string) (*identity.Manifest, error) {
+	config, err := loadFile(path, func(config *Config, data []byte) error {
+		if err := DecodeTOML(data, &config.File); err != nil {
+			return err
+		}
+		_, err := config.readNamedFile("manifest", &config.ManifestPath, identity.MaxManifestBytes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ReadManifest(config.ManifestPath)
 }
 
 // PinManifest makes the file at path hold the newer of its manifest and offered, durably, and
@@ -28,9 +41,9 @@ func PinManifest(path string, offered *identity.Manifest) (*identity.Manifest, e
 		path = target
 	}
 	// Without the lock, a slow process could overwrite a newer manifest.
-	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
-	if err := lock.Lock(); err != nil {
-		return nil, fmt.Errorf("lock the directory of %s: %w", path, err)
+	lock, err := LockDirectory(filepath.Dir(path))
+	if err != nil {
+		return nil, err
 	}
 	defer lock.Close()
 	if newer, isPinned, err := compareWithFile(path, offered); err != nil || isPinned {

@@ -27,8 +27,8 @@ func FormatProcessName(firstName string, processIndex int) string {
 // GetConfigPath returns the path of the configuration that a Writer writes under name.
 func GetConfigPath(directory, name string) string { return filepath.Join(directory, name+".toml") }
 
-// Writer issues credentials and writes configurations. It syncs nothing, because all of it can be
-// written again.
+// Writer issues credentials and writes configurations. Its exported methods are for a local cluster: they replace existing files
+// and sync nothing.
 type Writer struct {
 	Deployment      *identity.Deployment
 	LedgerAddresses []string
@@ -36,6 +36,28 @@ type Writer struct {
 	ListRelayAddresses func(identity.Principal) []string
 	// Header is a comment for the top of each configuration.
 	Header string
+}
+
+// plannedConfig is a configuration that has no files yet. Its certificate lists hosts.
+type plannedConfig struct {
+	directory, name string
+	principal       identity.Principal
+	file            config.File
+	hosts           []string
+}
+
+func (planned plannedConfig) getPath() string { return GetConfigPath(planned.directory, planned.name) }
+
+// planConfig completes file with the ledger's addresses and the paths of the credential.
+func (writer Writer) planConfig(directory, name string, principal identity.Principal, file config.File, hosts ...string) plannedConfig {
+	file.LedgerAddresses, file.ManifestPath = writer.LedgerAddresses, ManifestFileName
+	file.RelayAddresses = writer.ListRelayAddresses(principal)
+	file.CertificatePath = filepath.Join(KeyDirectoryName, name+".crt")
+	file.PrivateKeyPath = filepath.Join(KeyDirectoryName, name+".key")
+	if principal.Role == identity.RoleTrustee {
+		file.Trustee = &config.Trustee{KeyPath: getTrusteeKeyPath(principal.Name)}
+	}
+	return plannedConfig{directory, name, principal, file, hosts}
 }
 
 // WriteConfig completes file with the ledger's addresses and a new credential for principal, whose
@@ -46,13 +68,7 @@ func (writer Writer) WriteConfig(directory, name string, principal identity.Prin
 	if err != nil {
 		return err
 	}
-	file.LedgerAddresses, file.ManifestPath = writer.LedgerAddresses, ManifestFileName
-	file.RelayAddresses = writer.ListRelayAddresses(principal)
-	file.CertificatePath = filepath.Join(KeyDirectoryName, name+".crt")
-	file.PrivateKeyPath = filepath.Join(KeyDirectoryName, name+".key")
-	if principal.Role == identity.RoleTrustee {
-		file.Trustee = &config.Trustee{KeyPath: getTrusteeKeyPath(principal.Name)}
-	}
+	file = writer.planConfig(directory, name, principal, file).file
 	text, err := file.EncodeTOML()
 	if err != nil {
 		return err
@@ -76,6 +92,15 @@ func writeFiles(directory string, contentsByPath map[string][]byte) error {
 // WriteUserConfigs writes the configurations of the standard principals, and of each hospital whose
 // authority the deployment has, with its first agent.
 func (writer Writer) WriteUserConfigs(directory string) error {
+	for principal, file := range writer.listUsers() {
+		if err := writer.WriteConfig(directory, principal.Name, principal, file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (writer Writer) listUsers() map[identity.Principal]config.File {
 	files := map[identity.Principal]config.File{AdminPrincipal: {}, ResearcherPrincipal: {}, AuditorPrincipal: {}}
 	for index, hospital := range writer.Deployment.GetManifest().Hospitals {
 		if writer.Deployment.Authorities[hospital.Name] == nil {
@@ -87,10 +112,5 @@ func (writer Writer) WriteUserConfigs(directory string) error {
 			Agent: &config.Agent{DataDirectory: filepath.Join(DataDirectoryName, name)},
 		}
 	}
-	for principal, file := range files {
-		if err := writer.WriteConfig(directory, principal.Name, principal, file); err != nil {
-			return err
-		}
-	}
-	return nil
+	return files
 }

@@ -31,6 +31,8 @@ type Description struct {
 	// Operator, if set, is an existing manifest with the operator's authority. Init then creates no
 	// authority, and no files for a hospital's roles.
 	Operator *identity.Deployment `toml:"-"`
+	// AllowsTestKeys lets Init work without Operator, and so hold every party's keys, for hosts that are not loopback addresses.
+	AllowsTestKeys bool `toml:"-"`
 }
 
 // Sizes are fixed for a deployment's life. A zero field takes its default.

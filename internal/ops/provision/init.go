@@ -41,8 +41,8 @@ func LoadInventory(directory string) (*Inventory, error) {
 }
 
 // Init writes a deployment into directory, which is empty, absent, or from an earlier Init. In that
-// case it keeps the authorities, and the files of the ledger nodes that it knew: they fix the
-// first placement. An invalid description changes nothing.
+// case it keeps every key, certificate and edited setting, and the whole configurations of the ledger
+// nodes that it knew: they fix the first placement. An invalid description changes nothing.
 func Init(directory string, description *Description) (*Inventory, error) {
 	previous, err := LoadInventory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -52,32 +52,31 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := Writer{ListRelayAddresses: inventory.ListRelayAddresses, Header: initHeader}
+	if host, found := inventory.findRemoteHost(); found && description.Operator == nil && !description.AllowsTestKeys {
+		return nil, fmt.Errorf("host %s is not a loopback address, and whoever has every party's keys can unmask any client: "+
+			"pass the consortium's --manifest and the operator's --ca-key, or --insecure-test-keys for a test deployment", host)
+	}
+	var deployment *identity.Deployment
 	switch {
 	case description.Operator != nil:
-		writer.Deployment, err = description.Operator, pinOperatorManifest(directory, description.Operator, previous == nil)
+		deployment, err = description.Operator, pinOperatorManifest(directory, description.Operator, previous == nil)
 	case previous == nil:
-		writer.Deployment, err = createDeployment(directory, inventory.Sizes)
+		deployment, err = createDeployment(directory, inventory.Sizes)
 	default:
-		writer.Deployment, err = LoadDeployment(directory)
+		deployment, err = LoadDeployment(directory)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range inventory.ListServers(identity.RoleLedger) {
-		writer.LedgerAddresses = append(writer.LedgerAddresses, node.Address)
-	}
-	if err := writer.WriteUserConfigs(directory); err != nil {
-		return nil, err
-	}
-	for _, server := range inventory.Servers {
-		if server.Role == identity.RoleLedger && previous != nil && server.NodeID <= previous.LastNodeID {
-			continue
+	previousFiles, dataDirectory := map[string]*config.File{}, cmp.Or(description.DataDirectory, DataDirectoryName)
+	if previous != nil {
+		for _, planned := range previous.planConfigs(directory, deployment, dataDirectory) {
+			previousFiles[planned.getPath()] = &planned.file
 		}
-		if err := writer.writeServer(
-			GetMachineDirectory(directory, server.Host), inventory, server, cmp.Or(description.DataDirectory, DataDirectoryName),
-		); err != nil {
-			return nil, fmt.Errorf("write the files of %s: %w", server.Name, err)
+	}
+	for _, planned := range inventory.planConfigs(directory, deployment, dataDirectory) {
+		if err := planned.writeFiles(deployment, previousFiles[planned.getPath()]); err != nil {
+			return nil, fmt.Errorf("write the files of %s: %w", planned.name, err)
 		}
 	}
 	text, err := toml.Marshal(inventory)
@@ -132,14 +131,35 @@ func createDeployment(directory string, sizes Sizes) (*identity.Deployment, erro
 	return deployment, SaveDeployment(directory, deployment)
 }
 
-func (writer Writer) writeServer(directory string, inventory *Inventory, server Server, dataDirectory string) error {
+// planConfigs returns the configurations of the users and the servers.
+func (inventory *Inventory) planConfigs(directory string, deployment *identity.Deployment, dataDirectory string) (configs []plannedConfig) {
+	// A manifest may have removed a trustee that the inventory lists.
+	inventory = new(*inventory)
+	inventory.Servers = slices.DeleteFunc(slices.Clone(inventory.Servers), func(server Server) bool {
+		return server.Role == identity.RoleTrustee && findTrustee(deployment.GetManifest(), server) < 0
+	})
+	writer := Writer{Deployment: deployment, ListRelayAddresses: inventory.ListRelayAddresses}
+	for _, node := range inventory.ListServers(identity.RoleLedger) {
+		writer.LedgerAddresses = append(writer.LedgerAddresses, node.Address)
+	}
+	for principal, file := range writer.listUsers() {
+		configs = append(configs, writer.planConfig(directory, principal.Name, principal, file))
+	}
+	for _, server := range inventory.Servers {
+		configs = append(configs, writer.planServer(GetMachineDirectory(directory, server.Host), inventory, server, dataDirectory))
+	}
+	return configs
+}
+
+// findTrustee returns the index of the trustee at the hospital of process, or -1.
+func findTrustee(manifest *identity.Manifest, process Server) int {
+	return slices.IndexFunc(manifest.Trustees, func(trustee identity.Trustee) bool { return trustee.Hospital == process.Hospital })
+}
+
+func (writer Writer) planServer(directory string, inventory *Inventory, server Server, dataDirectory string) plannedConfig {
 	manifest := writer.Deployment.GetManifest()
-	files := map[string][]byte{ManifestFileName: manifest.EncodeJSON()}
 	file := config.File{Server: &config.Server{ListenAddress: server.ListenAddress, AdvertisedAddress: server.Address}}
 	principal := identity.Principal{Role: server.Role, Name: server.Name}
-	findTrustee := func(process Server) int {
-		return slices.IndexFunc(manifest.Trustees, func(trustee identity.Trustee) bool { return trustee.Hospital == process.Hospital })
-	}
 	switch server.Role {
 	case identity.RoleLedger:
 		principal, writer.LedgerAddresses = identity.NewLedgerPrincipal(server.NodeID), nil
@@ -148,18 +168,40 @@ func (writer Writer) writeServer(directory string, inventory *Inventory, server 
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}
 		// In order of name, so that reordering the description moves no study to another process.
 		for _, process := range slices.SortedFunc(slices.Values(inventory.ListServers(identity.RoleTrustee)), func(a, b Server) int { return cmp.Compare(a.Name, b.Name) }) {
-			name := manifest.Trustees[findTrustee(process)].Name
+			name := manifest.Trustees[findTrustee(manifest, process)].Name
 			file.Aggregator.TrusteeAddresses[name] = append(file.Aggregator.TrusteeAddresses[name], process.Address)
 		}
 	case identity.RoleRelay:
 		principal.Hospital = server.Hospital
 	case identity.RoleTrustee:
-		index := findTrustee(server)
-		principal = manifest.Trustees[index].GetPrincipal()
-		files[getTrusteeKeyPath(principal.Name)] = writer.Deployment.TrusteeKeys[index].EncodePEM()
+		principal = manifest.Trustees[findTrustee(manifest, server)].GetPrincipal()
 	}
-	if err := os.MkdirAll(filepath.Join(directory, KeyDirectoryName), privateDirectoryMode); err != nil {
+	return writer.planConfig(directory, server.Name, principal, file, server.Host)
+}
+
+// writeFiles takes previous as updateConfig does.
+func (planned plannedConfig) writeFiles(deployment *identity.Deployment, previous *config.File) error {
+	isExistingNode := planned.principal.Role == identity.RoleLedger && previous != nil
+	if isExistingNode && config.IsMissingFile(planned.directory) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Join(planned.directory, KeyDirectoryName), privateDirectoryMode); err != nil {
 		return err
 	}
-	return cmp.Or(writeFiles(directory, files), writer.WriteConfig(directory, server.Name, principal, file, server.Host))
+	manifest := deployment.GetManifest()
+	if _, err := config.PinManifest(filepath.Join(planned.directory, ManifestFileName), manifest); err != nil || isExistingNode {
+		return err
+	}
+	if trustee := planned.file.Trustee; trustee != nil {
+		index, _ := manifest.FindTrustee(planned.principal.Name)
+		if path := filepath.Join(planned.directory, trustee.KeyPath); config.IsMissingFile(path) {
+			if err := config.WriteSyncedFile(path, deployment.TrusteeKeys[index].EncodePEM(), privateFileMode); err != nil {
+				return err
+			}
+		}
+	}
+	if err := planned.createCredential(deployment); err != nil {
+		return err
+	}
+	return planned.updateConfig(previous)
 }

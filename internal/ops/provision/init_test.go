@@ -22,6 +22,7 @@ func initFromText(directory, text string) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
+	description.AllowsTestKeys = true
 	return Init(directory, description)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"reflect"
 	"slices"
 
@@ -46,6 +47,15 @@ func (inventory *Inventory) ListRelayAddresses(principal identity.Principal) (ad
 		}
 	}
 	return addresses
+}
+
+func (inventory *Inventory) findRemoteHost() (host string, found bool) {
+	for _, server := range inventory.Servers {
+		if server.Host != "localhost" && !net.ParseIP(server.Host).IsLoopback() {
+			return server.Host, true
+		}
+	}
+	return "", false
 }
 
 // newInventory validates description. previous is nil for a new deployment; a server that it has

@@ -10,6 +10,8 @@ package provision
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -61,17 +63,23 @@ func SaveDeployment(directory string, deployment *identity.Deployment) error {
 	return nil
 }
 
-// LoadDeployment is the inverse of SaveDeployment. The result issues an identity to any principal.
+// LoadDeployment is the inverse of SaveDeployment. It omits the authority of a hospital that a later manifest added.
 func LoadDeployment(directory string) (*identity.Deployment, error) {
 	manifest, err := parseFile(filepath.Join(directory, ManifestFileName), identity.ParseManifest)
 	if err != nil {
 		return nil, err
 	}
 	deployment := &identity.Deployment{ManifestStore: identity.NewManifestStore(manifest), Authorities: map[string]*identity.Authority{}}
+	var firstManifest *identity.Manifest
+	for link := range manifest.IterateChain() {
+		firstManifest = link
+	}
 	for _, hospital := range append([]identity.Hospital{{}}, manifest.Hospitals...) {
 		certificatePath, privateKeyPath := getAuthorityPaths(directory, hospital.Name)
 		privateKeyPEM, err := os.ReadFile(privateKeyPath)
-		if err != nil {
+		if _, isInitial := firstManifest.FindHospital(hospital.Name); errors.Is(err, fs.ErrNotExist) && hospital.Name != "" && !isInitial {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		deployment.Authorities[hospital.Name], err = parseFile(certificatePath, func(certificatePEM []byte) (*identity.Authority, error) {

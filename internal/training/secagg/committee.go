@@ -11,7 +11,7 @@ import (
 )
 
 // MaxTrusteeCount bounds the subsets of trustees that Unmask may have to try.
-const MaxTrusteeCount = 13
+const MaxTrusteeCount = identity.MaxTrusteeCount
 
 // ErrNoQuorum means that fewer trustees than the quorum gave a nonce or a valid
 // signature.

@@ -1,0 +1,53 @@
+package config
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestWriteSyncedFileKeepsTheOwner(t *testing.T) {
+	const ownerID = 4321
+	path := filepath.Join(t.TempDir(), "ledger.crt")
+	if err := WriteSyncedFile(path, []byte("old"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Chown(path, ownerID, ownerID); err != nil {
+		t.Skipf("changing a file's owner requires root: %v", err)
+	}
+	if err := WriteSyncedFile(path, []byte("new"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if status := testutil.Must(os.Stat(path)).Sys().(*syscall.Stat_t); status.Uid != ownerID || status.Gid != ownerID {
+		t.Errorf("owner is %d:%d, expected %d:%d", status.Uid, status.Gid, ownerID, ownerID)
+	}
+}
+
+func TestWriteSyncedFilesWritesNoneAfterAFailure(t *testing.T) {
+	directory := t.TempDir()
+	contentsByPath := map[string][]byte{filepath.Join(directory, "missing", "c"): nil}
+	for _, name := range []string{"a", "b"} {
+		contentsByPath[filepath.Join(directory, name)] = nil
+	}
+	err := WriteSyncedFiles(contentsByPath, 0o600)
+	if entries := testutil.Must(os.ReadDir(directory)); err == nil || len(entries) > 0 {
+		t.Errorf("error is %v and the directory has %v, expected an error and no entry", err, entries)
+	}
+}
+
+func TestRestrictDirectory(t *testing.T) {
+	for mode, expected := range map[fs.FileMode]fs.FileMode{0o755: 0o700, 0o777 | fs.ModeSticky: 0o777} {
+		directory := t.TempDir()
+		if err := os.Chmod(directory, mode); err != nil {
+			t.Fatal(err)
+		}
+		err := RestrictDirectory(directory)
+		if actual := testutil.Must(os.Stat(directory)).Mode().Perm(); actual != expected || (err == nil) != (expected == 0o700) {
+			t.Errorf("mode %s became %s with error %v, expected %s", mode, actual, err, expected)
+		}
+	}
+}

@@ -87,10 +87,12 @@ func (x *MergePatientsRequest) GetAssumeUnsampled() bool {
 
 type MergePatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False while a reservation on either token is undecided. Repeat the call.
+	// False while a reservation on either token is undecided, or the search of the
+	// access log is incomplete. Repeat the call, which continues the search.
 	Finished bool `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
 	// If finished: the person's budget. Its excess_prior_spend_units is the
-	// overspend that the merge uncovered.
+	// overspend that the merge uncovered, or a lower bound of it if any amount is
+	// unbounded.
 	Budget        *GetBudgetResponse `protobuf:"bytes,2,opt,name=budget,proto3" json:"budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

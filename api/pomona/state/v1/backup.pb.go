@@ -482,7 +482,10 @@ type LostPatientRecord struct {
 	PriorSpendUnits uint64                 `protobuf:"varint,2,opt,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	Merge           *MergeState            `protobuf:"bytes,3,opt,name=merge,proto3" json:"merge,omitempty"`
 	// The origin of the withdrawal, for the access log.
-	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller           *Caller            `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	PriorSpendValues []*PriorSpendValue `protobuf:"bytes,10,rep,name=prior_spend_values,json=priorSpendValues,proto3" json:"prior_spend_values,omitempty"`
+	// The first withdrawal of each actor other than that of caller.
+	LaterCallers  []*Caller `protobuf:"bytes,11,rep,name=later_callers,json=laterCallers,proto3" json:"later_callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +548,20 @@ func (x *LostPatientRecord) GetCaller() *Caller {
 	return nil
 }
 
+func (x *LostPatientRecord) GetPriorSpendValues() []*PriorSpendValue {
+	if x != nil {
+		return x.PriorSpendValues
+	}
+	return nil
+}
+
+func (x *LostPatientRecord) GetLaterCallers() []*Caller {
+	if x != nil {
+		return x.LaterCallers
+	}
+	return nil
+}
+
 var File_pomona_state_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_backup_proto_rawDesc = "" +
@@ -581,12 +598,15 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\x0eunits_by_order\x18\x02 \x03(\x04R\funitsByOrder\x12)\n" +
 	"\x10share_billionths\x18\x03 \x01(\x04R\x0fshareBillionths\x12,\n" +
 	"\x12first_retired_slot\x18\x04 \x01(\rR\x10firstRetiredSlot\x12,\n" +
-	"\x12retired_slot_count\x18\x05 \x01(\rR\x10retiredSlotCount\"\xc1\x01\n" +
+	"\x12retired_slot_count\x18\x05 \x01(\rR\x10retiredSlotCount\"\xcf\x02\n" +
 	"\x11LostPatientRecord\x12\x1c\n" +
 	"\twithdrawn\x18\x01 \x01(\bR\twithdrawn\x12*\n" +
 	"\x11prior_spend_units\x18\x02 \x01(\x04R\x0fpriorSpendUnits\x121\n" +
 	"\x05merge\x18\x03 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12/\n" +
-	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06callerBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12N\n" +
+	"\x12prior_spend_values\x18\n" +
+	" \x03(\v2 .pomona.state.v1.PriorSpendValueR\x10priorSpendValues\x12<\n" +
+	"\rlater_callers\x18\v \x03(\v2\x17.pomona.state.v1.CallerR\flaterCallersBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_backup_proto_rawDescOnce sync.Once
@@ -612,19 +632,22 @@ var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*LostPatientRecord)(nil), // 7: pomona.state.v1.LostPatientRecord
 	(*MergeState)(nil),        // 8: pomona.state.v1.MergeState
 	(*Caller)(nil),            // 9: pomona.state.v1.Caller
+	(*PriorSpendValue)(nil),   // 10: pomona.state.v1.PriorSpendValue
 }
 var file_pomona_state_v1_backup_proto_depIdxs = []int32{
-	1, // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
-	3, // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
-	4, // 2: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
-	6, // 3: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
-	8, // 4: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
-	9, // 5: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
+	3,  // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
+	4,  // 2: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
+	6,  // 3: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
+	8,  // 4: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
+	9,  // 5: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
+	10, // 6: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
+	9,  // 7: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_backup_proto_init() }

@@ -33,6 +33,7 @@ type ShardCommand struct {
 	//	*ShardCommand_RecordStatementRead
 	//	*ShardCommand_UpdateMerge
 	//	*ShardCommand_WithdrawPatients
+	//	*ShardCommand_DeclarePriorSpend
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -138,6 +139,15 @@ func (x *ShardCommand) GetWithdrawPatients() *WithdrawPatients {
 	return nil
 }
 
+func (x *ShardCommand) GetDeclarePriorSpend() *DeclarePriorSpend {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_DeclarePriorSpend); ok {
+			return x.DeclarePriorSpend
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -170,6 +180,10 @@ type ShardCommand_WithdrawPatients struct {
 	WithdrawPatients *WithdrawPatients `protobuf:"bytes,51,opt,name=withdraw_patients,json=withdrawPatients,proto3,oneof"`
 }
 
+type ShardCommand_DeclarePriorSpend struct {
+	DeclarePriorSpend *DeclarePriorSpend `protobuf:"bytes,52,opt,name=declare_prior_spend,json=declarePriorSpend,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -183,6 +197,8 @@ func (*ShardCommand_RecordStatementRead) isShardCommand_Operation() {}
 func (*ShardCommand_UpdateMerge) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawPatients) isShardCommand_Operation() {}
+
+func (*ShardCommand_DeclarePriorSpend) isShardCommand_Operation() {}
 
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +432,7 @@ type ShardResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set when the operation was rejected and changed nothing.
 	Error *v1.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// For Enroll.
+	// For Enroll and DeclarePriorSpend.
 	Enrollment *v1.EnrollPatientsResponse `protobuf:"bytes,2,opt,name=enrollment,proto3" json:"enrollment,omitempty"`
 	// For Reserve.
 	AdmittedPatientSet []byte `protobuf:"bytes,3,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
@@ -437,13 +453,18 @@ type ShardResult struct {
 	BaseMissing     bool                            `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
 	PatientPolicies *v1.GetPatientPoliciesResponse  `protobuf:"bytes,31,opt,name=patient_policies,json=patientPolicies,proto3" json:"patient_policies,omitempty"`
 	HospitalBudgets *v1.ListHospitalBudgetsResponse `protobuf:"bytes,32,opt,name=hospital_budgets,json=hospitalBudgets,proto3" json:"hospital_budgets,omitempty"`
-	// For a withdrawal, a statement read or a declaration of prior spend that names
-	// duplicates: the digests of their kept tokens, concatenated.
+	// For a withdrawal or a statement read that names duplicates: the digests of
+	// their kept tokens, concatenated. For a declaration of prior spend: those of
+	// the kept tokens whose merge must read its duplicates again.
 	KeptDigests []byte `protobuf:"bytes,50,opt,name=kept_digests,json=keptDigests,proto3" json:"kept_digests,omitempty"`
 	// For WithdrawPatients.
 	UnknownPositions []uint32 `protobuf:"varint,51,rep,packed,name=unknown_positions,json=unknownPositions,proto3" json:"unknown_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a declaration of prior spend: the positions of duplicates, and the digest
+	// of each one's kept token, for which the caller must declare the value instead.
+	ForwardedPositions []uint32 `protobuf:"varint,52,rep,packed,name=forwarded_positions,json=forwardedPositions,proto3" json:"forwarded_positions,omitempty"`
+	ForwardedDigests   []byte   `protobuf:"bytes,53,opt,name=forwarded_digests,json=forwardedDigests,proto3" json:"forwarded_digests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -591,6 +612,20 @@ func (x *ShardResult) GetKeptDigests() []byte {
 func (x *ShardResult) GetUnknownPositions() []uint32 {
 	if x != nil {
 		return x.UnknownPositions
+	}
+	return nil
+}
+
+func (x *ShardResult) GetForwardedPositions() []uint32 {
+	if x != nil {
+		return x.ForwardedPositions
+	}
+	return nil
+}
+
+func (x *ShardResult) GetForwardedDigests() []byte {
+	if x != nil {
+		return x.ForwardedDigests
 	}
 	return nil
 }
@@ -879,9 +914,11 @@ type ListAccessRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Selects the records that name this patient.
-	PatientIndex  *uint32 `protobuf:"varint,2,opt,name=patient_index,json=patientIndex,proto3,oneof" json:"patient_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PatientIndex *uint32 `protobuf:"varint,2,opt,name=patient_index,json=patientIndex,proto3,oneof" json:"patient_index,omitempty"`
+	// Unless empty, selects the records that name any of these patients.
+	AnyPatientIndexes []uint32 `protobuf:"varint,50,rep,packed,name=any_patient_indexes,json=anyPatientIndexes,proto3" json:"any_patient_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListAccessRecords) Reset() {
@@ -926,6 +963,13 @@ func (x *ListAccessRecords) GetPatientIndex() uint32 {
 		return *x.PatientIndex
 	}
 	return 0
+}
+
+func (x *ListAccessRecords) GetAnyPatientIndexes() []uint32 {
+	if x != nil {
+		return x.AnyPatientIndexes
+	}
+	return nil
 }
 
 // HoldID names a transaction by its decision group and the sequence number
@@ -1382,11 +1426,16 @@ type Balance struct {
 	UnreadStudies []*ChargingStudyRecord `protobuf:"bytes,20,rep,name=unread_studies,json=unreadStudies,proto3" json:"unread_studies,omitempty"`
 	// These are set only for a merged token.
 	Merge *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
-	// The total that hospitals declared for this token, or 2^64 - 1 if unbounded.
-	DeclaredPriorSpendUnits uint64 `protobuf:"varint,51,opt,name=declared_prior_spend_units,json=declaredPriorSpendUnits,proto3" json:"declared_prior_spend_units,omitempty"`
-	ChargedPriorSpendUnits  uint64 `protobuf:"varint,52,opt,name=charged_prior_spend_units,json=chargedPriorSpendUnits,proto3" json:"charged_prior_spend_units,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The total that hospitals declared for this token and the duplicates in
+	// merge, or 2^64 - 1 if unbounded.
+	DeclaredPriorSpendUnits uint64           `protobuf:"varint,51,opt,name=declared_prior_spend_units,json=declaredPriorSpendUnits,proto3" json:"declared_prior_spend_units,omitempty"`
+	ChargedPriorSpendUnits  uint64           `protobuf:"varint,52,opt,name=charged_prior_spend_units,json=chargedPriorSpendUnits,proto3" json:"charged_prior_spend_units,omitempty"`
+	PriorSpend              *TokenPriorSpend `protobuf:"bytes,53,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
+	// The total of merge.duplicates.
+	DuplicatePriorSpendUnits uint64         `protobuf:"varint,54,opt,name=duplicate_prior_spend_units,json=duplicatePriorSpendUnits,proto3" json:"duplicate_prior_spend_units,omitempty"`
+	OverlapSearch            *OverlapSearch `protobuf:"bytes,55,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -1501,6 +1550,27 @@ func (x *Balance) GetChargedPriorSpendUnits() uint64 {
 		return x.ChargedPriorSpendUnits
 	}
 	return 0
+}
+
+func (x *Balance) GetPriorSpend() *TokenPriorSpend {
+	if x != nil {
+		return x.PriorSpend
+	}
+	return nil
+}
+
+func (x *Balance) GetDuplicatePriorSpendUnits() uint64 {
+	if x != nil {
+		return x.DuplicatePriorSpendUnits
+	}
+	return 0
+}
+
+func (x *Balance) GetOverlapSearch() *OverlapSearch {
+	if x != nil {
+		return x.OverlapSearch
+	}
+	return nil
 }
 
 // GetStudySpends continues a statement as of the GetBalance that began it. The
@@ -2239,13 +2309,19 @@ func (x *RecentChargeRecord) GetPatientSet() []byte {
 
 // PriorSpendRecord is what each hospital has declared as one patient's prior spend.
 type PriorSpendRecord struct {
-	state        protoimpl.MessageState   `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format of version 2, as is unattributed_units.
 	Declarations []*PriorSpendDeclaration `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
 	// The value of an enrollment without merges_prior_spend, or zero.
-	UnattributedUnits uint64      `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
-	Merge             *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	UnattributedUnits uint64 `protobuf:"varint,2,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
+	// Replaces the two fields above at the record's first change in version 3.
+	PriorSpend    *TokenPriorSpend `protobuf:"bytes,3,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
+	OverlapSearch *OverlapSearch   `protobuf:"bytes,4,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
+	// For a duplicate: the call that named it as such has its access record.
+	HasMergeAccessRecord bool        `protobuf:"varint,5,opt,name=has_merge_access_record,json=hasMergeAccessRecord,proto3" json:"has_merge_access_record,omitempty"`
+	Merge                *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PriorSpendRecord) Reset() {
@@ -2292,11 +2368,361 @@ func (x *PriorSpendRecord) GetUnattributedUnits() uint64 {
 	return 0
 }
 
+func (x *PriorSpendRecord) GetPriorSpend() *TokenPriorSpend {
+	if x != nil {
+		return x.PriorSpend
+	}
+	return nil
+}
+
+func (x *PriorSpendRecord) GetOverlapSearch() *OverlapSearch {
+	if x != nil {
+		return x.OverlapSearch
+	}
+	return nil
+}
+
+func (x *PriorSpendRecord) GetHasMergeAccessRecord() bool {
+	if x != nil {
+		return x.HasMergeAccessRecord
+	}
+	return false
+}
+
 func (x *PriorSpendRecord) GetMerge() *MergeState {
 	if x != nil {
 		return x.Merge
 	}
 	return nil
+}
+
+// TokenPriorSpend is the prior spend that was declared for one token.
+type TokenPriorSpend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted. None implies another.
+	Values []*PriorSpendValue `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	// The Rényi order of the token's policy.
+	Order uint32 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// The value of an enrollment without merges_prior_spend, or zero, and the
+	// hospitals that had enrolled the patient when the shard entered version 3.
+	UnattributedUnits uint64   `protobuf:"varint,3,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
+	SourceHospitals   []string `protobuf:"bytes,4,rep,name=source_hospitals,json=sourceHospitals,proto3" json:"source_hospitals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TokenPriorSpend) Reset() {
+	*x = TokenPriorSpend{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenPriorSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenPriorSpend) ProtoMessage() {}
+
+func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
+func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *TokenPriorSpend) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *TokenPriorSpend) GetUnattributedUnits() uint64 {
+	if x != nil {
+		return x.UnattributedUnits
+	}
+	return 0
+}
+
+func (x *TokenPriorSpend) GetSourceHospitals() []string {
+	if x != nil {
+		return x.SourceHospitals
+	}
+	return nil
+}
+
+type PriorSpendValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the operator.
+	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	Units    uint64 `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	// The Rényi order of units, or zero if it is unknown.
+	Order uint32 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	// See EnrollPatientsRequest.shares_prior_spend.
+	Shared bool `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The duplicates that the token had when the value was declared. The value
+	// describes the token together with them.
+	DuplicateCount uint32 `protobuf:"varint,5,opt,name=duplicate_count,json=duplicateCount,proto3" json:"duplicate_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PriorSpendValue) Reset() {
+	*x = PriorSpendValue{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriorSpendValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriorSpendValue) ProtoMessage() {}
+
+func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
+func (*PriorSpendValue) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PriorSpendValue) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *PriorSpendValue) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *PriorSpendValue) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *PriorSpendValue) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *PriorSpendValue) GetDuplicateCount() uint32 {
+	if x != nil {
+		return x.DuplicateCount
+	}
+	return 0
+}
+
+// DeclarePriorSpend applies to kept tokens the values that an Enroll stated for
+// their duplicates. The fields are as in Enroll.
+type DeclarePriorSpend struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Hospital         string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	Order            uint32                 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	TokenDigests     []byte                 `protobuf:"bytes,3,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	PriorSpendUnits  []uint64               `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
+	RequestId        uint64                 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	SharesPriorSpend bool                   `protobuf:"varint,6,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3" json:"shares_prior_spend,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeclarePriorSpend) Reset() {
+	*x = DeclarePriorSpend{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclarePriorSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclarePriorSpend) ProtoMessage() {}
+
+func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
+func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DeclarePriorSpend) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *DeclarePriorSpend) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *DeclarePriorSpend) GetTokenDigests() []byte {
+	if x != nil {
+		return x.TokenDigests
+	}
+	return nil
+}
+
+func (x *DeclarePriorSpend) GetPriorSpendUnits() []uint64 {
+	if x != nil {
+		return x.PriorSpendUnits
+	}
+	return nil
+}
+
+func (x *DeclarePriorSpend) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DeclarePriorSpend) GetSharesPriorSpend() bool {
+	if x != nil {
+		return x.SharesPriorSpend
+	}
+	return false
+}
+
+// OverlapSearch is the progress of a merge's search for the direct transactions
+// of a person's duplicates. The amounts depend only on the position.
+type OverlapSearch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TokenCount uint32                 `protobuf:"varint,1,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// The next page of the access log, and the end_cursor of that decision group.
+	DecisionGroup uint32 `protobuf:"varint,2,opt,name=decision_group,json=decisionGroup,proto3" json:"decision_group,omitempty"`
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	EndCursor     []byte `protobuf:"bytes,4,opt,name=end_cursor,json=endCursor,proto3" json:"end_cursor,omitempty"`
+	// For each duplicate, its charges in the transactions before that page.
+	FoundUnits []uint64 `protobuf:"varint,5,rep,packed,name=found_units,json=foundUnits,proto3" json:"found_units,omitempty"`
+	// The overlap of those transactions, or 2^64 - 1 if a sampled one is shared.
+	OverlapUnits  uint64 `protobuf:"varint,6,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverlapSearch) Reset() {
+	*x = OverlapSearch{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverlapSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverlapSearch) ProtoMessage() {}
+
+func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
+func (*OverlapSearch) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *OverlapSearch) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+func (x *OverlapSearch) GetDecisionGroup() uint32 {
+	if x != nil {
+		return x.DecisionGroup
+	}
+	return 0
+}
+
+func (x *OverlapSearch) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *OverlapSearch) GetEndCursor() []byte {
+	if x != nil {
+		return x.EndCursor
+	}
+	return nil
+}
+
+func (x *OverlapSearch) GetFoundUnits() []uint64 {
+	if x != nil {
+		return x.FoundUnits
+	}
+	return nil
+}
+
+func (x *OverlapSearch) GetOverlapUnits() uint64 {
+	if x != nil {
+		return x.OverlapUnits
+	}
+	return 0
 }
 
 type PriorSpendDeclaration struct {
@@ -2315,7 +2741,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2753,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2766,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -2381,7 +2807,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2819,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2832,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -2433,7 +2859,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2871,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2884,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -2487,13 +2913,16 @@ type MergeState struct {
 	SpendUnits    uint64 `protobuf:"varint,4,opt,name=spend_units,json=spendUnits,proto3" json:"spend_units,omitempty"`
 	OverlapUnits  uint64 `protobuf:"varint,5,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
 	WithheldUnits uint64 `protobuf:"varint,6,opt,name=withheld_units,json=withheldUnits,proto3" json:"withheld_units,omitempty"`
+	// From version 3: each duplicate's declarations, in the order of the catalog's
+	// PersonRecord. spend_units then has only the ledger's own charges.
+	Duplicates    []*TokenPriorSpend `protobuf:"bytes,7,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2934,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2947,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -2563,6 +2992,13 @@ func (x *MergeState) GetWithheldUnits() uint64 {
 	return 0
 }
 
+func (x *MergeState) GetDuplicates() []*TokenPriorSpend {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
 // UpdateMerge combines state with the token's own. The result does not depend on
 // the order or the repetition of these commands.
 type UpdateMerge struct {
@@ -2574,13 +3010,16 @@ type UpdateMerge struct {
 	// For the access record: the operator, and the indexes of the person's tokens.
 	Caller         *Caller  `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	PatientIndexes []uint32 `protobuf:"varint,5,rep,packed,name=patient_indexes,json=patientIndexes,proto3" json:"patient_indexes,omitempty"`
+	// For a duplicate: the operator's call names it as duplicate_token.
+	NamedDuplicate bool           `protobuf:"varint,6,opt,name=named_duplicate,json=namedDuplicate,proto3" json:"named_duplicate,omitempty"`
+	OverlapSearch  *OverlapSearch `protobuf:"bytes,7,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +3031,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +3044,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -2643,6 +3082,20 @@ func (x *UpdateMerge) GetPatientIndexes() []uint32 {
 	return nil
 }
 
+func (x *UpdateMerge) GetNamedDuplicate() bool {
+	if x != nil {
+		return x.NamedDuplicate
+	}
+	return false
+}
+
+func (x *UpdateMerge) GetOverlapSearch() *OverlapSearch {
+	if x != nil {
+		return x.OverlapSearch
+	}
+	return nil
+}
+
 // WithdrawPatients withdraws each patient, at once or at enrollment.
 type WithdrawPatients struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2656,7 +3109,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +3121,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +3134,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -2709,7 +3162,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xf7\x03\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xcd\x04\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -2717,7 +3170,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x06settle\x18\x04 \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x06settle\x12Z\n" +
 	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementRead\x12A\n" +
 	"\fupdate_merge\x182 \x01(\v2\x1c.pomona.state.v1.UpdateMergeH\x00R\vupdateMerge\x12P\n" +
-	"\x11withdraw_patients\x183 \x01(\v2!.pomona.state.v1.WithdrawPatientsH\x00R\x10withdrawPatientsB\v\n" +
+	"\x11withdraw_patients\x183 \x01(\v2!.pomona.state.v1.WithdrawPatientsH\x00R\x10withdrawPatients\x12T\n" +
+	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpendB\v\n" +
 	"\toperation\"\xdc\x06\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
@@ -2733,7 +3187,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x124\n" +
 	"\bget_hold\x18\x14 \x01(\v2\x17.pomona.state.v1.HoldIDH\x00R\agetHold\x12K\n" +
 	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpendsB\v\n" +
-	"\toperation\"\xf0\a\n" +
+	"\toperation\"\xce\b\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -2758,7 +3212,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x10patient_policies\x18\x1f \x01(\v2%.pomona.v1.GetPatientPoliciesResponseR\x0fpatientPolicies\x12Q\n" +
 	"\x10hospital_budgets\x18  \x01(\v2&.pomona.v1.ListHospitalBudgetsResponseR\x0fhospitalBudgets\x12!\n" +
 	"\fkept_digests\x182 \x01(\fR\vkeptDigests\x12+\n" +
-	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\"\xcc\x02\n" +
+	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\x12/\n" +
+	"\x13forwarded_positions\x184 \x03(\rR\x12forwardedPositions\x12+\n" +
+	"\x11forwarded_digests\x185 \x01(\fR\x10forwardedDigests\"\xcc\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -2781,10 +3237,11 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13RecordStatementRead\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
-	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"g\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x97\x01\n" +
 	"\x11ListAccessRecords\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12(\n" +
-	"\rpatient_index\x18\x02 \x01(\rH\x00R\fpatientIndex\x88\x01\x01B\x10\n" +
+	"\rpatient_index\x18\x02 \x01(\rH\x00R\fpatientIndex\x88\x01\x01\x12.\n" +
+	"\x13any_patient_indexes\x182 \x03(\rR\x11anyPatientIndexesB\x10\n" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
@@ -2820,7 +3277,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xfc\x04\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xc5\x06\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -2834,7 +3291,11 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\x121\n" +
 	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12;\n" +
 	"\x1adeclared_prior_spend_units\x183 \x01(\x04R\x17declaredPriorSpendUnits\x129\n" +
-	"\x19charged_prior_spend_units\x184 \x01(\x04R\x16chargedPriorSpendUnits\"u\n" +
+	"\x19charged_prior_spend_units\x184 \x01(\x04R\x16chargedPriorSpendUnits\x12A\n" +
+	"\vprior_spend\x185 \x01(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
+	"priorSpend\x12=\n" +
+	"\x1bduplicate_prior_spend_units\x186 \x01(\x04R\x18duplicatePriorSpendUnits\x12E\n" +
+	"\x0eoverlap_search\x187 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\"u\n" +
 	"\x0eGetStudySpends\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12>\n" +
 	"\astudies\x18\x02 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\astudies\"k\n" +
@@ -2891,11 +3352,44 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xc0\x01\n" +
+	"patientSet\"\x81\x03\n" +
 	"\x10PriorSpendRecord\x12J\n" +
 	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
-	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\x9a\x01\n" +
+	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12A\n" +
+	"\vprior_spend\x18\x03 \x01(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
+	"priorSpend\x12E\n" +
+	"\x0eoverlap_search\x18\x04 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x125\n" +
+	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x121\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\xbb\x01\n" +
+	"\x0fTokenPriorSpend\x128\n" +
+	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
+	"\x12unattributed_units\x18\x03 \x01(\x04R\x11unattributedUnits\x12)\n" +
+	"\x10source_hospitals\x18\x04 \x03(\tR\x0fsourceHospitals\"\x9a\x01\n" +
+	"\x0fPriorSpendValue\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\rR\x05order\x12\x16\n" +
+	"\x06shared\x18\x04 \x01(\bR\x06shared\x12'\n" +
+	"\x0fduplicate_count\x18\x05 \x01(\rR\x0eduplicateCount\"\xe3\x01\n" +
+	"\x11DeclarePriorSpend\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\rR\x05order\x12#\n" +
+	"\rtoken_digests\x18\x03 \x01(\fR\ftokenDigests\x12*\n" +
+	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\x12,\n" +
+	"\x12shares_prior_spend\x18\x06 \x01(\bR\x10sharesPriorSpend\"\xd4\x01\n" +
+	"\rOverlapSearch\x12\x1f\n" +
+	"\vtoken_count\x18\x01 \x01(\rR\n" +
+	"tokenCount\x12%\n" +
+	"\x0edecision_group\x18\x02 \x01(\rR\rdecisionGroup\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"end_cursor\x18\x04 \x01(\fR\tendCursor\x12\x1f\n" +
+	"\vfound_units\x18\x05 \x03(\x04R\n" +
+	"foundUnits\x12#\n" +
+	"\roverlap_units\x18\x06 \x01(\x04R\foverlapUnits\"\x9a\x01\n" +
 	"\x15PriorSpendDeclaration\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
@@ -2908,7 +3402,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13ListHospitalBudgets\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\xd7\x01\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\x99\x02\n" +
 	"\n" +
 	"MergeState\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\rR\n" +
@@ -2919,13 +3413,18 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vspend_units\x18\x04 \x01(\x04R\n" +
 	"spendUnits\x12#\n" +
 	"\roverlap_units\x18\x05 \x01(\x04R\foverlapUnits\x12%\n" +
-	"\x0ewithheld_units\x18\x06 \x01(\x04R\rwithheldUnits\"\xea\x01\n" +
+	"\x0ewithheld_units\x18\x06 \x01(\x04R\rwithheldUnits\x12@\n" +
+	"\n" +
+	"duplicates\x18\a \x03(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
+	"duplicates\"\xda\x02\n" +
 	"\vUpdateMerge\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05state\x12+\n" +
 	"\x11consent_withdrawn\x18\x03 \x01(\bR\x10consentWithdrawn\x12/\n" +
 	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12'\n" +
-	"\x0fpatient_indexes\x18\x05 \x03(\rR\x0epatientIndexes\"\x84\x01\n" +
+	"\x0fpatient_indexes\x18\x05 \x03(\rR\x0epatientIndexes\x12'\n" +
+	"\x0fnamed_duplicate\x18\x06 \x01(\bR\x0enamedDuplicate\x12E\n" +
+	"\x0eoverlap_search\x18\a \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\"\x84\x01\n" +
 	"\x10WithdrawPatients\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
 	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\x12/\n" +
@@ -2943,7 +3442,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
 	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
@@ -2973,26 +3472,30 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ChargePageRecord)(nil),                 // 25: pomona.state.v1.ChargePageRecord
 	(*RecentChargeRecord)(nil),               // 26: pomona.state.v1.RecentChargeRecord
 	(*PriorSpendRecord)(nil),                 // 27: pomona.state.v1.PriorSpendRecord
-	(*PriorSpendDeclaration)(nil),            // 28: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 29: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 30: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 31: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 32: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 33: pomona.state.v1.WithdrawPatients
-	(*v1.ListBudgetsRequest)(nil),            // 34: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 35: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 36: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 37: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 38: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 39: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 40: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 41: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 42: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 43: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 44: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 45: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.Policy)(nil),                        // 46: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 47: pomona.v1.Statement
+	(*TokenPriorSpend)(nil),                  // 28: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 29: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 30: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 31: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 32: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 33: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 34: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 35: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 36: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 37: pomona.state.v1.WithdrawPatients
+	(*v1.ListBudgetsRequest)(nil),            // 38: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 39: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 40: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 41: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 42: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 43: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 44: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 45: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 46: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 47: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 48: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 49: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.Policy)(nil),                        // 50: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 51: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -3000,56 +3503,64 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	9,  // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	10, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	32, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	33, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	12, // 7: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	13, // 8: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	34, // 9: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	29, // 10: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	30, // 11: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	35, // 12: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	17, // 13: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	36, // 14: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	7,  // 15: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	8,  // 16: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	15, // 17: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	37, // 18: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	38, // 19: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	39, // 20: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 21: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	40, // 22: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	41, // 23: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	18, // 24: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	42, // 25: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	43, // 26: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	44, // 27: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	45, // 28: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	46, // 29: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 30: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 31: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 32: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 33: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 34: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	46, // 35: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	16, // 36: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	47, // 37: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	23, // 38: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	31, // 39: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	23, // 40: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	8,  // 41: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	46, // 42: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	20, // 43: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	24, // 44: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	28, // 45: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	31, // 46: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	31, // 47: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	5,  // 48: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	5,  // 49: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	36, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	37, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	30, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	12, // 8: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	13, // 9: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	38, // 10: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	33, // 11: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	34, // 12: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	39, // 13: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	17, // 14: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	40, // 15: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	7,  // 16: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	8,  // 17: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	15, // 18: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	41, // 19: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	42, // 20: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	43, // 21: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 22: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	44, // 23: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	45, // 24: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	18, // 25: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	46, // 26: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	47, // 27: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	48, // 28: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	49, // 29: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	50, // 30: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 31: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 32: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 33: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 34: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 35: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	50, // 36: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	16, // 37: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	51, // 38: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	23, // 39: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	35, // 40: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	28, // 41: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	31, // 42: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	23, // 43: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	8,  // 44: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	50, // 45: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	20, // 46: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	24, // 47: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	32, // 48: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	28, // 49: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	31, // 50: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	35, // 51: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	29, // 52: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	28, // 53: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	35, // 54: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	5,  // 55: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	31, // 56: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	5,  // 57: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -3065,6 +3576,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_RecordStatementRead)(nil),
 		(*ShardCommand_UpdateMerge)(nil),
 		(*ShardCommand_WithdrawPatients)(nil),
+		(*ShardCommand_DeclarePriorSpend)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),
@@ -3086,7 +3598,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

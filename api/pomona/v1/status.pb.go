@@ -498,7 +498,10 @@ type GroupStatus struct {
 	// For a decision group: decisions that a shard has not yet confirmed.
 	UnsettledDecisionCount uint64 `protobuf:"varint,8,opt,name=unsettled_decision_count,json=unsettledDecisionCount,proto3" json:"unsettled_decision_count,omitempty"`
 	// For a decision group: the aggregators that hold a lease.
-	Aggregators   []string `protobuf:"bytes,9,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Aggregators []string `protobuf:"bytes,9,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// For a decision group: the shards that have decisions to settle, and have
+	// confirmed none for 30 s.
+	BlockedShards []uint32 `protobuf:"varint,10,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +595,13 @@ func (x *GroupStatus) GetUnsettledDecisionCount() uint64 {
 func (x *GroupStatus) GetAggregators() []string {
 	if x != nil {
 		return x.Aggregators
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetBlockedShards() []uint32 {
+	if x != nil {
+		return x.BlockedShards
 	}
 	return nil
 }
@@ -735,7 +745,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"\x92\x03\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"\xb9\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +
@@ -745,7 +755,9 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x11reservation_count\x18\x06 \x01(\x04R\x10reservationCount\x129\n" +
 	"\x19oldest_reservation_age_ms\x18\a \x01(\x04R\x16oldestReservationAgeMs\x128\n" +
 	"\x18unsettled_decision_count\x18\b \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
-	"\vaggregators\x18\t \x03(\tR\vaggregators\"\x85\x02\n" +
+	"\vaggregators\x18\t \x03(\tR\vaggregators\x12%\n" +
+	"\x0eblocked_shards\x18\n" +
+	" \x03(\rR\rblockedShards\"\x85\x02\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +

@@ -85,8 +85,11 @@ type ExecuteCallRequest struct {
 	// The sender's configuration, which must equal the receiver's.
 	ShardCount         uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32 `protobuf:"varint,4,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If positive, the sender cannot reach the leader, and the node forwards the
+	// call to it. The call has then passed this many nodes, the receiver included.
+	HopCount      uint32 `protobuf:"varint,6,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecuteCallRequest) Reset() {
@@ -143,6 +146,13 @@ func (x *ExecuteCallRequest) GetShardCount() uint32 {
 func (x *ExecuteCallRequest) GetDecisionGroupCount() uint32 {
 	if x != nil {
 		return x.DecisionGroupCount
+	}
+	return 0
+}
+
+func (x *ExecuteCallRequest) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
 	}
 	return 0
 }
@@ -250,7 +260,7 @@ type CallResult struct {
 	Payload []byte `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
 	// ERROR_REASON_UNAVAILABLE means that another node may succeed.
 	Error *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// With error: the leader that the node knows of, or zero.
+	// With error, or for a forwarded call: the leader that the node knows of, or zero.
 	LeaderNodeId  uint64 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -974,13 +984,14 @@ var File_pomona_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xbd\x01\n" +
+	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xda\x01\n" +
 	"\x12ExecuteCallRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
 	"\x04call\x18\x02 \x01(\v2\x14.pomona.peer.v1.CallR\x04call\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCountJ\x04\b\x05\x10\x06R\tis_urgent\"N\n" +
+	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCount\x12\x1b\n" +
+	"\thop_count\x18\x06 \x01(\rR\bhopCountJ\x04\b\x05\x10\x06R\tis_urgent\"N\n" +
 	"\x04Call\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.pomona.peer.v1.CallKindR\x04kind\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"I\n" +

@@ -52,6 +52,11 @@ func (m *ExecuteCallRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HopCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.DecisionGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecisionGroupCount))
 		i--
@@ -949,6 +954,9 @@ func (m *ExecuteCallRequest) SizeVT() (n int) {
 	if m.DecisionGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecisionGroupCount))
 	}
+	if m.HopCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1396,6 +1404,25 @@ func (m *ExecuteCallRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DecisionGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
+			}
+			m.HopCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HopCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3446,8 +3446,10 @@ type DecisionStatistics struct {
 	Aggregators            []string               `protobuf:"bytes,5,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
 	// In the order of aggregators.
 	AggregatorAddresses []string `protobuf:"bytes,10,rep,name=aggregator_addresses,json=aggregatorAddresses,proto3" json:"aggregator_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in pomona.v1.GroupStatus.
+	BlockedShards []uint32 `protobuf:"varint,11,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionStatistics) Reset() {
@@ -3522,12 +3524,21 @@ func (x *DecisionStatistics) GetAggregatorAddresses() []string {
 	return nil
 }
 
+func (x *DecisionStatistics) GetBlockedShards() []uint32 {
+	if x != nil {
+		return x.BlockedShards
+	}
+	return nil
+}
+
 // DecisionGroupRecord is the stored header of a decision group.
 type DecisionGroupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NowMs         uint64                 `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	NextSequence  uint64                 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// From version 3, by shard: how long its oldest unconfirmed decision has been the same.
+	StallDurationsMs []uint64 `protobuf:"varint,20,rep,packed,name=stall_durations_ms,json=stallDurationsMs,proto3" json:"stall_durations_ms,omitempty"`
 	// The confirmed cursor of each shard that has one.
 	Cursors       []*ShardCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	HistoryLength uint64         `protobuf:"varint,5,opt,name=history_length,json=historyLength,proto3" json:"history_length,omitempty"`
@@ -3589,6 +3600,13 @@ func (x *DecisionGroupRecord) GetNextSequence() uint64 {
 	return 0
 }
 
+func (x *DecisionGroupRecord) GetStallDurationsMs() []uint64 {
+	if x != nil {
+		return x.StallDurationsMs
+	}
+	return nil
+}
+
 func (x *DecisionGroupRecord) GetCursors() []*ShardCursor {
 	if x != nil {
 		return x.Cursors
@@ -3625,6 +3643,8 @@ type TransactionRecord struct {
 	RequestDigest []byte                 `protobuf:"bytes,3,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	OpenMs        uint64                 `protobuf:"varint,4,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
 	DeadlineMs    uint64                 `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// From version 3: the next step of the clock is added to deadline_ms.
+	AwaitsClock bool `protobuf:"varint,6,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
 	// The principal that opened a direct transaction.
 	Actor string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	// As in pomona.v1.AccessRecord.
@@ -3696,6 +3716,13 @@ func (x *TransactionRecord) GetDeadlineMs() uint64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *TransactionRecord) GetAwaitsClock() bool {
+	if x != nil {
+		return x.AwaitsClock
+	}
+	return false
 }
 
 func (x *TransactionRecord) GetActor() string {
@@ -3782,8 +3809,10 @@ type LeaseRecord struct {
 	Draining       bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	OtherLoad      uint64                 `protobuf:"varint,6,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	DefersMoves    bool                   `protobuf:"varint,7,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in TransactionRecord.
+	AwaitsClock   bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -3865,12 +3894,21 @@ func (x *LeaseRecord) GetDefersMoves() bool {
 	return false
 }
 
+func (x *LeaseRecord) GetAwaitsClock() bool {
+	if x != nil {
+		return x.AwaitsClock
+	}
+	return false
+}
+
 type StagedBlobRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Blob       *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
 	DeadlineMs uint64                 `protobuf:"varint,2,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// By chunk index.
-	Received      []bool `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
+	Received []bool `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
+	// As in TransactionRecord.
+	AwaitsClock   bool `protobuf:"varint,4,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3924,6 +3962,13 @@ func (x *StagedBlobRecord) GetReceived() []bool {
 		return x.Received
 	}
 	return nil
+}
+
+func (x *StagedBlobRecord) GetAwaitsClock() bool {
+	if x != nil {
+		return x.AwaitsClock
+	}
+	return false
 }
 
 type StudyRecord struct {
@@ -4660,7 +4705,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"W\n" +
 	"\x17ListUnrestrictedRecords\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".pomona.v1.ListAuditRecordsRequestR\arequest\"\x17\n" +
-	"\x15GetDecisionStatistics\"\x9a\x02\n" +
+	"\x15GetDecisionStatistics\"\xc1\x02\n" +
 	"\x12DecisionStatistics\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x04R\x05nowMs\x12'\n" +
 	"\x0fundecided_count\x18\x02 \x01(\x04R\x0eundecidedCount\x125\n" +
@@ -4668,28 +4713,31 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x18unsettled_decision_count\x18\x04 \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
 	"\vaggregators\x18\x05 \x03(\tR\vaggregators\x121\n" +
 	"\x14aggregator_addresses\x18\n" +
-	" \x03(\tR\x13aggregatorAddresses\"\xb8\x02\n" +
+	" \x03(\tR\x13aggregatorAddresses\x12%\n" +
+	"\x0eblocked_shards\x18\v \x03(\rR\rblockedShards\"\xe6\x02\n" +
 	"\x13DecisionGroupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x04R\x05nowMs\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x126\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12,\n" +
+	"\x12stall_durations_ms\x18\x14 \x03(\x04R\x10stallDurationsMs\x126\n" +
 	"\acursors\x18\x04 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\x12%\n" +
 	"\x0ehistory_length\x18\x05 \x01(\x04R\rhistoryLength\x12.\n" +
 	"\x13history_head_sha256\x18\x06 \x01(\fR\x11historyHeadSha256\x12/\n" +
-	"\x04salt\x18\x1e \x01(\v2\x1b.pomona.state.v1.SaltRecordR\x04salt\"\x92\x02\n" +
+	"\x04salt\x18\x1e \x01(\v2\x1b.pomona.state.v1.SaltRecordR\x04salt\"\xb5\x02\n" +
 	"\x11TransactionRecord\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
 	"\vreservation\x18\x02 \x01(\v2\x1c.pomona.state.v1.ReservationR\vreservation\x12%\n" +
 	"\x0erequest_digest\x18\x03 \x01(\fR\rrequestDigest\x12\x17\n" +
 	"\aopen_ms\x18\x04 \x01(\x04R\x06openMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x04R\n" +
-	"deadlineMs\x12\x14\n" +
+	"deadlineMs\x12!\n" +
+	"\fawaits_clock\x18\x06 \x01(\bR\vawaitsClock\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12\x18\n" +
 	"\asampled\x182 \x01(\bR\asampled\"\x84\x01\n" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xf1\x01\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\x94\x02\n" +
 	"\vLeaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0faggregator_name\x18\x02 \x01(\tR\x0eaggregatorName\x12\x18\n" +
@@ -4699,12 +4747,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1d\n" +
 	"\n" +
 	"other_load\x18\x06 \x01(\x04R\totherLoad\x12!\n" +
-	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\"z\n" +
+	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
+	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\"\x9d\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +
 	"deadlineMs\x12\x1a\n" +
-	"\breceived\x18\x03 \x03(\bR\breceived\"\x88\x06\n" +
+	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
+	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\"\x88\x06\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +

@@ -174,6 +174,6 @@ func (result budgetResult) printText(writer io.Writer) {
 			"Nothing remains until it states that spend under policy %s.\n", result.Policy)
 	}
 	if result.IsProvisional {
-		fmt.Fprintln(writer, "A decision group is unreachable: part of the reserved amount may already be committed or released.")
+		fmt.Fprintln(writer, "This read is provisional: part of the reserved amount may already be committed or released.")
 	}
 }

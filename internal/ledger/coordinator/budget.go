@@ -52,22 +52,53 @@ func (protocol *Protocol) ReadBalance(
 	}
 }
 
+// readToken returns the budget at the instant of its last read of the shard, or a provisional one that is lower.
+//
+// A refund counts only if its decision was known before that read. A later one may follow a charge that the balance
+// lacks. The holds that are still undecided after the read were undecided during it.
 func (protocol *Protocol) readToken(ctx context.Context, shard uint32, query *statev1.GetBalance) (tokenBudget, error) {
 	request := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: query}}
+	earlierDecisions := map[holdKey]*statev1.HoldResolution{}
 	for readCount := 1; ; readCount++ {
 		result := &statev1.ShardResult{}
 		call := router.Call{GroupID: sharding.MakeShardID(shard), IsQuery: true, Request: request, Result: result}
 		if err := protocol.runCall(ctx, call); err != nil {
 			return tokenBudget{}, err
 		}
+		// The holds are resolved first, so that few of them end in the meantime.
+		resolutions := protocol.resolveHolds(ctx, result.Balance)
+		if isOutdated := deferNewDecisions(result.Balance.Holds, resolutions, earlierDecisions); isOutdated && readCount < maxBalanceReadCount {
+			continue
+		}
 		if err := protocol.readUnreadStudies(ctx, result.Balance); err != nil {
 			return tokenBudget{}, err
 		}
-		budget, isOutdated := summarizeBalance(result.Balance, protocol.resolveHolds(ctx, result.Balance))
-		if !isOutdated || readCount == maxBalanceReadCount {
-			return tokenBudget{budget, result.Balance}, nil
+		return tokenBudget{summarizeBalance(result.Balance, resolutions), result.Balance}, nil
+	}
+}
+
+type holdKey struct {
+	decisionGroup uint32
+	sequence      uint64
+}
+
+// deferNewDecisions leaves in resolutions only the decisions of earlierDecisions, to which it moves the others. It
+// reports isOutdated if a hold may have ended after holds was read.
+func deferNewDecisions(
+	holds []*statev1.PatientHold, resolutions []*statev1.HoldResolution, earlierDecisions map[holdKey]*statev1.HoldResolution,
+) (isOutdated bool) {
+	for index, hold := range holds {
+		key := holdKey{hold.Id.GetDecisionGroup(), hold.Id.GetSequence()}
+		switch earlier, state := earlierDecisions[key], resolutions[index].GetState(); {
+		case earlier != nil:
+			resolutions[index] = earlier
+		case state == statev1.HoldState_HOLD_STATE_DECIDED:
+			earlierDecisions[key], resolutions[index], isOutdated = resolutions[index], nil, true
+		case state == statev1.HoldState_HOLD_STATE_SETTLED:
+			isOutdated = true
 		}
 	}
+	return isOutdated
 }
 
 // resolveHolds returns one element for each hold, which is nil if its group did not answer.
@@ -95,12 +126,9 @@ func (protocol *Protocol) resolveHolds(ctx context.Context, balance *statev1.Bal
 	return resolutions
 }
 
-// summarizeBalance combines balance with one resolution, possibly nil, for each of its
-// holds. It reports isOutdated if the shard has settled a hold since balance was read.
-func summarizeBalance(
-	balance *statev1.Balance, resolutions []*statev1.HoldResolution,
-) (budget *pomonav1.GetBudgetResponse, isOutdated bool) {
-	budget = &pomonav1.GetBudgetResponse{
+// summarizeBalance combines balance with one resolution, possibly nil, for each of its holds.
+func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResolution) *pomonav1.GetBudgetResponse {
+	budget := &pomonav1.GetBudgetResponse{
 		Policy:           balance.Policy,
 		RemainingUnits:   balance.RemainingUnits,
 		ConsentWithdrawn: balance.ConsentWithdrawn,
@@ -115,7 +143,6 @@ func summarizeBalance(
 		}
 		budget.ReservedUnits += hold.HeldUnits
 		budget.Provisional = budget.Provisional || state != statev1.HoldState_HOLD_STATE_UNDECIDED
-		isOutdated = isOutdated || state == statev1.HoldState_HOLD_STATE_SETTLED
 	}
 	// The shard charges excess prior spend from a refund when it settles the hold.
 	refundedUnits := budget.RemainingUnits
@@ -133,7 +160,7 @@ func summarizeBalance(
 			statement.DirectTransactionUnits -= spend.CommittedUnits
 		}
 	}
-	return budget, isOutdated
+	return budget
 }
 
 // addUnsettledCharge adds a committed round to statement, which may be nil.

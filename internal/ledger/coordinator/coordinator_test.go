@@ -53,19 +53,16 @@ func TestSummarizeBalanceReturnsOnlyDecidedRefunds(t *testing.T) {
 	provisional := proto.CloneOf(held)
 	provisional.Provisional = true
 	for _, testCase := range []struct {
-		resolution       *statev1.HoldResolution
-		expected         *pomonav1.GetBudgetResponse
-		expectedOutdated bool
+		resolution *statev1.HoldResolution
+		expected   *pomonav1.GetBudgetResponse
 	}{
-		{nil, provisional, false},
-		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_UNDECIDED}, held, false},
-		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}, provisional, true},
-		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_DECIDED, ChargedUnits: 25}, &pomonav1.GetBudgetResponse{Policy: policy, CommittedUnits: 35, RemainingUnits: 65}, false},
+		{nil, provisional},
+		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_UNDECIDED}, held},
+		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}, provisional},
+		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_DECIDED, ChargedUnits: 25}, &pomonav1.GetBudgetResponse{Policy: policy, CommittedUnits: 35, RemainingUnits: 65}},
 	} {
-		budget, isOutdated := summarizeBalance(balance, []*statev1.HoldResolution{testCase.resolution})
-		if !proto.Equal(budget, testCase.expected) || isOutdated != testCase.expectedOutdated {
-			t.Errorf("resolution %v: budget is %v and isOutdated %t, expected %v and %t",
-				testCase.resolution, budget, isOutdated, testCase.expected, testCase.expectedOutdated)
+		if budget := summarizeBalance(balance, []*statev1.HoldResolution{testCase.resolution}); !proto.Equal(budget, testCase.expected) {
+			t.Errorf("resolution %v: budget is %v, expected %v", testCase.resolution, budget, testCase.expected)
 		}
 	}
 }

@@ -128,6 +128,9 @@ var defects = []defect{
 	{"unopened_try_supersedes", "ledger/state/budget/reserve.go", []string{
 		"other != nil && command.Speculative", "false",
 	}, ledgerChecks},
+	{"read_refunds_later_release", "ledger/coordinator/budget.go", []string{
+		"resolutions[index], nil, true", "resolutions[index], resolutions[index], false",
+	}, ledgerChecks},
 	{"read_refunds_unresolved_hold", "ledger/coordinator/budget.go", []string{
 		"state == statev1.HoldState_HOLD_STATE_DECIDED", "state != statev1.HoldState_HOLD_STATE_UNDECIDED",
 		"resolutions[index].ChargedUnits", "resolutions[index].GetChargedUnits()",

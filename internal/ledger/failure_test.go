@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -216,13 +218,36 @@ func TestNodeRefusesASecondInitOrAnotherLayout(t *testing.T) {
 	}
 }
 
+// cutLinks restarts the decision group's node with another server's address for each of nodeIDs. They can still call it.
+func (f *fixture) cutLinks(nodeIDs ...uint64) {
+	f.StopNodes(decisionNodeID)
+	for _, nodeID := range nodeIDs {
+		server := httptest.NewServer(http.NotFoundHandler())
+		f.t.Cleanup(server.Close)
+		f.Configs[decisionNodeID-1].Ledger.Nodes[nodeID-1].Address = server.Listener.Addr().String()
+	}
+	f.StartNodes(decisionNodeID)
+}
+
+func TestCallsPassACutLinkThroughAnotherNode(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	f.cutLinks(shardNodeID)
+	f.operator = f.NewClient("operator/admin", 1)
+	position := f.findPatient(2)
+	testutil.Must(f.operator.ReserveBudget(f.ctx, newReserveRequest("released", selectIndexes(f.indexes[position]))))
+	testutil.Must(f.operator.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: "released"}))
+	f.waitUntilSettled()
+
+	f.operator = f.NewClient("operator/admin", decisionNodeID)
+	testutil.Must(f.operator.ReserveBudget(f.ctx, newReserveRequest("reserved", selectIndexes(f.indexes[position]))))
+	f.checkBudget(position, 0, costUnits)
+}
+
 func TestBudgetShowsADecisionThatItsShardHasNotSettled(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)
-	// With another node's address for it, the decision group cannot reach shard 2.
-	f.StopNodes(decisionNodeID)
-	f.Configs[decisionNodeID-1].Ledger.Nodes[shardNodeID-1].Address = f.Addresses[catalogNodeID-1]
-	f.StartNodes(decisionNodeID)
+	f.cutLinks(1, shardNodeID, catalogNodeID)
 	f.operator = f.NewClient("operator/admin", 1)
 	position := f.findPatient(2)
 	for _, key := range []string{"committed", "released", "undecided"} {

@@ -51,6 +51,8 @@ type pendingCall struct {
 	call   peerv1.Call
 	set    *callSet
 	result atomic.Pointer[peerv1.CallResult]
+	// hopCount is positive for a call that another node has sent through this one.
+	hopCount uint32
 
 	view             *view
 	earlierSendCount int
@@ -90,12 +92,13 @@ func (pending *pendingCall) setResult(result *peerv1.CallResult) {
 func (pending *pendingCall) startAttempt() {
 	view := pending.group.view.Load()
 	switch pending.view = view; {
-	case view.isDown:
+	case view.isDown, view.proxyID != 0 && pending.hopCount >= maxHopCount:
 		pending.setResult(&peerv1.CallResult{Error: apierror.NewDetail(apierror.Unavailable,
 			"%s has no leader that node %d can reach", pending.id, pending.router.options.NodeID)})
 	case pending.ctx.Err() != nil:
 		pending.setResult(pending.newTimeoutResult())
-	case view.leaderID == 0, len(pending.call.Payload) > maxSmallCallBytes, pending.ctx.Value(largeResultKey{}) != nil:
+	case view.leaderID == 0, view.proxyID != 0, pending.call.Kind == peerv1.CallKind_CALL_KIND_PROBE,
+		len(pending.call.Payload) > maxSmallCallBytes, pending.ctx.Value(largeResultKey{}) != nil:
 		pending.sendByRPC()
 	default:
 		pending.router.forwarder.startCall(smallCall{
@@ -114,6 +117,10 @@ func (pending *pendingCall) sendByRPC() {
 			pending.group.startProbe()
 			<-ctx.Done()
 			pending.finishAttempt(newUnavailableResult(ctx.Err()))
+			return
+		}
+		if view.proxyID != 0 {
+			pending.finishAttempt(pending.router.callPeer(ctx, view.proxyID, pending.id, &pending.call, pending.hopCount+1))
 			return
 		}
 		defer time.AfterFunc(probeDelay, pending.reportDelay).Stop()
@@ -162,18 +169,23 @@ func (pending *pendingCall) newTimeoutResult() *peerv1.CallResult {
 	}
 }
 
-// waitForResult decodes the answer into result. An answer that has arrived counts even if ctx has ended.
-func (pending *pendingCall) waitForResult(result machineResult) error {
+// waitForAnswer returns an answer that has arrived even if ctx has ended.
+func (pending *pendingCall) waitForAnswer() *peerv1.CallResult {
 	if pending.result.Load() == nil {
 		select {
 		case <-pending.set.done:
 		case <-pending.ctx.Done():
 		}
 	}
-	answer := pending.result.Load()
-	if answer == nil {
-		answer = pending.newTimeoutResult()
+	if answer := pending.result.Load(); answer != nil {
+		return answer
 	}
+	return pending.newTimeoutResult()
+}
+
+// waitForResult decodes the answer into result.
+func (pending *pendingCall) waitForResult(result machineResult) error {
+	answer := pending.waitForAnswer()
 	if answer.Error != nil {
 		return apierror.FromDetail(answer.Error)
 	}
@@ -186,11 +198,20 @@ func (router *Router) callNode(
 	if nodeID == router.options.NodeID {
 		return router.executeCall(ctx, id, call)
 	}
+	return router.callPeer(ctx, nodeID, id, call, 0)
+}
+
+// callPeer runs call on another node's replica, or with a positive hopCount has that node forward it to the leader.
+func (router *Router) callPeer(
+	ctx context.Context, nodeID uint64, id sharding.GroupID, call *peerv1.Call, hopCount uint32,
+) *peerv1.CallResult {
 	peer, found := router.FindPeer(nodeID)
 	if !found {
 		return newUnavailableResult(fmt.Errorf("node %d is not in the placement", nodeID))
 	}
-	return peer.sendCall(ctx, id, call)
+	request := newCallRequest(peer.layout, id, call)
+	request.HopCount = hopCount
+	return peer.sendCall(ctx, request)
 }
 
 func newUnavailableResult(err error) *peerv1.CallResult {

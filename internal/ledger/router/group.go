@@ -24,7 +24,9 @@ const (
 type view struct {
 	// leaderID is zero if no leader is known.
 	leaderID uint64
-	isDown   bool
+	// proxyID is zero, or the node that forwards calls to a leader that this node cannot reach.
+	proxyID uint64
+	isDown  bool
 	// ctx ends when the view is replaced.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,41 +49,44 @@ type group struct {
 
 func newGroup(router *Router, id sharding.GroupID) *group {
 	group := &group{router: router, id: id}
-	group.view.Store(group.newView(0, false))
+	group.view.Store(group.newView(view{}))
 	return group
 }
 
-func (group *group) newView(leaderID uint64, isDown bool) *view {
-	ctx, cancel := context.WithCancel(group.router.ctx)
-	context.AfterFunc(ctx, group.router.forwarder.endCanceledCalls)
-	return &view{leaderID: leaderID, isDown: isDown, ctx: ctx, cancel: cancel}
+func (group *group) newView(next view) *view {
+	next.ctx, next.cancel = context.WithCancel(group.router.ctx)
+	context.AfterFunc(next.ctx, group.router.forwarder.endCanceledCalls)
+	return &next
 }
 
 // setView replaces the view, if it is expected or expected is nil.
-func (group *group) setView(expected *view, leaderID uint64, isDown bool) {
+func (group *group) setView(expected *view, next view) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	current := group.view.Load()
-	if (expected != nil && expected != current) || (current.leaderID == leaderID && current.isDown == isDown) {
+	isSame := current.leaderID == next.leaderID && current.proxyID == next.proxyID && current.isDown == next.isDown
+	if isSame || expected != nil && expected != current {
 		return
 	}
-	group.view.Store(group.newView(leaderID, isDown))
+	group.view.Store(group.newView(next))
 	current.cancel()
 	switch logger := group.router.options.Logger; {
-	case isDown:
+	case next.isDown:
 		logger.Warn("group has no reachable leader", "group", group.id)
-	case current.isDown:
-		logger.Info("group is reachable again", "group", group.id, "leader", leaderID)
+	case next.proxyID != 0:
+		logger.Warn("group's leader is reachable only through another node", "group", group.id, "leader", next.leaderID, "proxy", next.proxyID)
+	case current.isDown, current.proxyID != 0 && next.leaderID != 0:
+		logger.Info("group is reachable again", "group", group.id, "leader", next.leaderID)
 	}
 }
 
 // replaceLeader handles a failed call to the leader of failed. suggestedID is the
 // leader that the node named, or zero.
 func (group *group) replaceLeader(failed *view, suggestedID uint64) {
-	if suggestedID == failed.leaderID {
+	if suggestedID == failed.leaderID || failed.proxyID != 0 {
 		suggestedID = 0
 	}
-	group.setView(failed, suggestedID, false)
+	group.setView(failed, view{leaderID: suggestedID})
 }
 
 // followLocalReplica adopts each leader that this node's replica learns of.
@@ -92,7 +97,7 @@ func (group *group) followLocalReplica() {
 			return
 		}
 		if leadership.LeaderID != 0 {
-			group.setView(nil, leadership.LeaderID, false)
+			group.setView(nil, view{leaderID: leadership.LeaderID})
 		}
 		select {
 		case <-changed:
@@ -108,7 +113,7 @@ func (group *group) startProbe() {
 	}
 }
 
-// probeMembers calls every member until one proves that it leads.
+// probeMembers calls every member until one proves that it leads. Meanwhile, calls use a proxy if one works.
 func (group *group) probeMembers() {
 	ctx, cancel := context.WithCancel(group.router.ctx)
 	defer cancel()
@@ -125,6 +130,8 @@ func (group *group) probeMembers() {
 		return placementChanged
 	}
 	placementChanged := probeNewMembers()
+	proxiedViews := make(chan view)
+	go group.probeProxies(ctx, proxiedViews)
 	// A ticker, because the local replica may name a leader that calls cannot reach.
 	downTicker := time.NewTicker(downDelay)
 	defer downTicker.Stop()
@@ -133,12 +140,15 @@ func (group *group) probeMembers() {
 		case leaderID := <-leaders:
 			// In this order, a call that fails in the new view can start another probe.
 			group.isProbing.Store(false)
-			group.setView(nil, leaderID, false)
+			group.setView(nil, view{leaderID: leaderID})
 			return
+		case proxied := <-proxiedViews:
+			group.setView(nil, proxied)
+			downTicker.Reset(downDelay)
 		case <-placementChanged:
 			placementChanged = probeNewMembers()
 		case <-downTicker.C:
-			group.setView(nil, 0, true)
+			group.setView(nil, view{isDown: true})
 		case <-ctx.Done():
 			return
 		}

@@ -100,8 +100,8 @@ func newCallRequest(layout sharding.Layout, id sharding.GroupID, call *peerv1.Ca
 	}
 }
 
-func (peer *Peer) sendCall(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
-	response, err := peer.ExecuteCall(ctx, newCallRequest(peer.layout, id, call))
+func (peer *Peer) sendCall(ctx context.Context, request *peerv1.ExecuteCallRequest) *peerv1.CallResult {
+	response, err := peer.ExecuteCall(ctx, request)
 	if err == nil && response.Result == nil {
 		err = fmt.Errorf("node %d returned no result", peer.NodeID)
 	}

@@ -7,6 +7,7 @@
 // A call that fails or is slow starts a probe of all the group's
 // members. If the probe finds no leader within downDelay, the group is marked
 // down: waiting calls end, and later ones fail at once, until the probe succeeds.
+// If only another node reaches the leader, calls pass through that node instead.
 // A healthy or unused group costs no background traffic.
 package router
 

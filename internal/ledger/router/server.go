@@ -37,6 +37,9 @@ func (router *Router) ExecuteCall(
 	if router.groups[id] == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%s does not exist", id)
 	}
+	if request.HopCount > 0 {
+		return &peerv1.ExecuteCallResponse{Result: router.groups[id].serveAsProxy(ctx, request)}, nil
+	}
 	return &peerv1.ExecuteCallResponse{Result: router.executeCall(ctx, id, request.Call)}, nil
 }
 

@@ -1,0 +1,100 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+// A group keeps its leader while that reaches a majority, so a cut link can separate this node from a healthy group
+// for any time. Calls then pass through a proxy: any node that reaches the leader, itself or through its own proxy.
+const (
+	// proxyDelay lets an election end first. It leaves time to find a proxy before downDelay.
+	proxyDelay = 1750 * time.Millisecond
+	// proxyProbeInterval and proxyProbeTimeout together are below downDelay.
+	proxyProbeInterval = 250 * time.Millisecond
+	proxyProbeTimeout  = 2500 * time.Millisecond
+	// maxProbedProxyCount bounds the calls of one search.
+	maxProbedProxyCount = 4
+	// maxHopCount ends a loop of proxies, whose probes then fail.
+	maxHopCount = 3
+)
+
+// probeProxies sends a view each time that a proxy reaches the leader, until ctx ends. It keeps a proxy that works.
+func (group *group) probeProxies(ctx context.Context, views chan<- view) {
+	var proxied view
+	for delay := proxyDelay; transport.Sleep(ctx, delay) == nil; delay = proxyProbeInterval {
+		candidateIDs := []uint64{proxied.proxyID}
+		if proxied.proxyID == 0 {
+			candidateIDs = group.drawProxyCandidates()
+		}
+		if proxied = group.findProxy(ctx, candidateIDs); proxied.proxyID != 0 {
+			select {
+			case views <- proxied:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// drawProxyCandidates draws half of the candidates from the group's members, of which a majority reaches the leader,
+// and the rest from all other nodes.
+func (group *group) drawProxyCandidates() (candidateIDs []uint64) {
+	options := &group.router.options
+	addCandidates := func(nodeIDs []uint64, maxCount int) {
+		for _, index := range rand.Perm(len(nodeIDs)) {
+			if nodeID := nodeIDs[index]; len(candidateIDs) < maxCount && nodeID != options.NodeID && !slices.Contains(candidateIDs, nodeID) {
+				candidateIDs = append(candidateIDs, nodeID)
+			}
+		}
+	}
+	addCandidates(placement.ListHosts(placement.FindGroup(options.Placements.GetPlacement(), uint32(group.id))), maxProbedProxyCount/2)
+	var nodeIDs []uint64
+	for _, node := range options.Placements.ListNodes() {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	addCandidates(nodeIDs, maxProbedProxyCount)
+	return candidateIDs
+}
+
+// findProxy returns the view through the first of candidateIDs that reaches the leader, or the zero view.
+func (group *group) findProxy(ctx context.Context, candidateIDs []uint64) view {
+	ctx, cancel := context.WithTimeout(ctx, proxyProbeTimeout)
+	defer cancel()
+	views := make(chan view, len(candidateIDs))
+	for _, nodeID := range candidateIDs {
+		go func() {
+			var proxied view
+			probe := &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE}
+			if result := group.router.callPeer(ctx, nodeID, group.id, probe, 1); result.Error == nil {
+				// A node of version 2 forwards nothing, and names no leader if it leads.
+				proxied = view{leaderID: cmp.Or(result.LeaderNodeId, nodeID), proxyID: nodeID}
+			}
+			views <- proxied
+		}()
+	}
+	for range candidateIDs {
+		if proxied := <-views; proxied.proxyID != 0 {
+			return proxied
+		}
+	}
+	return view{}
+}
+
+// serveAsProxy sends another node's call to the leader. That node has brought the group to the call's version.
+func (group *group) serveAsProxy(ctx context.Context, request *peerv1.ExecuteCallRequest) *peerv1.CallResult {
+	pending := &pendingCall{
+		ctx: ctx, router: group.router, id: group.id, group: group, set: &callSet{done: make(chan struct{})},
+		call: peerv1.Call{Kind: request.Call.GetKind(), Payload: request.Call.GetPayload()}, hopCount: request.HopCount,
+	}
+	pending.set.pendingCount.Store(1)
+	pending.startAttempt()
+	answer := pending.waitForAnswer()
+	return &peerv1.CallResult{Payload: answer.Payload, Error: answer.Error, LeaderNodeId: group.view.Load().leaderID}
+}

@@ -83,10 +83,11 @@ func (runner *studyRunner) shedSlot(ctx context.Context, planned plan, shed over
 	skippedSlotCounter.Inc()
 	runner.aggregator.refusals.RecordRefusal(shedding.RoundMethod, runner.name, shed.resource)
 	if attempt, err := runner.openAttempt(ctx, planned, runner.record.GetChargedSlot()); err == nil {
-		runner.abortAttempt(ctx, attempt, shed)
+		runner.failAttempt(ctx, attempt, shed)
 	} else {
 		runner.logger.Warn("shed round was not recorded", "reason", shed.formatReason(), "error", err)
 	}
+	runner.confirmAbort(ctx)
 	if shed.resource == pomonav1.Resource_RESOURCE_MEMORY {
 		// The study queues for its next slot now, so studies are shed in turn. If its clients do not return, the
 		// memory is released.

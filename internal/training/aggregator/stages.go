@@ -11,14 +11,10 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
-
-// abortTimeout can be short, because the next attempt or the ledger's deadline also ends an attempt.
-const abortTimeout = 2 * time.Second
 
 // Why an attempt ended without a charge. Researchers and clients see these, so they hold no counts.
 const (
@@ -63,6 +59,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 	}
 	// The cached model is out of date only if another aggregator held the study in the meantime.
 	if err := runner.loadModel(openCtx, opened.GetModel().GetVersion()); err != nil {
+		runner.pendingAbort = &pomonav1.AbortAttemptRequest{Attempt: opened.GetAttempt(), Reason: reasonInterrupted, Detail: formatDetail(err)}
 		return nil, err
 	}
 	attempt := &attempt{
@@ -83,7 +80,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 	if attempt.plan, delay = runner.definition.schedule.planAttempt(time.Now(), chargedSlot); delay > 0 ||
 		attempt.plan.slot != planned.slot {
 		err := refusal{reasonSlotMissed, fmt.Errorf("opening slot %d took %s", planned.slot, time.Since(startTime))}
-		runner.abortAttempt(ctx, attempt, err)
+		runner.failAttempt(ctx, attempt, err)
 		return nil, err
 	}
 	attempt.log.logStage("open", "slot", planned.slot, "model_version", attempt.model.metadata.GetVersion())
@@ -91,7 +88,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 }
 
 // runAttempt takes an open attempt through its commit, and returns what GetCommittedRound would.
-// After an error the caller must call abortAttempt.
+// After an error the caller must call failAttempt.
 func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*pomonav1.GetCommittedRoundResponse, error) {
 	runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt, status.model = attempt, attempt.model })
 	defer runner.broadcaster.updateStatus(func(status *studyStatus) { status.attempt = nil })
@@ -303,29 +300,6 @@ func (runner *studyRunner) commitRound(
 		"charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)
 	return nil
 }
-
-// abortAttempt ends an attempt that failed with cause. If cause is a commit with an unknown outcome,
-// the ledger keeps whichever of the commit and the abort reaches its log first.
-func (runner *studyRunner) abortAttempt(ctx context.Context, attempt *attempt, cause error) {
-	refused, result := runner.explainFailure(ctx, attempt, cause)
-	attempt.endAttempt(refused.reason)
-	attemptCounter.WithLabelValues(result).Inc()
-	attempt.log.logger.Warn("attempt failed", "reason", refused.reason, "error", refused.cause)
-	if ctx.Err() != nil {
-		// The lease has moved or is about to end, and either ends the attempt.
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
-	defer cancel()
-	_, err := runner.aggregator.ledger.AbortAttempt(ctx,
-		&pomonav1.AbortAttemptRequest{Attempt: attempt.id, Reason: refused.reason, Detail: formatDetail(refused.cause)})
-	if err != nil && apierror.GetReason(err) != apierror.Stale {
-		attempt.log.logger.Warn("abort was not confirmed", "error", err)
-	}
-}
-
-// formatDetail bounds an error's text, which the ledger keeps for good.
-func formatDetail(err error) string { return fmt.Sprintf("%.4000s", err) }
 
 // waitUntil returns when event is closed or deadline passes, or with an error when ctx ends.
 func waitUntil(ctx context.Context, event <-chan struct{}, deadline time.Time) error {

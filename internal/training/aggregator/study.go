@@ -47,6 +47,8 @@ type studyRunner struct {
 	excludedClients map[identity.Principal]bool
 	retryDelay      time.Duration
 	backoff         *slotBackoff
+	// pendingAbort is set from an attempt's failure until confirmAbort.
+	pendingAbort *pomonav1.AbortAttemptRequest
 	// memoryExpiry is running while the study holds memory for its next round.
 	memoryExpiry *time.Timer
 	// rosterCounts has each hospital's number of clients in the last accepted roster.
@@ -147,6 +149,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err != nil {
 		runner.logger.Warn("attempt did not open", "slot", planned.slot, "error", err)
 		releaseMemory()
+		runner.confirmAbort(ctx)
 		if retryDelay := apierror.GetRetryDelay(err); retryDelay > 0 {
 			// The ledger has shed the slot, and recorded the reason.
 			return transport.Sleep(idleCtx, retryDelay)
@@ -155,8 +158,9 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	}
 	committed, err := runner.runAttempt(ctx, attempt)
 	if err != nil {
-		runner.abortAttempt(ctx, attempt, err)
+		runner.failAttempt(ctx, attempt, err)
 		releaseMemory()
+		runner.confirmAbort(ctx)
 		return runner.waitBeforeRetry(idleCtx, attempt.plan)
 	}
 	return runner.releaseRound(ctx, committed)

@@ -370,6 +370,17 @@ func (set PackedSet) Unpack() *Set {
 	return unpacked
 }
 
+// CompactRuns returns the same members with no container above the size of a bitmap, which bounds a shard's part to
+// about 2 MiB. A set that has no such run container keeps its encoding.
+func (set PackedSet) CompactRuns() PackedSet {
+	if !slices.ContainsFunc(set.containers, func(part container) bool { return part.end-part.start > bitmapSize }) {
+		return set
+	}
+	compacted := set.Unpack()
+	compacted.RunOptimize()
+	return PackSet(compacted)
+}
+
 // PackSet returns the members of set.
 func PackSet(set *Set) PackedSet { return OpenPackedSet(EncodeSet(set)) }
 

@@ -112,6 +112,7 @@ func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) 
 		statistics := result.Statistics
 		status.ReservationCount, status.OldestReservationAgeMs = statistics.GetUndecidedCount(), statistics.GetOldestUndecidedAgeMs()
 		status.UnsettledDecisionCount, status.Aggregators = statistics.GetUnsettledDecisionCount(), statistics.GetAggregators()
+		status.BlockedShards = statistics.GetBlockedShards()
 		for index, address := range statistics.GetAggregatorAddresses() {
 			holders = append(holders, leaseHolder{status.Aggregators[index], address})
 		}

@@ -127,7 +127,7 @@ func (service *Service) selectCohort(ctx context.Context, field string, selectio
 		if err != nil {
 			return nil, err
 		}
-		return service.coordinator.SelectSet(ctx, getHospital(ctx), set)
+		return service.coordinator.SelectSet(ctx, getHospital(ctx), set.CompactRuns())
 	}
 	tokens, err := parseTokens(field+".tokens", selection.GetTokens())
 	if err != nil {
@@ -159,8 +159,11 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 // accepts only admitted patients.
 func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1.PatientSelection) ([]byte, error) {
 	if len(selection.GetTokens()) == 0 {
-		_, err := parseSet("uncharged_patients.patient_set", selection.GetPatientSet())
-		return selection.GetPatientSet(), err
+		set, err := parseSet("uncharged_patients.patient_set", selection.GetPatientSet())
+		if err != nil {
+			return nil, err
+		}
+		return set.CompactRuns().Encode(), nil
 	}
 	cohort, err := service.selectCohort(ctx, "uncharged_patients", selection)
 	if err != nil {

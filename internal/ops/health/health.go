@@ -111,6 +111,10 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		} else if group.Kind == KindDecision && len(group.Aggregators) == 0 {
 			report.addRoundProblem("%s has no aggregator", group.Name)
 		}
+		if shards := groupStatus.GetBlockedShards(); len(shards) > 0 {
+			report.addProblem("shards %v settle no decision of %s, so ended reservations still hold allowance: "+
+				"read the log of that group's leader", shards, group.Name)
+		}
 	}
 	for _, node := range status.GetNodes() {
 		report.Nodes = append(

@@ -39,3 +39,14 @@ func TestEachAggregatorNeedsItsOwnQuorum(t *testing.T) {
 		t.Errorf("state of an aggregator without health is %q, expected %q", state, ServerUnchecked)
 	}
 }
+
+func TestBlockedSettlementIsAProblem(t *testing.T) {
+	group := &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION, LeaderNodeId: 1, Aggregators: []string{"first"}}
+	status := &pomonav1.GetStatusResponse{Ready: true, Groups: []*pomonav1.GroupStatus{group}}
+	before := NewReportWithoutTrustees(status)
+	group.BlockedShards = []uint32{2}
+	after := NewReportWithoutTrustees(status)
+	if !before.IsReady || after.IsReady || !strings.Contains(strings.Join(after.Problems, ""), "shards [2] settle no decision") {
+		t.Errorf("problems are %q before and %q after, expected only the blocked shard", before.Problems, after.Problems)
+	}
+}

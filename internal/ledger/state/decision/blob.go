@@ -69,9 +69,10 @@ func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionRes
 				group.id, stagedBytes, group.stagedBlobs.Len())
 		}
 		staged = &statev1.StagedBlobRecord{
-			Blob:       blob,
-			DeadlineMs: group.nowMs + stagingTimeoutMs,
-			Received:   make([]bool, countChunks(blob)),
+			Blob:        blob,
+			DeadlineMs:  group.nowMs + stagingTimeoutMs,
+			AwaitsClock: group.hasThirdVersion(),
+			Received:    make([]bool, countChunks(blob)),
 		}
 	}
 	if staged.Blob.SizeBytes != blob.SizeBytes {

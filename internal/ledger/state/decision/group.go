@@ -48,6 +48,8 @@ type Group struct {
 	store statestore.Store
 	// nowMs is the logical clock.
 	nowMs uint64
+	// isAtThirdVersion belongs to hasThirdVersion.
+	isAtThirdVersion bool
 
 	// transactions holds the undecided transactions by subject key, and
 	// undecided holds their sequence numbers and the unopened ones of grants.
@@ -195,21 +197,13 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 	}
 }
 
-// advanceClock is the only cause of expiry, which makes expiry an ordinary
-// entry of the log, ordered against every commit.
-func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.DecisionResult {
-	group.nowMs = max(group.nowMs, command.NowMs)
-	group.expireLeases()
-	group.expireTransactions()
-	group.expireGrants()
-	group.expireStagedBlobs()
-	return &statev1.DecisionResult{}
-}
-
 func (group *Group) getStatistics() *statev1.DecisionResult {
 	statistics := &statev1.DecisionStatistics{NowMs: group.nowMs, UndecidedCount: uint64(group.transactions.Len())}
 	for shard := range group.queues {
 		statistics.UnsettledDecisionCount += uint64(len(group.queues[shard].decisions))
+		if group.queues[shard].stallDurationMs >= maxStallDurationMs {
+			statistics.BlockedShards = append(statistics.BlockedShards, uint32(shard))
+		}
 	}
 	for transaction := range group.transactions.IterateUnordered() {
 		statistics.OldestUndecidedAgeMs = max(statistics.OldestUndecidedAgeMs, group.nowMs-transaction.OpenMs)

@@ -48,6 +48,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		AggregatorName: command.AggregatorName,
 		Address:        request.Address,
 		DeadlineMs:     group.nowMs + LeaseDurationMs,
+		AwaitsClock:    group.hasThirdVersion(),
 		Draining:       isDraining,
 		OtherLoad:      min(request.OtherLoad, maxOtherLoad),
 		DefersMoves:    request.DefersMoves,

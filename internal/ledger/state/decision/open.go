@@ -178,6 +178,7 @@ func (group *Group) addTransaction(
 		RequestDigest: requestDigest,
 		OpenMs:        group.nowMs,
 		DeadlineMs:    group.nowMs + timeoutMs,
+		AwaitsClock:   group.hasThirdVersion(),
 	}
 	group.transactions.Set(makeSubjectKey(outcome), transaction)
 	return transaction

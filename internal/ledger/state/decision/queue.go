@@ -16,6 +16,8 @@ const (
 	// maxSettlementLength and maxSettlementBytes keep a Settle command near 1 MB.
 	maxSettlementLength = 4096
 	maxSettlementBytes  = 1 << 20
+	// maxStallDurationMs is how long a shard may confirm none of its decisions before it is reported as blocked.
+	maxStallDurationMs = 30_000
 )
 
 // shardQueue holds one shard's unconfirmed decisions, of which the first has position cursor.
@@ -25,6 +27,8 @@ type shardQueue struct {
 	decisionsBySequence map[uint64]*statev1.ShardDecision
 	// expiredGrants has the decisions with an aborted_bitmap, in order. They are not in decisionsBySequence.
 	expiredGrants []*statev1.ShardDecision
+	// stallDurationMs is how long the first of decisions has been the same. It stays zero before version 3.
+	stallDurationMs uint64
 	// The store has the positions from storedCursor up to, and not including, storedEnd.
 	storedCursor, storedEnd uint64
 }
@@ -62,7 +66,15 @@ func (queue *shardQueue) advanceCursor(cursor uint64) {
 			delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
 		}
 		queue.decisions[0] = nil
-		queue.decisions = queue.decisions[1:]
+		queue.decisions, queue.stallDurationMs = queue.decisions[1:], 0
+	}
+}
+
+func (group *Group) extendStalls(stepMs uint64) {
+	for shard := range group.queues {
+		if queue := &group.queues[shard]; len(queue.decisions) > 0 {
+			queue.stallDurationMs += stepMs
+		}
 	}
 }
 
@@ -123,11 +135,21 @@ func (group *Group) GetSettlement(shard uint32, cursor uint64) *statev1.Settle {
 	}
 	settle := &statev1.Settle{DecisionGroup: group.id, FirstPosition: firstPosition, FloorSequence: group.floorSequence}
 	for position, sizeBytes := firstPosition, 0; position < min(queue.getEnd(), firstPosition+maxSettlementLength) && sizeBytes < maxSettlementBytes; position++ {
-		decision := queue.decisions[position-queue.cursor]
+		decision := compactDecision(queue.decisions[position-queue.cursor])
 		settle.Decisions = append(settle.Decisions, decision)
 		sizeBytes += len(decision.UnchargedPatientSet) + len(decision.AbortedBitmap) + 8*len(decision.CostUnits)
 	}
 	return settle
+}
+
+// compactDecision bounds the uncharged set of a decision to about 2 MiB, so that it fits in a command. Version 2
+// queued a set in the caller's encoding, which can take 16 times as much.
+func compactDecision(decision *statev1.ShardDecision) *statev1.ShardDecision {
+	if len(decision.UnchargedPatientSet) <= maxSettlementBytes {
+		return decision
+	}
+	uncharged := patient.OpenPackedSet(decision.UnchargedPatientSet).CompactRuns()
+	return &statev1.ShardDecision{Sequence: decision.Sequence, CostUnits: decision.CostUnits, UnchargedPatientSet: uncharged.Encode()}
 }
 
 // resolveHolds lets a budget read report a hold as charged or released as soon

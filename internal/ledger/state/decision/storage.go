@@ -80,6 +80,9 @@ func (group *Group) loadState() error {
 		return err
 	}
 
+	for shard, durationMs := range header.StallDurationsMs {
+		group.queues[uint8(shard)].stallDurationMs = durationMs
+	}
 	group.nowMs, group.salt = header.NowMs, header.Salt
 	group.historyLength, group.historyHeadSHA256 = header.HistoryLength, header.HistoryHeadSha256
 	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
@@ -151,6 +154,10 @@ func (group *Group) Flush() {
 		group.flushQueue(uint32(shard))
 		if cursor := group.queues[shard].cursor; cursor > 0 {
 			header.Cursors = append(header.Cursors, &statev1.ShardCursor{Shard: uint32(shard), Cursor: cursor})
+		}
+		if durationMs := group.queues[shard].stallDurationMs; durationMs > 0 {
+			header.StallDurationsMs = append(header.StallDurationsMs, make([]uint64, shard+1-len(header.StallDurationsMs))...)
+			header.StallDurationsMs[shard] = durationMs
 		}
 	}
 	group.store.Set([]byte(headerKey), statestore.Marshal(header))

@@ -74,11 +74,11 @@ type groupAccount struct {
 }
 
 type transaction struct {
-	group                   uint32
-	subject                 *statev1.Subject
-	state                   pomonav1.OutcomeState
-	reservedUnits           []uint64
-	deadlineMs, incarnation uint64
+	group                              uint32
+	subject                            *statev1.Subject
+	state                              pomonav1.OutcomeState
+	reservedUnits                      []uint64
+	timeoutMs, deadlineMs, incarnation uint64
 	// holds has nil for a shard with no hold, and isDelivered marks the shards that have the decision.
 	holds       [shardCount]*hold
 	isDelivered [shardCount]bool

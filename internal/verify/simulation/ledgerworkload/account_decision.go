@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -72,12 +73,12 @@ func (account *account) applyDecisionCommand(groupIndex uint32, command *statev1
 	group := &account.groups[groupIndex]
 	switch operation := command.Operation.(type) {
 	case *statev1.DecisionCommand_AdvanceClock:
-		group.nowMs = max(group.nowMs, operation.AdvanceClock.NowMs)
+		group.advanceClock(operation.AdvanceClock.NowMs)
 		account.expireGrants(group)
 	case *statev1.DecisionCommand_GrantSequences:
 		return account.applyGrant(groupIndex, operation.GrantSequences.SequenceCount, result.Grant)
 	case *statev1.DecisionCommand_RenewLease:
-		group.leaseDeadlinesMs[operation.RenewLease.Request.Incarnation] = group.nowMs + decision.LeaseDurationMs
+		group.leaseDeadlinesMs[operation.RenewLease.Request.Incarnation] = unstartedDeadlineMs
 	case *statev1.DecisionCommand_OpenTransaction:
 		return account.applyOpenTransaction(groupIndex, operation.OpenTransaction, result)
 	case *statev1.DecisionCommand_OpenAttempt:
@@ -86,7 +87,7 @@ func (account *account) applyDecisionCommand(groupIndex uint32, command *statev1
 			&transaction{
 				group:         groupIndex,
 				reservedUnits: open.CostUnits,
-				deadlineMs:    group.nowMs + open.TimeoutMs,
+				timeoutMs:     open.TimeoutMs,
 				incarnation:   open.Request.Incarnation,
 			},
 			result,
@@ -111,6 +112,22 @@ func (account *account) applyDecisionCommand(groupIndex uint32, command *statev1
 	return nil
 }
 
+// unstartedDeadlineMs stands for the deadline of a timeout that starts at the clock's next step.
+const unstartedDeadlineMs = math.MaxUint64
+
+func (group *groupAccount) advanceClock(nowMs uint64) {
+	if nowMs <= group.nowMs {
+		return
+	}
+	group.nowMs = nowMs
+	for _, opened := range group.undecided {
+		opened.deadlineMs = min(opened.deadlineMs, nowMs+opened.timeoutMs)
+	}
+	for incarnation, deadlineMs := range group.leaseDeadlinesMs {
+		group.leaseDeadlinesMs[incarnation] = min(deadlineMs, nowMs+decision.LeaseDurationMs)
+	}
+}
+
 func (group *groupAccount) findTransaction(subject *statev1.Subject) *transaction {
 	attempt := subject.GetAttempt()
 	for _, opened := range slices.Backward(group.transactions) {
@@ -125,7 +142,7 @@ func (group *groupAccount) findTransaction(subject *statev1.Subject) *transactio
 
 func (account *account) applyOpen(opened *transaction, result *statev1.DecisionResult) error {
 	group := &account.groups[opened.group]
-	opened.subject, opened.state = decision.MakeSubject(result.Outcome), stateOpen
+	opened.subject, opened.state, opened.deadlineMs = decision.MakeSubject(result.Outcome), stateOpen, unstartedDeadlineMs
 	if existing := group.findTransaction(opened.subject); existing != nil {
 		account.run.IncrementCounter(fmt.Sprint("open/repeated_decided_", existing.isDecided()))
 		if result.Outcome.State != existing.state {

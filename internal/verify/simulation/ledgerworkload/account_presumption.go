@@ -39,7 +39,6 @@ func (account *account) applyOpenTransaction(
 	groupIndex uint32, open *statev1.OpenTransaction, result *statev1.DecisionResult,
 ) error {
 	group, subject := &account.groups[groupIndex], decision.MakeTransactionSubject(open.Id)
-	deadlineMs := group.nowMs + open.TimeoutMs
 	if open.Presumption != nil {
 		switch granted := group.transactions[open.Presumption.Sequence]; {
 		case granted.state != stateGranted:
@@ -50,7 +49,7 @@ func (account *account) applyOpenTransaction(
 			return fmt.Errorf("{%v} gave {%v}, expected opened_as_presumed", open, result)
 		default:
 			granted.subject, granted.state, granted.presumed = subject, stateOpen, open.Presumption.Patients
-			granted.reservedUnits, granted.deadlineMs = open.CostUnits, deadlineMs
+			granted.reservedUnits, granted.timeoutMs, granted.deadlineMs = open.CostUnits, open.TimeoutMs, unstartedDeadlineMs
 			group.undecided = append(group.undecided, granted)
 			return nil
 		}
@@ -58,7 +57,7 @@ func (account *account) applyOpenTransaction(
 	if result.OpenedAsPresumed {
 		return fmt.Errorf("{%v} has opened_as_presumed, but its sequence number is not granted or its key is used", open)
 	}
-	return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, deadlineMs: deadlineMs}, result)
+	return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, timeoutMs: open.TimeoutMs}, result)
 }
 
 // applyReports applies the reports of command, which take effect even if it is rejected.

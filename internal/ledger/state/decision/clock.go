@@ -1,0 +1,49 @@
+package decision
+
+import (
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+)
+
+// When a command applies, the logical clock is behind by the time since the last AdvanceClock, which after an
+// election is the whole outage. So from version 3, the timeout of a transaction, lease or staged blob starts only at
+// the next step of the clock. Until then its record has awaits_clock.
+
+// advanceClock is the only cause of expiry, which makes expiry an ordinary
+// entry of the log, ordered against every commit.
+func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.DecisionResult {
+	if command.NowMs > group.nowMs && group.hasThirdVersion() {
+		group.startTimeouts(command.NowMs - group.nowMs)
+		group.extendStalls(command.NowMs - group.nowMs)
+	}
+	group.nowMs = max(group.nowMs, command.NowMs)
+	group.expireLeases()
+	group.expireTransactions()
+	group.expireGrants()
+	group.expireStagedBlobs()
+	return &statev1.DecisionResult{}
+}
+
+// hasThirdVersion reads the store only until the answer is true, because a group's version never falls. Only a
+// command may call it.
+func (group *Group) hasThirdVersion() bool {
+	group.isAtThirdVersion = group.isAtThirdVersion || versioned.HasEntered(group.store, clusterversion.Third)
+	return group.isAtThirdVersion
+}
+
+// startTimeouts adds stepMs to each deadline that awaits the clock.
+func (group *Group) startTimeouts(stepMs uint64) {
+	for _, transaction := range group.transactions.Select((*statev1.TransactionRecord).GetAwaitsClock) {
+		transaction.OpenMs, transaction.DeadlineMs, transaction.AwaitsClock = transaction.OpenMs+stepMs, transaction.DeadlineMs+stepMs, false
+		group.transactions.Set(makeSubjectKey(transaction.Outcome), transaction)
+	}
+	for _, lease := range group.leases.Select((*statev1.LeaseRecord).GetAwaitsClock) {
+		lease.DeadlineMs, lease.AwaitsClock = lease.DeadlineMs+stepMs, false
+		group.leases.Set(lease.Incarnation, lease)
+	}
+	for _, staged := range group.stagedBlobs.Select((*statev1.StagedBlobRecord).GetAwaitsClock) {
+		staged.DeadlineMs, staged.AwaitsClock = staged.DeadlineMs+stepMs, false
+		group.stagedBlobs.Set(staged.Blob.Id, staged)
+	}
+}

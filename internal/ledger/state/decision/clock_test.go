@@ -1,0 +1,46 @@
+package decision
+
+import (
+	"testing"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+)
+
+func TestTimeoutExcludesTheOutageBeforeItsCommand(t *testing.T) {
+	const outageMs = 100_000
+	transaction, _ := makeOpenTransaction("key")
+	for name, testCase := range map[string]struct {
+		createRecord func(*testGroup)
+		countRecords func(*testGroup) int
+		timeoutMs    uint64
+	}{
+		"transaction": {
+			func(group *testGroup) { group.mustApply(transaction) },
+			func(group *testGroup) int { return group.transactions.Len() }, transaction.TimeoutMs,
+		},
+		"lease": {
+			func(group *testGroup) {
+				group.mustApply(&statev1.RenewLease{Request: &statev1.LeaseRenewal{Incarnation: 1}})
+			},
+			func(group *testGroup) int { return group.leases.Len() }, LeaseDurationMs,
+		},
+		"staged blob": {
+			func(group *testGroup) { group.stage("value") },
+			func(group *testGroup) int { return group.stagedBlobs.Len() }, stagingTimeoutMs,
+		},
+	} {
+		for version, expiryMs := range map[uint32]uint64{2: outageMs, clusterversion.Third: outageMs + testCase.timeoutMs} {
+			group := newTestGroup(t)
+			versioned.WriteVersion(group.store, version)
+			testCase.createRecord(group)
+			for _, nowMs := range []uint64{0, outageMs, outageMs + testCase.timeoutMs - 1, outageMs + testCase.timeoutMs} {
+				group.mustApply(&statev1.AdvanceClock{NowMs: nowMs})
+				if count := testCase.countRecords(group); (count == 0) != (nowMs >= expiryMs) {
+					t.Errorf("%s at version %d: %d remain at %d ms, expected expiry at %d ms", name, version, count, nowMs, expiryMs)
+				}
+			}
+		}
+	}
+}

@@ -131,7 +131,9 @@ type BackupIndex struct {
 	// In order of ID.
 	Groups []*GroupBackup `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Set only for a prepared restore: the backup whose gap it covers.
-	SourceId      string `protobuf:"bytes,8,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	SourceId string `protobuf:"bytes,8,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// The newest manifest file that the writer knew, or empty.
+	Manifest      []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *BackupIndex) GetSourceId() string {
 		return x.SourceId
 	}
 	return ""
+}
+
+func (x *BackupIndex) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
 }
 
 type GroupBackup struct {
@@ -571,7 +580,7 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\"6\n" +
 	"\fKeyValuePair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xbc\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd8\x02\n" +
 	"\vBackupIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12#\n" +
@@ -581,7 +590,8 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x05 \x01(\rR\x12decisionGroupCount\x12+\n" +
 	"\x12start_time_unix_ms\x18\x06 \x01(\x03R\x0fstartTimeUnixMs\x124\n" +
 	"\x06groups\x18\a \x03(\v2\x1c.pomona.state.v1.GroupBackupR\x06groups\x12\x1b\n" +
-	"\tsource_id\x18\b \x01(\tR\bsourceId\"a\n" +
+	"\tsource_id\x18\b \x01(\tR\bsourceId\x12\x1a\n" +
+	"\bmanifest\x18# \x01(\fR\bmanifest\"a\n" +
 	"\vGroupBackup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x127\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1f.pomona.state.v1.ChunkReferenceR\x06chunks\"\x81\x01\n" +

@@ -224,6 +224,7 @@ type CatalogQuery struct {
 	//
 	//	*CatalogQuery_ListPolicies
 	//	*CatalogQuery_GetPlacement
+	//	*CatalogQuery_GetManifest
 	//	*CatalogQuery_GetPerson
 	Operation     isCatalogQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -285,6 +286,15 @@ func (x *CatalogQuery) GetGetPlacement() *GetPlacement {
 	return nil
 }
 
+func (x *CatalogQuery) GetGetManifest() *GetManifest {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_GetManifest); ok {
+			return x.GetManifest
+		}
+	}
+	return nil
+}
+
 func (x *CatalogQuery) GetGetPerson() *GetPerson {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogQuery_GetPerson); ok {
@@ -306,6 +316,10 @@ type CatalogQuery_GetPlacement struct {
 	GetPlacement *GetPlacement `protobuf:"bytes,2,opt,name=get_placement,json=getPlacement,proto3,oneof"`
 }
 
+type CatalogQuery_GetManifest struct {
+	GetManifest *GetManifest `protobuf:"bytes,20,opt,name=get_manifest,json=getManifest,proto3,oneof"`
+}
+
 type CatalogQuery_GetPerson struct {
 	GetPerson *GetPerson `protobuf:"bytes,50,opt,name=get_person,json=getPerson,proto3,oneof"`
 }
@@ -313,6 +327,8 @@ type CatalogQuery_GetPerson struct {
 func (*CatalogQuery_ListPolicies) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_GetManifest) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPerson) isCatalogQuery_Operation() {}
 
@@ -325,6 +341,10 @@ type CatalogResult struct {
 	Policies []*v1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
 	// For the other operations.
 	Placement *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// For GetManifest: the stored manifest's sequence, or zero, and its file if
+	// that exceeds known_sequence.
+	ManifestSequence uint64 `protobuf:"varint,20,opt,name=manifest_sequence,json=manifestSequence,proto3" json:"manifest_sequence,omitempty"`
+	Manifest         []byte `protobuf:"bytes,21,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// For RecordMerge and GetPerson.
 	Person        *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -378,6 +398,20 @@ func (x *CatalogResult) GetPolicies() []*v1.Policy {
 func (x *CatalogResult) GetPlacement() *Placement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *CatalogResult) GetManifestSequence() uint64 {
+	if x != nil {
+		return x.ManifestSequence
+	}
+	return 0
+}
+
+func (x *CatalogResult) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
 	}
 	return nil
 }
@@ -701,6 +735,10 @@ type CatalogRecord struct {
 	Placement *Placement      `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The digests of the longest published chain of manifests, from the first.
 	ManifestDigests [][]byte `protobuf:"bytes,20,rep,name=manifest_digests,json=manifestDigests,proto3" json:"manifest_digests,omitempty"`
+	// The sequence of the stored manifest file, or zero. Any later digest is
+	// unconfirmed: it was recorded without its file, and may never have come into
+	// force.
+	ManifestSequence uint64 `protobuf:"varint,21,opt,name=manifest_sequence,json=manifestSequence,proto3" json:"manifest_sequence,omitempty"`
 	// Of the latest UpdatePolicy commands, oldest first.
 	RecentPolicyRequestIds []uint64 `protobuf:"fixed64,30,rep,packed,name=recent_policy_request_ids,json=recentPolicyRequestIds,proto3" json:"recent_policy_request_ids,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -765,6 +803,13 @@ func (x *CatalogRecord) GetManifestDigests() [][]byte {
 	return nil
 }
 
+func (x *CatalogRecord) GetManifestSequence() uint64 {
+	if x != nil {
+		return x.ManifestSequence
+	}
+	return 0
+}
+
 func (x *CatalogRecord) GetRecentPolicyRequestIds() []uint64 {
 	if x != nil {
 		return x.RecentPolicyRequestIds
@@ -775,10 +820,15 @@ func (x *CatalogRecord) GetRecentPolicyRequestIds() []uint64 {
 // RecordManifest orders publications. It is a conflict unless one of this chain
 // and the recorded one is a prefix of the other.
 type RecordManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Digests [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	// The chain's file, which the proposer has verified. Empty before version 3.
+	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The chain may replace unconfirmed digests, because every node has answered
+	// that it lacks their manifests.
+	ReplacesUnconfirmed bool `protobuf:"varint,3,opt,name=replaces_unconfirmed,json=replacesUnconfirmed,proto3" json:"replaces_unconfirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecordManifest) Reset() {
@@ -818,6 +868,64 @@ func (x *RecordManifest) GetDigests() [][]byte {
 	return nil
 }
 
+func (x *RecordManifest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *RecordManifest) GetReplacesUnconfirmed() bool {
+	if x != nil {
+		return x.ReplacesUnconfirmed
+	}
+	return false
+}
+
+type GetManifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KnownSequence uint64                 `protobuf:"varint,1,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManifest) Reset() {
+	*x = GetManifest{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManifest) ProtoMessage() {}
+
+func (x *GetManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManifest.ProtoReflect.Descriptor instead.
+func (*GetManifest) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetManifest) GetKnownSequence() uint64 {
+	if x != nil {
+		return x.KnownSequence
+	}
+	return 0
+}
+
 // PolicyCacheRecord is the file in which a ledger node keeps the policies.
 type PolicyCacheRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +938,7 @@ type PolicyCacheRecord struct {
 
 func (x *PolicyCacheRecord) Reset() {
 	*x = PolicyCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +950,7 @@ func (x *PolicyCacheRecord) String() string {
 func (*PolicyCacheRecord) ProtoMessage() {}
 
 func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +963,7 @@ func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyCacheRecord.ProtoReflect.Descriptor instead.
 func (*PolicyCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PolicyCacheRecord) GetFormatVersion() uint32 {
@@ -883,7 +991,7 @@ type PlacementCacheRecord struct {
 
 func (x *PlacementCacheRecord) Reset() {
 	*x = PlacementCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1003,7 @@ func (x *PlacementCacheRecord) String() string {
 func (*PlacementCacheRecord) ProtoMessage() {}
 
 func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1016,7 @@ func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementCacheRecord.ProtoReflect.Descriptor instead.
 func (*PlacementCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlacementCacheRecord) GetFormatVersion() uint32 {
@@ -933,7 +1041,7 @@ type GetPlacement struct {
 
 func (x *GetPlacement) Reset() {
 	*x = GetPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1053,7 @@ func (x *GetPlacement) String() string {
 func (*GetPlacement) ProtoMessage() {}
 
 func (x *GetPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1066,7 @@ func (x *GetPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlacement.ProtoReflect.Descriptor instead.
 func (*GetPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 // Placement lists the ledger nodes, and the nodes of each group.
@@ -982,7 +1090,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1102,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1115,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -1065,7 +1173,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1185,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1198,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseClusterVersion) GetClusterVersion() uint32 {
@@ -1126,7 +1234,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1246,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1259,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -1202,7 +1310,7 @@ type ApplyPlan struct {
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1322,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1335,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -1256,7 +1364,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1376,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1389,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -1309,7 +1417,7 @@ type RecordMerge struct {
 
 func (x *RecordMerge) Reset() {
 	*x = RecordMerge{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1429,7 @@ func (x *RecordMerge) String() string {
 func (*RecordMerge) ProtoMessage() {}
 
 func (x *RecordMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1442,7 @@ func (x *RecordMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMerge.ProtoReflect.Descriptor instead.
 func (*RecordMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordMerge) GetKeptDigest() []byte {
@@ -1360,7 +1468,7 @@ type GetPerson struct {
 
 func (x *GetPerson) Reset() {
 	*x = GetPerson{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1480,7 @@ func (x *GetPerson) String() string {
 func (*GetPerson) ProtoMessage() {}
 
 func (x *GetPerson) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1493,7 @@ func (x *GetPerson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
 func (*GetPerson) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetPerson) GetTokenDigest() []byte {
@@ -1405,7 +1513,7 @@ type PersonRecord struct {
 
 func (x *PersonRecord) Reset() {
 	*x = PersonRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1525,7 @@ func (x *PersonRecord) String() string {
 func (*PersonRecord) ProtoMessage() {}
 
 func (x *PersonRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1538,7 @@ func (x *PersonRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
 func (*PersonRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PersonRecord) GetTokenDigests() [][]byte {
@@ -1457,17 +1565,20 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
 	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMergeB\v\n" +
-	"\toperation\"\xe5\x01\n" +
+	"\toperation\"\xa8\x02\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
-	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12;\n" +
+	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12A\n" +
+	"\fget_manifest\x18\x14 \x01(\v2\x1c.pomona.state.v1.GetManifestH\x00R\vgetManifest\x12;\n" +
 	"\n" +
 	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPersonB\v\n" +
-	"\toperation\"\xd7\x01\n" +
+	"\toperation\"\xa0\x02\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x125\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12+\n" +
+	"\x11manifest_sequence\x18\x14 \x01(\x04R\x10manifestSequence\x12\x1a\n" +
+	"\bmanifest\x18\x15 \x01(\fR\bmanifest\x125\n" +
 	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
@@ -1490,15 +1601,20 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"addedNodes\x12(\n" +
 	"\x10drained_node_ids\x18\x02 \x03(\x04R\x0edrainedNodeIds\x12(\n" +
 	"\x10removed_node_ids\x18\x03 \x03(\x04R\x0eremovedNodeIds\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\x91\x02\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\xbe\x02\n" +
 	"\rCatalogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1d.pomona.state.v1.CreatePolicyR\bpolicies\x128\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12)\n" +
-	"\x10manifest_digests\x18\x14 \x03(\fR\x0fmanifestDigests\x129\n" +
-	"\x19recent_policy_request_ids\x18\x1e \x03(\x06R\x16recentPolicyRequestIds\"*\n" +
+	"\x10manifest_digests\x18\x14 \x03(\fR\x0fmanifestDigests\x12+\n" +
+	"\x11manifest_sequence\x18\x15 \x01(\x04R\x10manifestSequence\x129\n" +
+	"\x19recent_policy_request_ids\x18\x1e \x03(\x06R\x16recentPolicyRequestIds\"y\n" +
 	"\x0eRecordManifest\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"i\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x121\n" +
+	"\x14replaces_unconfirmed\x18\x03 \x01(\bR\x13replacesUnconfirmed\"4\n" +
+	"\vGetManifest\x12%\n" +
+	"\x0eknown_sequence\x18\x01 \x01(\x04R\rknownSequence\"i\n" +
 	"\x11PolicyCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"w\n" +
@@ -1550,7 +1666,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -1561,54 +1677,56 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*UpdateNodes)(nil),            // 6: pomona.state.v1.UpdateNodes
 	(*CatalogRecord)(nil),          // 7: pomona.state.v1.CatalogRecord
 	(*RecordManifest)(nil),         // 8: pomona.state.v1.RecordManifest
-	(*PolicyCacheRecord)(nil),      // 9: pomona.state.v1.PolicyCacheRecord
-	(*PlacementCacheRecord)(nil),   // 10: pomona.state.v1.PlacementCacheRecord
-	(*GetPlacement)(nil),           // 11: pomona.state.v1.GetPlacement
-	(*Placement)(nil),              // 12: pomona.state.v1.Placement
-	(*RaiseClusterVersion)(nil),    // 13: pomona.state.v1.RaiseClusterVersion
-	(*GroupPlacement)(nil),         // 14: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 15: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 16: pomona.state.v1.FinishMove
-	(*RecordMerge)(nil),            // 17: pomona.state.v1.RecordMerge
-	(*GetPerson)(nil),              // 18: pomona.state.v1.GetPerson
-	(*PersonRecord)(nil),           // 19: pomona.state.v1.PersonRecord
-	(*v1.ListPoliciesRequest)(nil), // 20: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 21: pomona.v1.Error
-	(*v1.Policy)(nil),              // 22: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 23: pomona.v1.LedgerNode
+	(*GetManifest)(nil),            // 9: pomona.state.v1.GetManifest
+	(*PolicyCacheRecord)(nil),      // 10: pomona.state.v1.PolicyCacheRecord
+	(*PlacementCacheRecord)(nil),   // 11: pomona.state.v1.PlacementCacheRecord
+	(*GetPlacement)(nil),           // 12: pomona.state.v1.GetPlacement
+	(*Placement)(nil),              // 13: pomona.state.v1.Placement
+	(*RaiseClusterVersion)(nil),    // 14: pomona.state.v1.RaiseClusterVersion
+	(*GroupPlacement)(nil),         // 15: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 16: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 17: pomona.state.v1.FinishMove
+	(*RecordMerge)(nil),            // 18: pomona.state.v1.RecordMerge
+	(*GetPerson)(nil),              // 19: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 20: pomona.state.v1.PersonRecord
+	(*v1.ListPoliciesRequest)(nil), // 21: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 22: pomona.v1.Error
+	(*v1.Policy)(nil),              // 23: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 24: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
-	12, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
+	13, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
 	6,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
-	15, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	16, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	16, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	17, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
 	8,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	13, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
+	14, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
 	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
-	17, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
-	20, // 9: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	11, // 10: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	18, // 11: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	21, // 12: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	22, // 13: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	12, // 14: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	19, // 15: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	5,  // 16: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	22, // 17: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	23, // 18: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 19: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	12, // 20: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	22, // 21: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	12, // 22: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	23, // 23: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	14, // 24: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	14, // 25: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
+	21, // 9: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	12, // 10: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	9,  // 11: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	19, // 12: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	22, // 13: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	23, // 14: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	13, // 15: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	20, // 16: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	5,  // 17: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	23, // 18: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	24, // 19: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 20: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	13, // 21: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	23, // 22: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	13, // 23: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	24, // 24: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	15, // 25: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	15, // 26: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1630,6 +1748,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
 		(*CatalogQuery_GetPlacement)(nil),
+		(*CatalogQuery_GetManifest)(nil),
 		(*CatalogQuery_GetPerson)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
@@ -1642,7 +1761,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

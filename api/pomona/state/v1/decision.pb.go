@@ -94,6 +94,7 @@ type DecisionCommand struct {
 	//	*DecisionCommand_FailRound
 	//	*DecisionCommand_PinModel
 	//	*DecisionCommand_SetSaltKey
+	//	*DecisionCommand_RequireManifest
 	//	*DecisionCommand_GrantSequences
 	//	*DecisionCommand_ReportPresumptions
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
@@ -276,6 +277,15 @@ func (x *DecisionCommand) GetSetSaltKey() *SetSaltKey {
 	return nil
 }
 
+func (x *DecisionCommand) GetRequireManifest() *RequireManifest {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_RequireManifest); ok {
+			return x.RequireManifest
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetGrantSequences() *GrantSequences {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_GrantSequences); ok {
@@ -365,6 +375,10 @@ type DecisionCommand_SetSaltKey struct {
 	SetSaltKey *SetSaltKey `protobuf:"bytes,30,opt,name=set_salt_key,json=setSaltKey,proto3,oneof"`
 }
 
+type DecisionCommand_RequireManifest struct {
+	RequireManifest *RequireManifest `protobuf:"bytes,35,opt,name=require_manifest,json=requireManifest,proto3,oneof"`
+}
+
 type DecisionCommand_GrantSequences struct {
 	GrantSequences *GrantSequences `protobuf:"bytes,40,opt,name=grant_sequences,json=grantSequences,proto3,oneof"`
 }
@@ -402,6 +416,8 @@ func (*DecisionCommand_FailRound) isDecisionCommand_Operation() {}
 func (*DecisionCommand_PinModel) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_SetSaltKey) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_RequireManifest) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_GrantSequences) isDecisionCommand_Operation() {}
 
@@ -2148,8 +2164,11 @@ type RoundCommit struct {
 	Survivors         *Blob  `protobuf:"bytes,5,opt,name=survivors,proto3" json:"survivors,omitempty"`
 	RosterClientCount uint32 `protobuf:"varint,6,opt,name=roster_client_count,json=rosterClientCount,proto3" json:"roster_client_count,omitempty"`
 	SurvivorCount     uint32 `protobuf:"varint,7,opt,name=survivor_count,json=survivorCount,proto3" json:"survivor_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The manifest whose trustees the proposer has found to be the signers. Zero
+	// for the first manifest, and before version 3.
+	ManifestSequence uint64 `protobuf:"varint,35,opt,name=manifest_sequence,json=manifestSequence,proto3" json:"manifest_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RoundCommit) Reset() {
@@ -2231,6 +2250,59 @@ func (x *RoundCommit) GetSurvivorCount() uint32 {
 	return 0
 }
 
+func (x *RoundCommit) GetManifestSequence() uint64 {
+	if x != nil {
+		return x.ManifestSequence
+	}
+	return 0
+}
+
+// RequireManifest makes every later commit of a round stale if its
+// manifest_sequence is below sequence. A lower value changes nothing.
+type RequireManifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequireManifest) Reset() {
+	*x = RequireManifest{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequireManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequireManifest) ProtoMessage() {}
+
+func (x *RequireManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequireManifest.ProtoReflect.Descriptor instead.
+func (*RequireManifest) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RequireManifest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type StagedPackage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trustee       string                 `protobuf:"bytes,1,opt,name=trustee,proto3" json:"trustee,omitempty"`
@@ -2241,7 +2313,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2325,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2338,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -2299,7 +2371,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2383,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2396,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -2372,7 +2444,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2456,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2469,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -2417,7 +2489,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2501,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2514,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -2469,7 +2541,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2553,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2566,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -2528,7 +2600,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2612,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2625,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -2619,7 +2691,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2703,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2716,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -2687,7 +2759,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2771,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2784,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -2750,7 +2822,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2834,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2847,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -2829,7 +2901,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2913,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2926,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -2946,7 +3018,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3030,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3043,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -3056,7 +3128,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3140,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3153,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -3116,7 +3188,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3200,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3213,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -3170,7 +3242,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3254,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3267,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -3215,7 +3287,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3299,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3312,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -3268,7 +3340,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3352,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3365,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -3322,7 +3394,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3406,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3419,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -3366,7 +3438,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3450,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3463,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -3409,7 +3481,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3493,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3506,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 type DecisionStatistics struct {
@@ -3454,7 +3526,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3538,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3551,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -3551,7 +3623,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3635,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3648,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -3655,7 +3727,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3739,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3752,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -3751,7 +3823,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3835,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3848,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -3817,7 +3889,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3901,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3914,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -3915,7 +3987,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3999,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4012,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -4004,7 +4076,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4088,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4101,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -4162,7 +4234,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4246,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4259,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -4226,7 +4298,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4310,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4323,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -4295,7 +4367,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4379,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4392,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -4383,7 +4455,7 @@ type ReadChunk struct {
 
 func (x *ReadChunk) Reset() {
 	*x = ReadChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4467,7 @@ func (x *ReadChunk) String() string {
 func (*ReadChunk) ProtoMessage() {}
 
 func (x *ReadChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4480,7 @@ func (x *ReadChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
 func (*ReadChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadChunk) GetBlob() *Blob {
@@ -4429,7 +4501,8 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xd3\t\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xa2\n" +
+	"\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -4450,7 +4523,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"fail_round\x18\r \x01(\v2\x1a.pomona.state.v1.FailRoundH\x00R\tfailRound\x128\n" +
 	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModel\x12?\n" +
 	"\fset_salt_key\x18\x1e \x01(\v2\x1b.pomona.state.v1.SetSaltKeyH\x00R\n" +
-	"setSaltKey\x12J\n" +
+	"setSaltKey\x12M\n" +
+	"\x10require_manifest\x18# \x01(\v2 .pomona.state.v1.RequireManifestH\x00R\x0frequireManifest\x12J\n" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
 	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
@@ -4603,7 +4677,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
 	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\x12:\n" +
 	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
-	"\asampled\x182 \x01(\bR\asampled\"\x8f\x03\n" +
+	"\asampled\x182 \x01(\bR\asampled\"\xbc\x03\n" +
 	"\vRoundCommit\x12@\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x124\n" +
 	"\n" +
@@ -4612,7 +4686,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\bpackages\x18\x04 \x03(\v2\x1e.pomona.state.v1.StagedPackageR\bpackages\x123\n" +
 	"\tsurvivors\x18\x05 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\x12.\n" +
 	"\x13roster_client_count\x18\x06 \x01(\rR\x11rosterClientCount\x12%\n" +
-	"\x0esurvivor_count\x18\a \x01(\rR\rsurvivorCount\"Z\n" +
+	"\x0esurvivor_count\x18\a \x01(\rR\rsurvivorCount\x12+\n" +
+	"\x11manifest_sequence\x18# \x01(\x04R\x10manifestSequence\"-\n" +
+	"\x0fRequireManifest\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"Z\n" +
 	"\rStagedPackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12/\n" +
 	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"\xac\x01\n" +
@@ -4818,7 +4895,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -4841,66 +4918,67 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*Admit)(nil),                        // 18: pomona.state.v1.Admit
 	(*Commit)(nil),                       // 19: pomona.state.v1.Commit
 	(*RoundCommit)(nil),                  // 20: pomona.state.v1.RoundCommit
-	(*StagedPackage)(nil),                // 21: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 22: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 23: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 24: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 25: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 26: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 27: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 28: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 29: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 30: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 31: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 32: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 33: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 34: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 35: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 36: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 37: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 38: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 39: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 40: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 41: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 42: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 43: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 44: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 45: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 46: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 47: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 48: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 49: pomona.state.v1.TransactionAccessRecord
-	(*ReadChunk)(nil),                    // 50: pomona.state.v1.ReadChunk
-	(*v1.GetStudyRequest)(nil),           // 51: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 52: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 53: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 54: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 55: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 56: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 57: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 58: pomona.state.v1.ListAccessRecords
-	(*v1.Error)(nil),                     // 59: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 60: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 61: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 62: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 63: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 64: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 65: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 66: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 67: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 68: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 69: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 70: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 71: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 72: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 73: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 74: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 75: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 76: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 77: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 78: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 79: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 80: pomona.v1.ModelVersion
+	(*RequireManifest)(nil),              // 21: pomona.state.v1.RequireManifest
+	(*StagedPackage)(nil),                // 22: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 23: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 24: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 25: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 26: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 27: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 28: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 29: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 30: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 31: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 32: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 33: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 34: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 35: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 36: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 37: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 38: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 39: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 40: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 41: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 42: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 43: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 44: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 45: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 46: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 47: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 48: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 49: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 50: pomona.state.v1.TransactionAccessRecord
+	(*ReadChunk)(nil),                    // 51: pomona.state.v1.ReadChunk
+	(*v1.GetStudyRequest)(nil),           // 52: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 53: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 54: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 55: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 56: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 57: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 58: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 59: pomona.state.v1.ListAccessRecords
+	(*v1.Error)(nil),                     // 60: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 61: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 62: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 63: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 64: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 65: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 66: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 67: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 68: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 69: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 70: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 71: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 72: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 73: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 74: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 75: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 76: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 77: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 78: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 79: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 80: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 81: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	7,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -4909,116 +4987,117 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	17,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
 	18,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
 	19,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	22,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	23,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	25,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	30,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	27,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	31,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	28,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	29,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	37,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
-	11,  // 15: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
-	15,  // 16: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
-	9,   // 17: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	4,   // 18: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	32,  // 19: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	34,  // 20: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	51,  // 21: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	52,  // 22: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	53,  // 23: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	54,  // 24: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	55,  // 25: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	36,  // 26: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	39,  // 27: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	56,  // 28: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	57,  // 29: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	58,  // 30: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	38,  // 31: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	50,  // 32: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	59,  // 33: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	60,  // 34: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	5,   // 35: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	61,  // 36: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	62,  // 37: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	33,  // 38: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	35,  // 39: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	63,  // 40: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	64,  // 41: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	65,  // 42: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	66,  // 43: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	40,  // 44: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	67,  // 45: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	68,  // 46: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	12,  // 47: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	8,   // 48: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	8,   // 49: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	8,   // 50: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	69,  // 51: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	70,  // 52: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	6,   // 53: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	6,   // 54: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	8,   // 55: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	70,  // 56: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	13,  // 57: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	14,  // 58: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 59: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	70,  // 60: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	14,  // 61: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 62: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	4,   // 63: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	6,   // 64: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	14,  // 65: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	4,   // 66: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 67: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	20,  // 68: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	6,   // 69: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	14,  // 70: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	71,  // 71: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,   // 72: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,   // 73: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	21,  // 74: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,   // 75: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 76: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,   // 77: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	24,  // 78: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	26,  // 79: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	72,  // 80: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	73,  // 81: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	69,  // 82: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 83: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	69,  // 84: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 85: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,   // 86: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	74,  // 87: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	75,  // 88: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	76,  // 89: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 90: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	24,  // 91: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	77,  // 92: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	78,  // 93: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	56,  // 94: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	24,  // 95: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	48,  // 96: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	60,  // 97: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,   // 98: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	79,  // 99: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,   // 100: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	30,  // 101: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	73,  // 102: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	20,  // 103: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	47,  // 104: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,   // 105: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	76,  // 106: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	80,  // 107: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,   // 108: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,   // 109: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 110: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	23,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	24,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	26,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	31,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	28,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	32,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	29,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	30,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	38,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	21,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
+	11,  // 16: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	15,  // 17: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	9,   // 18: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	4,   // 19: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	33,  // 20: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	35,  // 21: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	52,  // 22: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	53,  // 23: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	54,  // 24: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	55,  // 25: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	56,  // 26: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	37,  // 27: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	40,  // 28: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	57,  // 29: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	58,  // 30: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	59,  // 31: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	39,  // 32: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	51,  // 33: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	60,  // 34: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	61,  // 35: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	5,   // 36: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	62,  // 37: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	63,  // 38: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	34,  // 39: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	36,  // 40: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	64,  // 41: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	65,  // 42: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	66,  // 43: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	67,  // 44: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	41,  // 45: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	68,  // 46: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	69,  // 47: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	12,  // 48: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	8,   // 49: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	8,   // 50: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	8,   // 51: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	70,  // 52: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	71,  // 53: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	6,   // 54: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	6,   // 55: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	8,   // 56: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	71,  // 57: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	13,  // 58: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	14,  // 59: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 60: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	71,  // 61: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	14,  // 62: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 63: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	4,   // 64: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	6,   // 65: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	14,  // 66: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	4,   // 67: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 68: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	20,  // 69: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	6,   // 70: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	14,  // 71: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	72,  // 72: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	8,   // 73: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	8,   // 74: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	22,  // 75: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	8,   // 76: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 77: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	4,   // 78: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	25,  // 79: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	27,  // 80: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	73,  // 81: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	74,  // 82: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	70,  // 83: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 84: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	70,  // 85: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	8,   // 86: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	8,   // 87: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	75,  // 88: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	76,  // 89: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	77,  // 90: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 91: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	25,  // 92: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	78,  // 93: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	79,  // 94: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	57,  // 95: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	25,  // 96: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	49,  // 97: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	61,  // 98: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	5,   // 99: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	80,  // 100: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	8,   // 101: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	31,  // 102: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	74,  // 103: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	20,  // 104: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	48,  // 105: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	8,   // 106: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	77,  // 107: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	81,  // 108: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	8,   // 109: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	8,   // 110: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	8,   // 111: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -5043,6 +5122,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_FailRound)(nil),
 		(*DecisionCommand_PinModel)(nil),
 		(*DecisionCommand_SetSaltKey)(nil),
+		(*DecisionCommand_RequireManifest)(nil),
 		(*DecisionCommand_GrantSequences)(nil),
 		(*DecisionCommand_ReportPresumptions)(nil),
 	}
@@ -5067,14 +5147,14 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[26].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

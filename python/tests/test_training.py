@@ -398,6 +398,7 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         ({"dataset": list(dataset)}, ValueError, "from 2 patients: .* example_item"),
         ({"study_name": "other"}, pomona.NotApprovedError, "pomona agent approve"),
         ({"tokens": tokens[:1]}, ValueError, "tokens has 1 values"),
+        ({"tokens": set(tokens)}, TypeError, "tokens is a set, expected a sequence"),
         ({"tokens": [tokens[0], float("nan")]}, TypeError, r"tokens\[1\] is a float"),
         ({"tokens": [tokens[0], "0" * 64]}, pomona.AgentError, "tokens: position 1: token is all zeros"),
         ({"tokens": [tokens[0], tokens[1] + "\n" + tokens[1]]}, pomona.AgentError, "tokens: position 1"),

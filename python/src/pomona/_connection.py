@@ -1,9 +1,12 @@
 """The framing of the agent's socket protocol, which docs/reference/agent-socket.md describes."""
 
 import json
+import os
 import socket
 import struct
+from contextlib import suppress
 from typing import Any
+from weakref import WeakSet
 
 PROTOCOL_VERSION = 1
 
@@ -28,12 +31,24 @@ class AgentUnavailableError(AgentError):
 
 _ERRORS_BY_CODE = {"not_approved": NotApprovedError, "unavailable": AgentUnavailableError}
 
+_sockets: WeakSet[socket.socket] = WeakSet()
+
+
+def _close_inherited_sockets() -> None:
+    """The agent ends a session at EOF, which a forked child's descriptor would delay past the parent's exit."""
+    for inherited in _sockets:
+        inherited.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_sockets)
+
 
 class Connection:
     """A connection to the agent, with at most one request in progress."""
 
     def __init__(self, path: str) -> None:
         self._socket = socket.socket(socket.AF_UNIX)
+        _sockets.add(self._socket)
         try:
             self._socket.connect(path)
         except OSError as error:
@@ -43,6 +58,9 @@ class Connection:
             raise AgentError(f"cannot open {path}, which only the agent's user can: {error}") from error
 
     def close(self) -> None:
+        # This also ends the session for a child that native code forked, which runs no Python fork handler.
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
         self._socket.close()
 
     def send_request(

@@ -126,7 +126,7 @@ class WorkerPool(Generic[_Worker]):
 
 
 def _exit_after_parent(parent_id: int) -> None:
-    """A worker inherits the connection to the agent, so it must not outlive a parent that is killed."""
+    """A worker holds patients' records, so it must not outlive a parent that is killed."""
     while os.getppid() == parent_id:
         time.sleep(_PARENT_POLL_SECONDS)
     os._exit(1)

@@ -50,6 +50,12 @@ def encode_evaluations(
     return rows
 
 
+def check_token_order(argument_name: str, tokens: Iterable[str]) -> None:
+    """Raise TypeError for a set, whose order would assign the rows to arbitrary patients."""
+    if isinstance(tokens, set | frozenset):
+        raise TypeError(f"{argument_name} is a {type(tokens).__name__}, expected a sequence in the order of the rows")
+
+
 class _Cohort:
     """The rows of a table, grouped by the ledger's patient index."""
 
@@ -256,6 +262,7 @@ class Study:
 
     def _resolve_tokens(self, argument_name: str, tokens: Iterable[str]) -> _Cohort:
         """The agent decodes the tokens, so two spellings of one are the same patient."""
+        check_token_order(argument_name, tokens)
         lines = bytearray()
         for position, token in enumerate(tokens):
             if not isinstance(token, str):

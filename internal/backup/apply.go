@@ -13,10 +13,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
 )
 
 // Apply creates a node's replicas from the prepared restore that its configuration names. It takes the place of
-// [ledger.Init]. After an interruption no replica exists, and it may be repeated.
+// [ledger.Init]. It may be repeated after an interruption. It refuses a restore that the node has applied before, or
+// that is not the repository's newest index, because that would roll the ledger back.
 func Apply(ctx context.Context, source repository.Repository, configuration *config.Config) error {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
@@ -39,13 +41,24 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the backup's %d and %d",
 			settings.ShardCount, settings.DecisionGroupCount, index.ShardCount, index.DecisionGroupCount)
 	}
+	witness := formatWitness(settings)
+	if err := checkRestoreUnused(ctx, source, index.Id, witness); err != nil {
+		return err
+	}
 	importGroup := func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {
 		position := slices.IndexFunc(index.Groups, func(group *statev1.GroupBackup) bool {
 			return group.GroupId == uint32(id)
 		})
 		return importChunks(ctx, source, index.Groups[position].Chunks, writePairs)
 	}
-	return ledger.ImportReplicas(configuration, importGroup)
+	// The data directory names its restore, so any replicas in it are from a call that was interrupted at its end.
+	if err := ledger.ImportReplicas(configuration, importGroup); err != nil && !errors.Is(err, storage.ErrAlreadyInitialized) {
+		return err
+	}
+	if err := source.MarkApplied(ctx, index.Id, witness); err != nil {
+		return fmt.Errorf("the restore was not recorded in the repository, which must be writable: repeat the command: %w", err)
+	}
+	return nil
 }
 
 // importChunks joins chunks into batches, because each call of writePairs syncs the disk.

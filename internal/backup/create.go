@@ -6,10 +6,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -33,54 +35,164 @@ const (
 	passDelay    = 500 * time.Millisecond
 )
 
+// Creation is the result of [Create].
+type Creation struct {
+	Index         *statev1.BackupIndex
+	UploadedBytes int64
+	// DeletedCount counts the deleted backups and prepared restores.
+	DeletedCount int
+}
+
 // Create backs up the cluster of a ledger node's configuration. It uploads only the chunks of which the
-// repository's newest backup has no intact copy.
+// repository's newest backup has no intact copy. If keptCount is positive, it deletes what is older than that many
+// complete backups.
 func Create(
-	ctx context.Context, target repository.Repository, configuration *config.Config,
-) (index *statev1.BackupIndex, uploadedBytes int64, err error) {
+	ctx context.Context, target repository.Repository, configuration *config.Config, keptCount int,
+) (Creation, error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
-		return nil, 0, err
+		return Creation{}, err
 	}
-	manifest := configuration.Identity.GetManifest()
-	// Reading the parent also ensures that one repository never has two keys or two deployments.
-	parent, err := FindNewest(ctx, target, func(*statev1.BackupIndex) bool { return true })
-	if err == nil {
-		err = checkDeployment(parent, manifest)
+	// This ensures that one repository never has two keys or two deployments, before anything is written or deleted.
+	if _, err := findParent(ctx, target, configuration); err != nil {
+		return Creation{}, err
 	}
-	if err != nil && !errors.Is(err, ErrNoBackup) {
-		return nil, 0, err
+	var creation Creation
+	err := creation.writeBackup(ctx, target, configuration)
+	if err != nil && ctx.Err() == nil {
+		// The repository may be full. No new backup has read the kept ones back, so their content is checked.
+		if pruneErr := creation.pruneRepository(ctx, target, keptCount, newContentChecker(ctx, target)); pruneErr != nil {
+			return creation, errors.Join(err, pruneErr)
+		}
+		if creation.DeletedCount > 0 {
+			err = creation.writeBackup(ctx, target, configuration)
+		}
 	}
-	startTime, settings := time.Now(), configuration.Ledger
-	index = &statev1.BackupIndex{
-		Id: repository.NewID(startTime), DeploymentId: manifest.DeploymentID.String(), StartTimeUnixMs: startTime.UnixMilli(),
-		ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
+	if err != nil || keptCount == 0 {
+		return creation, err
 	}
-	copier := groupCopier{
-		writer: target.NewWriter(index, parent), nodes: ledger.ListKnownNodes(configuration),
-		client: keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID},
+	checkLayout := func(index *statev1.BackupIndex) error { return snapshot{target, index}.checkLayout(ctx) }
+	if err := creation.pruneRepository(ctx, target, keptCount, checkLayout); err != nil {
+		return creation, fmt.Errorf("backup %s is complete, but older ones were not deleted: %w", creation.Index.Id, err)
 	}
-	// The order replaces a consistent cut. A commit follows its holds, so the shards have every charge in the backup's
-	// audit log, and any charge that they lack is later in that log. The catalog has every policy that the others name.
-	for _, kind := range []pomonav1.GroupKind{kindDecision, kindShard, kindCatalog} {
-		copies, ctx := errgroup.WithContext(ctx)
-		copies.SetLimit(parallelExportCount)
-		for _, id := range getLayout(index).ListGroups() {
-			if id.GetKind() == kind {
-				copies.Go(func() error { return copier.copyGroup(ctx, id) })
+	return creation, nil
+}
+
+func (creation *Creation) pruneRepository(
+	ctx context.Context, target repository.Repository, keptCount int, checkBackup func(*statev1.BackupIndex) error,
+) error {
+	if keptCount > 0 {
+		deletedCount, err := target.PruneBackups(ctx, keptCount, checkBackup)
+		if creation.DeletedCount += deletedCount; err != nil {
+			return err
+		}
+	}
+	return target.DeleteUnusedChunks(ctx)
+}
+
+func newContentChecker(ctx context.Context, source repository.Repository) func(*statev1.BackupIndex) error {
+	return func(index *statev1.BackupIndex) error {
+		_, err := Verify(ctx, source, index)
+		return err
+	}
+}
+
+// findParent returns the newest intact index, or nil.
+func findParent(
+	ctx context.Context, target repository.Repository, configuration *config.Config,
+) (*statev1.BackupIndex, error) {
+	ids, err := target.ListIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var corruptionErr error
+	for _, id := range slices.Backward(ids) {
+		switch index, err := target.ReadIndex(ctx, id); {
+		case err == nil:
+			return index, checkDeployment(index, configuration.Identity.GetManifest())
+		case errors.Is(err, repository.ErrCorrupt):
+			corruptionErr = err
+		case !repository.IsDamage(err):
+			return nil, err
+		}
+	}
+	if corruptionErr == nil {
+		return nil, nil
+	}
+	if canDecrypt, err := target.CanDecryptChunks(ctx); !canDecrypt {
+		return nil, cmp.Or(err, corruptionErr)
+	}
+	return nil, nil
+}
+
+func (creation *Creation) writeBackup(
+	ctx context.Context, target repository.Repository, configuration *config.Config,
+) error {
+	return target.WriteLocked(ctx, func(id string) error {
+		parent, err := findParent(ctx, target, configuration)
+		if err != nil {
+			return err
+		}
+		settings := configuration.Ledger
+		creation.Index = &statev1.BackupIndex{
+			Id: id, DeploymentId: configuration.Identity.GetManifest().DeploymentID.String(),
+			StartTimeUnixMs: time.Now().UnixMilli(),
+			ShardCount:      uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
+		}
+		copier := groupCopier{
+			writer: target.NewWriter(creation.Index, parent), nodes: ledger.ListKnownNodes(configuration),
+			client: keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID},
+		}
+		if err := copier.copyLedger(ctx, getLayout(creation.Index)); err != nil {
+			return err
+		}
+		// An earlier release, or a node with its own copy of the repository, has not recorded its restore here.
+		if settings.RestoreID != "" {
+			if err := target.MarkApplied(ctx, settings.RestoreID, "backup"); err != nil {
+				return err
 			}
 		}
-		if err := copies.Wait(); err != nil {
-			return nil, 0, err
-		}
-	}
-	uploadedBytes, err = copier.writer.Commit(ctx)
-	return index, uploadedBytes, err
+		creation.UploadedBytes, err = copier.writer.Commit(ctx)
+		return err
+	})
 }
 
 type groupCopier struct {
 	writer *repository.Writer
 	client keyspaceexport.Client
 	nodes  []*pomonav1.LedgerNode
+}
+
+// copyLedger fails unless the running ledger has this layout.
+func (copier groupCopier) copyLedger(ctx context.Context, layout sharding.Layout) error {
+	var addresses []string
+	for _, node := range copier.nodes {
+		addresses = append(addresses, node.Address)
+	}
+	service := ledgerclient.New(copier.client.Dialer, addresses)
+	defer service.Close()
+	counts, err := service.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return err
+	}
+	if int(counts.ShardCount) != layout.ShardCount || int(counts.DecisionGroupCount) != layout.DecisionGroupCount {
+		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the cluster's %d and %d",
+			layout.ShardCount, layout.DecisionGroupCount, counts.ShardCount, counts.DecisionGroupCount)
+	}
+	// The order replaces a consistent cut. A commit follows its holds, so the shards have every charge in the backup's
+	// audit log, and any charge that they lack is later in that log. The catalog has every policy that the others name.
+	for _, kind := range []pomonav1.GroupKind{kindDecision, kindShard, kindCatalog} {
+		copies, ctx := errgroup.WithContext(ctx)
+		copies.SetLimit(parallelExportCount)
+		for _, id := range layout.ListGroups() {
+			if id.GetKind() == kind {
+				copies.Go(func() error { return copier.copyGroup(ctx, id) })
+			}
+		}
+		if err := copies.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyGroup asks each node in turn, because only the group's leader answers.
@@ -105,42 +217,6 @@ func (copier groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) er
 			return err
 		}
 	}
-}
-
-// ErrNoBackup reports that [FindNewest] found nothing.
-var ErrNoBackup = errors.New("the repository has no backup")
-
-// FindNewest returns the newest index that matches.
-func FindNewest(
-	ctx context.Context, source repository.Repository, matches func(*statev1.BackupIndex) bool,
-) (*statev1.BackupIndex, error) {
-	ids, err := source.ListIDs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for position := len(ids) - 1; position >= 0; position-- {
-		if index, err := source.ReadIndex(ctx, ids[position]); err != nil || matches(index) {
-			return index, err
-		}
-	}
-	return nil, ErrNoBackup
-}
-
-// Verify reads and authenticates every chunk of a backup, and opens each group's state machine. It returns the number
-// of patients.
-func Verify(ctx context.Context, source repository.Repository, index *statev1.BackupIndex) (uint64, error) {
-	reads, readCtx := errgroup.WithContext(ctx)
-	reads.SetLimit(runtime.GOMAXPROCS(0))
-	for _, chunk := range repository.ListChunks(index) {
-		reads.Go(func() error {
-			_, err := source.ReadChunk(readCtx, chunk)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return 0, err
-	}
-	return snapshot{source, index}.openAllGroups(ctx)
 }
 
 func getLayout(index *statev1.BackupIndex) sharding.Layout {

@@ -280,7 +280,7 @@ func TestRestoreRefusesUnsafeStepsAndExcludesSurvivors(t *testing.T) {
 	cluster.createBackup()
 	cluster.killProcesses(nodes...)
 	_, err = cluster.runOnRepository(nodes[0].Name, "restore", "apply")
-	testutil.RequireErrorText(t, err, "already initialized")
+	testutil.RequireErrorText(t, err, "could roll the ledger back")
 	cluster.eraseDisks(nodes...)
 	_, err = cluster.prepareRestore(backupID, "--unrecorded-share=0", "--audit-log=second.jsonl")
 	testutil.RequireErrorText(t, err, "start from backup "+restoreID)

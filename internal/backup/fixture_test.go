@@ -101,6 +101,7 @@ func (cluster *fixture) createBackup() (id string) {
 }
 
 func (cluster *fixture) prepareRestore(flags ...string) (report backup.Report, err error) {
+	testutil.RequireNoError(cluster.t, os.MkdirAll(filepath.Join(cluster.Directory, "receipts", "hospital-0"), 0o700))
 	output, err := cluster.runOnRepository("admin", append([]string{
 		"restore", "prepare", "--unrecorded-patients=100", "--receipts", filepath.Join(cluster.Directory, "receipts"),
 		"--no-receipts-from=_operator,hospital-1,hospital-2,hospital-3,hospital-4,hospital-5",

@@ -67,22 +67,38 @@ type preparation struct {
 }
 
 // Prepare covers the gap of a backup, and adds the result to the repository as a prepared restore. It changes no
-// backup, so it may be repeated with better evidence. configuration may be of any role.
+// backup, so it may be repeated with better evidence. An empty backupID selects the newest backup or
+// applied restore. configuration may be of any role.
 func Prepare(
-	ctx context.Context, source repository.Repository, index *statev1.BackupIndex, configuration *config.Config,
+	ctx context.Context, source repository.Repository, backupID string, configuration *config.Config,
+	evidence Evidence, worstCase WorstCase,
+) (report *Report, err error) {
+	err = source.WriteLocked(ctx, func(id string) error {
+		index, err := selectRestoreSource(ctx, source, backupID)
+		if err == nil {
+			report, err = writeRestore(ctx, snapshot{source, index}, id, configuration, evidence, worstCase)
+		}
+		return err
+	})
+	return report, err
+}
+
+func writeRestore(
+	ctx context.Context, backup snapshot, restoreID string, configuration *config.Config,
 	evidence Evidence, worstCase WorstCase,
 ) (*Report, error) {
-	manifest, now := configuration.Identity.GetManifest(), time.Now()
-	err := cmp.Or(checkDeployment(index, manifest), worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
+	source, index, manifest, now := backup.source, backup.index, configuration.Identity.GetManifest(), time.Now()
+	err := cmp.Or(checkDeployment(index, manifest), backup.checkLayout(ctx),
+		worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
 	if err != nil {
 		return nil, err
 	}
 	prepared := &statev1.BackupIndex{
-		Id: repository.NewID(now), SourceId: index.Id, DeploymentId: index.DeploymentId, StartTimeUnixMs: now.UnixMilli(),
+		Id: restoreID, SourceId: index.Id, DeploymentId: index.DeploymentId, StartTimeUnixMs: now.UnixMilli(),
 		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount,
 	}
 	state := &preparation{
-		backup: snapshot{source, index}, worstCase: worstCase, writer: source.NewWriter(prepared, index),
+		backup: backup, worstCase: worstCase, writer: source.NewWriter(prepared, index),
 		caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
 		report: Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
 	}

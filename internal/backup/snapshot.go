@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -17,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 )
 
@@ -58,6 +60,46 @@ func (snapshot snapshot) visitGroups(ctx context.Context, kind pomonav1.GroupKin
 		})
 	}
 	return visits.Wait()
+}
+
+// Verify reads and authenticates every chunk of a backup, and opens each group's state machine. It returns the number
+// of patients.
+func Verify(ctx context.Context, source repository.Repository, index *statev1.BackupIndex) (uint64, error) {
+	reads, readCtx := errgroup.WithContext(ctx)
+	reads.SetLimit(runtime.GOMAXPROCS(0))
+	reads.Go(func() error { return snapshot{source, index}.checkLayout(readCtx) })
+	for _, chunk := range repository.ListChunks(index) {
+		reads.Go(func() error {
+			_, err := source.ReadChunk(readCtx, chunk)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return 0, err
+	}
+	return snapshot{source, index}.openAllGroups(ctx)
+}
+
+// checkLayout fails unless the backup has every group that its catalog has placed. The previous release took the
+// groups from a configuration file.
+func (snapshot snapshot) checkLayout(ctx context.Context) error {
+	check := func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
+		opened, err := catalog.Open(space)
+		if err != nil {
+			return err
+		}
+		query := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetPlacement{GetPlacement: &statev1.GetPlacement{}}}
+		var result statev1.CatalogResult
+		if err := proto.Unmarshal(opened.Query(statestore.Marshal(query)), &result); err != nil {
+			return err
+		}
+		if placedCount := len(result.Placement.GetGroups()); placedCount > len(snapshot.index.Groups) {
+			return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups",
+				repository.ErrCorrupt, len(snapshot.index.Groups), placedCount)
+		}
+		return nil
+	}
+	return snapshot.visitGroups(ctx, kindCatalog, check)
 }
 
 func (snapshot snapshot) openAllGroups(ctx context.Context) (uint64, error) {

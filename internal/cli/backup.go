@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,13 +104,14 @@ environment, and optionally AWS_REGION and AWS_SESSION_TOKEN.`,
 		Example: "  pomona backup create --config ledger-1.toml --repository s3://backups/pomona --key backup.key --keep 48",
 		Args:    requireArguments(),
 	}
-	command.Flags().Uint32Var(&keptCount, "keep", 0, "then delete all but the newest `COUNT` backups; 0 deletes none")
+	command.Flags().Uint32Var(&keptCount, "keep", 0,
+		"delete what is older than the newest `COUNT` complete backups; 0 deletes none")
 	bindRepository(command, func(ctx context.Context, target repository.Repository, _ []string) error {
 		loaded, err := app.loadConfig()
 		if err != nil {
 			return err
 		}
-		index, uploadedBytes, err := backup.Create(ctx, target, loaded)
+		creation, err := backup.Create(ctx, target, loaded, int(keptCount))
 		if err != nil {
 			return err
 		}
@@ -116,12 +119,7 @@ environment, and optionally AWS_REGION and AWS_SESSION_TOKEN.`,
 			backupResult
 			UploadedBytes uint64 `json:"uploaded_bytes"`
 			DeletedCount  int    `json:"deleted_count"`
-		}{backupResult: newBackupResult(index), UploadedBytes: uint64(uploadedBytes)}
-		if keptCount > 0 {
-			if result.DeletedCount, err = target.PruneBackups(ctx, int(keptCount)); err != nil {
-				return fmt.Errorf("backup %s is complete, but older ones were not deleted: %w", index.Id, err)
-			}
-		}
+		}{newBackupResult(creation.Index), uint64(creation.UploadedBytes), creation.DeletedCount}
 		return app.printResult(result, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Backup:\t%s\nSize:\t%s\nUploaded:\t%s\nDeleted backups:\t%d\n",
 				result.ID, formatMegabytes(result.SizeBytes), formatMegabytes(result.UploadedBytes), result.DeletedCount)
@@ -142,30 +140,26 @@ func (app *application) newBackupListCommand() *cobra.Command {
 			return err
 		}
 		results := []backupResult{}
+		var damageErr error
 		for _, id := range ids {
-			index, err := source.ReadIndex(ctx, id)
-			if err != nil {
+			switch index, err := source.ReadIndex(ctx, id); {
+			case err == nil:
+				results = append(results, newBackupResult(index))
+			case errors.Is(err, repository.ErrCorrupt):
+				damageErr = errors.Join(damageErr, err)
+			case !repository.IsDamage(err):
 				return err
 			}
-			results = append(results, newBackupResult(index))
 		}
-		return app.printResult(map[string]any{"backups": results}, func(writer io.Writer) {
+		return cmp.Or(app.printResult(map[string]any{"backups": results}, func(writer io.Writer) {
 			fmt.Fprintln(writer, "ID\tSTARTED\tSIZE\tPREPARED FROM")
 			for _, result := range results {
 				fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n",
 					result.ID, result.StartTime.Format(time.RFC3339), formatMegabytes(result.SizeBytes), result.PreparedFrom)
 			}
-		})
+		}), damageErr)
 	})
 	return command
-}
-
-// selectBackup returns the backup that arguments names, or else the newest one that is not a prepared restore.
-func selectBackup(ctx context.Context, source repository.Repository, arguments []string) (*statev1.BackupIndex, error) {
-	if len(arguments) == 1 {
-		return source.ReadIndex(ctx, arguments[0])
-	}
-	return backup.FindNewest(ctx, source, func(index *statev1.BackupIndex) bool { return index.SourceId == "" })
 }
 
 func (app *application) newBackupVerifyCommand() *cobra.Command {
@@ -177,7 +171,7 @@ state from it. It needs no cluster or configuration.`,
 		Args: allowArgument("ID"),
 	}
 	bindRepository(command, func(ctx context.Context, source repository.Repository, arguments []string) error {
-		index, err := selectBackup(ctx, source, arguments)
+		index, err := backup.SelectBackup(ctx, source, strings.Join(arguments, ""))
 		if err != nil {
 			return err
 		}

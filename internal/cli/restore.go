@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,9 +31,9 @@ func (app *application) newRestorePrepareCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare [ID] --repository LOCATION --key FILE --unrecorded-share SHARE --unrecorded-patients COUNT",
 		Short: "Charge the gap since a backup, and store the result as a prepared restore",
-		Long: `Charge an upper bound of all that was spent since a backup, by default the newest, replay withdrawals and
-prior spend, and add the result to the repository. No backup changes, so the command can be repeated with
-better records until a result is applied.
+		Long: `Charge an upper bound of all that was spent since a backup, replay the receipts, and add the result to the
+repository. No backup changes, so the command can be repeated with better records until a result is applied.
+ID is by default the newest backup or applied restore, and cannot be older than an applied restore.
 
 Copies of the audit log cover the time until they were exported. The backup's studies are charged for every
 round that their periods allow from then until --lost-at. The --unrecorded flags state the worst case of
@@ -77,11 +78,7 @@ everything else in that time. Nothing can check them: values that are too low un
 				return fmt.Errorf("--withdrawals: %w", err)
 			}
 		}
-		index, err := selectBackup(ctx, source, arguments)
-		if err != nil {
-			return err
-		}
-		report, err := backup.Prepare(ctx, source, index, loaded, evidence, worstCase)
+		report, err := backup.Prepare(ctx, source, strings.Join(arguments, ""), loaded, evidence, worstCase)
 		if err != nil {
 			return err
 		}
@@ -130,7 +127,10 @@ func (app *application) newRestoreApplyCommand() *cobra.Command {
 		Use:   "apply --repository LOCATION --key FILE",
 		Short: "Create this node's replicas from a prepared restore",
 		Long: `Create this node's replicas from the prepared restore that ledger.restore_id names. Run it in place of
-"ledger init", once on each node, with an empty data directory. If it is interrupted, repeat it.`,
+"ledger init", once on each node, with an empty data directory. If it is interrupted, repeat it.
+
+It applies only the newest entry of the repository, and records that there. A node that is late, or that loses
+its disk afterwards, needs no restore: started empty, it copies its replicas from the others.`,
 		Example: "  pomona restore apply --config ledger-1.toml --repository s3://backups/pomona --key backup.key",
 		Args:    requireArguments(),
 	}

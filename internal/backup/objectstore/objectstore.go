@@ -25,7 +25,7 @@ const MaxObjectBytes = 256 << 20
 // Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. It performs no I/O.
 func Open(location string) (Store, error) {
 	if bucketAndPrefix, isS3 := strings.CutPrefix(location, "s3://"); isS3 {
-		return openBucket(bucketAndPrefix)
+		return openBucket(bucketAndPrefix, defaultStallTimeout)
 	}
 	if location == "" || strings.Contains(location, "://") {
 		// The message omits location, because a URL may contain a password.

@@ -7,15 +7,53 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/url"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
+
+const (
+	// defaultStallTimeout bounds the time in which a connection transfers no byte.
+	defaultStallTimeout = time.Minute
+	// maxRequestCount applies to a request without a response, and again to one whose response is incomplete.
+	maxRequestCount = 5
+)
+
+// timedConnection fails once it has made no progress, in either direction, for timeout.
+type timedConnection struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (connection timedConnection) Read(buffer []byte) (int, error) {
+	_ = connection.SetDeadline(time.Now().Add(connection.timeout))
+	return connection.Conn.Read(buffer)
+}
+
+func (connection timedConnection) Write(data []byte) (int, error) {
+	_ = connection.SetDeadline(time.Now().Add(connection.timeout))
+	return connection.Conn.Write(data)
+}
+
+// retryBody repeats read if a response's body stalls or is cut. The library retries only until it has the header.
+func retryBody[Result any](ctx context.Context, read func() (Result, error)) (Result, error) {
+	for requestCount := 1; ; requestCount++ {
+		result, err := read()
+		_, hasNoHeader := errors.AsType[*url.Error](err)
+		_, isNetworkError := errors.AsType[*net.OpError](err)
+		isBodyError := !hasNoHeader && (isNetworkError || errors.Is(err, io.ErrUnexpectedEOF))
+		if !isBodyError || requestCount == maxRequestCount || ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
 
 type bucketStore struct {
 	client         *minio.Client
@@ -23,7 +61,7 @@ type bucketStore struct {
 }
 
 // openBucket has no default endpoint or source of credentials, so it contacts only the server that the operator names.
-func openBucket(bucketAndPrefix string) (Store, error) {
+func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, error) {
 	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"} {
 		if os.Getenv(name) == "" {
 			return nil, fmt.Errorf("environment variable %s is not set, and an s3:// location requires it", name)
@@ -33,7 +71,20 @@ func openBucket(bucketAndPrefix string) (Store, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("environment variable AWS_ENDPOINT_URL is malformed, expected https://HOST[:PORT]")
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return timedConnection{connection, stallTimeout}, nil
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
+		Transport: transport, MaxRetries: maxRequestCount,
 		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
 	})
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
@@ -47,6 +98,10 @@ func (store bucketStore) PutObject(ctx context.Context, name string, data []byte
 }
 
 func (store bucketStore) GetObject(ctx context.Context, name string) ([]byte, error) {
+	return retryBody(ctx, func() ([]byte, error) { return store.readObject(ctx, name) })
+}
+
+func (store bucketStore) readObject(ctx context.Context, name string) ([]byte, error) {
 	object, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, store.wrapError("read", name, err)
@@ -61,7 +116,11 @@ func (store bucketStore) GetObject(ctx context.Context, name string) ([]byte, er
 	return data, store.wrapError("read", name, err)
 }
 
-func (store bucketStore) ListObjects(ctx context.Context, collection string) (names []string, err error) {
+func (store bucketStore) ListObjects(ctx context.Context, collection string) ([]string, error) {
+	return retryBody(ctx, func() ([]string, error) { return store.readListing(ctx, collection) })
+}
+
+func (store bucketStore) readListing(ctx context.Context, collection string) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: path.Join(store.prefix, collection) + "/", Recursive: true}
 	for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
 		if object.Err != nil {

@@ -4,6 +4,9 @@
 //
 //	indexes/ID         HMAC-SHA256:32, BackupIndex
 //	chunks/ID.DIGEST   KeySpacePage, uploaded by backup ID
+//	locks/ID           marker: the writer of ID is running
+//	locks/ID.TIME      marker: it was running at TIME, which has the form of an ID
+//	applied/ID.NAME    marker: NAME has applied the prepared restore ID, or backed up its ledger
 //
 // An index is written after all of its chunks, so an interrupted backup is never listed. No object is overwritten.
 package repository
@@ -16,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +36,9 @@ const (
 	chunkCollection = "chunks"
 )
 
+// markerContent is the content of an object of which only the name matters. Some S3 servers mishandle an empty one.
+var markerContent = []byte{'\n'}
+
 // ErrCorrupt reports an object that fails decryption or authentication.
 var ErrCorrupt = errors.New("failed verification")
 
@@ -46,6 +51,16 @@ type Repository struct {
 // NewID returns a unique ID for a backup that starts at startTime. IDs sort by time.
 func NewID(startTime time.Time) string {
 	return strings.ReplaceAll(startTime.UTC().Format("20060102-150405.000-"), ".", "") + strings.ToLower(rand.Text()[:6])
+}
+
+// parseIDTime returns the zero time unless id is a result of [NewID].
+func parseIDTime(id string) time.Time {
+	const secondsLength, timeLength = len("20060102-150405"), len("20060102-150405000")
+	if len(id) < timeLength {
+		return time.Time{}
+	}
+	parsed, _ := time.Parse("20060102-150405.000", id[:secondsLength]+"."+id[secondsLength:timeLength])
+	return parsed
 }
 
 // ListIDs returns the IDs of the complete backups, oldest first.
@@ -125,47 +140,17 @@ func (repository Repository) writeObject(ctx context.Context, name string, conte
 	return len(object), repository.Store.PutObject(ctx, name, object)
 }
 
-// PruneBackups deletes all but the newest keptCount backups, and the chunks that only they use. keptCount must be
-// positive. It returns the number of deleted backups.
-//
-// It keeps every chunk that is newer than the oldest remaining backup, since a backup in progress may have uploaded it.
-func (repository Repository) PruneBackups(ctx context.Context, keptCount int) (int, error) {
-	ids, err := repository.ListIDs(ctx)
-	if err != nil || len(ids) == 0 {
-		return 0, err
-	}
-	deletedCount := max(0, len(ids)-keptCount)
-	isReferenced := map[string]bool{}
-	for _, id := range ids[deletedCount:] {
-		index, err := repository.ReadIndex(ctx, id)
-		if err != nil {
-			return 0, err
-		}
-		for _, chunk := range ListChunks(index) {
-			isReferenced[formatChunkName(chunk)] = true
+// CanDecryptChunks reports whether the key decrypts any of the newest chunks. It distinguishes a damaged index from
+// a wrong key.
+func (repository Repository) CanDecryptChunks(ctx context.Context) (bool, error) {
+	const maxChunkCount = 8
+	names, err := repository.Store.ListObjects(ctx, chunkCollection)
+	for _, name := range names[max(0, len(names)-maxChunkCount):] {
+		if _, err := repository.readObject(ctx, path.Join(chunkCollection, name)); !IsDamage(err) {
+			return err == nil, err
 		}
 	}
-	chunkNames, err := repository.Store.ListObjects(ctx, chunkCollection)
-	if err != nil {
-		return 0, err
-	}
-	// The indexes are first, so that an interruption leaves no backup without its chunks.
-	var deletedNames []string
-	for _, id := range ids[:deletedCount] {
-		deletedNames = append(deletedNames, path.Join(indexCollection, id))
-	}
-	olderCount, _ := slices.BinarySearch(chunkNames, ids[deletedCount])
-	for _, baseName := range chunkNames[:olderCount] {
-		if name := path.Join(chunkCollection, baseName); !isReferenced[name] {
-			deletedNames = append(deletedNames, name)
-		}
-	}
-	for _, name := range deletedNames {
-		if err := repository.Store.DeleteObject(ctx, name); err != nil {
-			return 0, err
-		}
-	}
-	return deletedCount, nil
+	return false, err
 }
 
 // ListChunks returns the chunks of every group of index, which may be nil.

@@ -81,6 +81,7 @@ func TestRepositoryInEachStore(t *testing.T) {
 
 func runRepositoryTests(t *testing.T, location string) {
 	checkIncrementalBackups(t, Repository{testutil.Must(objectstore.Open(location + "/incremental")), newKey()})
+	checkRunningWriterKeepsChunks(t, Repository{testutil.Must(objectstore.Open(location + "/overlapping")), newKey()})
 	checkDamageIsDetected(t, Repository{testutil.Must(objectstore.Open(location + "/damaged")), newKey()})
 }
 
@@ -96,12 +97,10 @@ func checkIncrementalBackups(t *testing.T, target Repository) {
 	}
 	testutil.RequireNoError(t, compareBackup(t, target, first.Id, space))
 
-	inProgressName := formatChunkName(&statev1.ChunkReference{BackupId: NewID(time.Unix(3, 0)), Digest: []byte{1}})
-	testutil.RequireNoError(t, target.Store.PutObject(t.Context(), inProgressName, []byte{1}))
-	testutil.Must(target.PruneBackups(t.Context(), 1))
+	pruneRepository(t, target, 1)
 	ids := testutil.Must(target.ListIDs(t.Context()))
 	chunkCount := len(testutil.Must(target.Store.ListObjects(t.Context(), chunkCollection)))
-	expectedCount := len(ListChunks(second)) + 1
+	expectedCount := len(ListChunks(second))
 	if !slices.Equal(ids, []string{second.Id}) || chunkCount != expectedCount {
 		t.Errorf("pruning left backups %v and %d chunks, expected %s and %d", ids, chunkCount, second.Id, expectedCount)
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +35,7 @@ type Writer struct {
 }
 
 // NewWriter returns a writer that adds groups to index. It uploads only the chunks that parent, if any, lacks.
+// It must be used within [Repository.WriteLocked].
 func (repository Repository) NewWriter(index, parent *statev1.BackupIndex) *Writer {
 	writer := &Writer{repository: repository, index: index, parentChunks: map[string]*statev1.ChunkReference{}}
 	for _, chunk := range ListChunks(parent) {
@@ -112,10 +112,8 @@ func (writer *Writer) Commit(ctx context.Context) (uploadedBytes int64, err erro
 	if err != nil {
 		return 0, err
 	}
-	for _, chunk := range ListChunks(writer.index) {
-		if _, found := slices.BinarySearch(storedNames, path.Base(formatChunkName(chunk))); !found {
-			return 0, fmt.Errorf("object %s was deleted during the backup: repeat the command", formatChunkName(chunk))
-		}
+	if chunk := findMissingChunk(writer.index, storedNames); chunk != nil {
+		return 0, fmt.Errorf("object %s was deleted during the backup: repeat the command", formatChunkName(chunk))
 	}
 	slices.SortFunc(writer.index.Groups, func(a, b *statev1.GroupBackup) int { return cmp.Compare(a.GroupId, b.GroupId) })
 	indexBytes, err := writer.repository.writeIndex(ctx, writer.index)

@@ -1,0 +1,129 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/backup"
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+var singleNodeTopology = localcluster.Topology{
+	LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators,
+}
+
+func (cluster *fixture) openRepository() repository.Repository {
+	return repository.Repository{
+		Store: testutil.Must(objectstore.Open(filepath.Join(cluster.workDirectory, "repository"))),
+		Key:   testutil.Must(repository.ParseKey(testutil.Must(os.ReadFile(filepath.Join(cluster.workDirectory, "key"))))),
+	}
+}
+
+func (cluster *fixture) destroyLedger() {
+	cluster.killProcesses(cluster.LedgerNodes...)
+	cluster.eraseDisks(cluster.LedgerNodes...)
+}
+
+// fullStore refuses every write while it has more than maxIndexCount indexes.
+type fullStore struct {
+	objectstore.Store
+	maxIndexCount int
+}
+
+func (store fullStore) PutObject(ctx context.Context, name string, data []byte) error {
+	if len(testutil.Must(store.ListObjects(ctx, "indexes"))) > store.maxIndexCount {
+		return errors.New("the store is full")
+	}
+	return store.Store.PutObject(ctx, name, data)
+}
+
+func TestCreateLosesNoGoodBackup(t *testing.T) {
+	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
+	target, configuration := cluster.openRepository(), clustertest.LoadConfig(t, cluster.Cluster, "ledger-1")
+	cluster.enrollTokens("standard", makeTokens("patient", 20))
+	createBackup := func(keptCount int) string {
+		return testutil.Must(backup.Create(ctx, target, configuration, keptCount)).Index.Id
+	}
+	requireIDs := func(expected ...string) {
+		t.Helper()
+		if ids := testutil.Must(target.ListIDs(ctx)); !slices.Equal(ids, expected) {
+			t.Fatalf("indexes are %v, expected %v", ids, expected)
+		}
+		testutil.Must(cluster.runOnRepository("admin", "backup", "verify"))
+	}
+
+	damagedID := createBackup(1)
+	testutil.RequireNoError(t, target.Store.PutObject(ctx, "indexes/"+damagedID, []byte("damaged")))
+	otherKey := testutil.Must(repository.ParseKey(testutil.Must(repository.GenerateKey())))
+	_, err := backup.Create(ctx, repository.Repository{Store: target.Store, Key: otherKey}, configuration, 1)
+	testutil.RequireErrorText(t, err, "another key")
+	firstID := createBackup(2)
+	requireIDs(damagedID, firstID)
+	_, err = cluster.runOnRepository("admin", "backup", "list")
+	testutil.RequireErrorText(t, err, damagedID)
+	secondID := createBackup(2)
+	requireIDs(firstID, secondID)
+
+	configuration.Ledger.ShardCount--
+	_, err = backup.Create(ctx, target, configuration, 2)
+	testutil.RequireErrorText(t, err, "expected the cluster's 2 and 1")
+	configuration.Ledger.ShardCount++
+	requireIDs(firstID, secondID)
+	truncated := testutil.Must(target.ReadIndex(ctx, secondID))
+	truncated.Groups = slices.Delete(truncated.Groups, 2, 3)
+	_, err = backup.Verify(ctx, target, truncated)
+	testutil.RequireErrorText(t, err, "3 of the ledger's 4 groups")
+
+	target.Store = fullStore{target.Store, 1}
+	requireIDs(createBackup(1))
+}
+
+func TestRestoresFormOneChain(t *testing.T) {
+	cluster, lateTokens := startFixture(t, singleNodeTopology), makeTokens("late", 20)
+	node := cluster.LedgerNodes[0]
+	cluster.enrollTokens("standard", makeTokens("patient", 2))
+	backupID := cluster.createBackup()
+	cluster.destroyLedger()
+	requireRefusal := func(restoreID string) {
+		t.Helper()
+		cluster.setRestoreID(node, restoreID)
+		_, err := cluster.runOnRepository(node.Name, "restore", "apply")
+		testutil.RequireErrorText(t, err, "could roll the ledger back")
+	}
+	unused := testutil.Must(cluster.prepareRestore("--unrecorded-share=1"))
+	first := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
+	requireRefusal(unused.RestoreID)
+
+	// An apply that is interrupted after its last write to the data directory can be repeated.
+	cluster.setRestoreID(node, first.RestoreID)
+	testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.workDirectory, "repository", "applied")))
+	cluster.restoreNodes(first.RestoreID, node)
+	lostIndexes := cluster.enrollTokens("standard", lateTokens)
+
+	cluster.destroyLedger()
+	requireRefusal(first.RestoreID)
+	if _, err := cluster.prepareRestore(backupID, "--unrecorded-share=0"); err == nil ||
+		!strings.Contains(err.Error(), "start from backup "+first.RestoreID) {
+		t.Errorf("preparing the old backup returned %v, expected a refusal that names the first restore", err)
+	}
+	second := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
+	if first.BackupID != backupID || second.BackupID != first.RestoreID {
+		t.Errorf("the restores start from %s and %s, expected %s and %s", first.BackupID, second.BackupID, backupID, first.RestoreID)
+	}
+	cluster.restoreNodes(second.RestoreID, node)
+	for _, index := range cluster.enrollTokens("standard", makeTokens("new", 20)) {
+		if slices.Contains(lostIndexes, index) {
+			t.Errorf("index %d is assigned twice", index)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+)
+
+// The restores of a repository form one chain: each starts from the previous one, or from a backup of its ledger.
+// Otherwise two ledgers would assign the same indexes and version numbers.
+
+// SelectBackup returns the index with this ID. For an empty ID, that is the newest backup or applied restore.
+func SelectBackup(ctx context.Context, source repository.Repository, id string) (*statev1.BackupIndex, error) {
+	if id != "" {
+		return source.ReadIndex(ctx, id)
+	}
+	ids, listErr := source.ListIDs(ctx)
+	witnessesByID, err := source.ListApplied(ctx)
+	if err := errors.Join(listErr, err); err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Backward(ids) {
+		index, err := source.ReadIndex(ctx, id)
+		if errors.Is(err, repository.ErrCorrupt) && len(ids) > 1 {
+			return nil, fmt.Errorf("%w; name an intact backup from 'pomona backup list'", err)
+		}
+		if err != nil || index.SourceId == "" || witnessesByID[id] != nil {
+			return index, err
+		}
+	}
+	return nil, errors.New("the repository has no backup")
+}
+
+// selectRestoreSource is [SelectBackup], but refuses an index that is older than an applied restore.
+func selectRestoreSource(ctx context.Context, source repository.Repository, id string) (*statev1.BackupIndex, error) {
+	index, err := SelectBackup(ctx, source, id)
+	if err != nil {
+		return nil, err
+	}
+	witnessesByID, err := source.ListApplied(ctx)
+	newestID := index.Id
+	for restoreID := range witnessesByID {
+		newestID = max(newestID, restoreID)
+	}
+	if newestID != index.Id {
+		return nil, fmt.Errorf("the ledger was restored after %s, and has since assigned indexes and versions: "+
+			"start from backup %s or a later one", index.Id, newestID)
+	}
+	return index, err
+}
+
+// formatWitness names a node and the set of its cluster's first nodes.
+func formatWitness(settings *config.Ledger) string {
+	var nodeIDs []uint64
+	for _, node := range settings.ListInitialNodes() {
+		nodeIDs = append(nodeIDs, node.ID)
+	}
+	slices.Sort(nodeIDs)
+	return fmt.Sprintf("%08x-node-%d", crc32.ChecksumIEEE(fmt.Append(nil, nodeIDs)), settings.NodeID)
+}
+
+// checkRestoreUnused refuses a prepared restore that is not the newest index, or that anyone but the other nodes of
+// witness's cluster has applied.
+func checkRestoreUnused(ctx context.Context, source repository.Repository, restoreID, witness string) error {
+	clusterName, _, _ := strings.Cut(witness, "-")
+	isConflict := func(other string) bool { return other == witness || !strings.HasPrefix(other, clusterName) }
+	const advice = "If the other nodes are running, start this one empty with 'pomona ledger run'. " +
+		"After another loss, run 'pomona restore prepare', and set the restore_id that it prints"
+	ids, listErr := source.ListIDs(ctx)
+	witnessesByID, err := source.ListApplied(ctx)
+	switch err = errors.Join(listErr, err); {
+	case err != nil:
+		return err
+	case len(ids) > 0 && ids[len(ids)-1] != restoreID:
+		return fmt.Errorf("ledger.restore_id is %q, but the repository has the newer %s, so it could roll the ledger back. %s",
+			restoreID, ids[len(ids)-1], advice)
+	case slices.ContainsFunc(witnessesByID[restoreID], isConflict):
+		return fmt.Errorf("ledger.restore_id is %q, which this node or another cluster has already applied, "+
+			"so it could roll the ledger back. %s",
+			restoreID, advice)
+	}
+	return nil
+}

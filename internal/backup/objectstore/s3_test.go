@@ -1,0 +1,44 @@
+package objectstore
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestIncompleteResponsesAreRetried(t *testing.T) {
+	const listing = "<ListBucketResult><Contents><Key>chunks/1</Key></Contents></ListBucketResult>"
+	var requestCount atomic.Int64
+	// Of every three responses, the first stalls in its body, and the second is cut.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", fmt.Sprint(len(listing)))
+		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		fmt.Fprint(writer, listing[:30])
+		_ = http.NewResponseController(writer).Flush()
+		switch requestCount.Add(1) % 3 {
+		case 1:
+			<-request.Context().Done()
+		case 0:
+			fmt.Fprint(writer, listing[30:])
+		}
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": server.URL, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "test",
+	} {
+		t.Setenv(name, value)
+	}
+	store := testutil.Must(openBucket("backups", 500*time.Millisecond))
+	if data, err := store.GetObject(t.Context(), "chunks/1"); err != nil || string(data) != listing {
+		t.Errorf("the object is %q with error %v, expected %q", data, err, listing)
+	}
+	if names, err := store.ListObjects(t.Context(), "chunks"); err != nil || !slices.Equal(names, []string{"1"}) {
+		t.Errorf("the listing is %v with error %v, expected [1]", names, err)
+	}
+}

@@ -6,10 +6,15 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 // outputFile appears at its path, complete and readable only by its owner, at CloseAtomicallyReplace.
-type outputFile struct{ *renameio.PendingFile }
+type outputFile struct {
+	*renameio.PendingFile
+	path string
+}
 
 func createOutputFile(flagName, path string) (*outputFile, error) {
 	// A rename would replace a device or a symbolic link instead of writing through it.
@@ -20,7 +25,15 @@ func createOutputFile(flagName, path string) (*outputFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is %q: %w", flagName, path, err)
 	}
-	return &outputFile{pending}, nil
+	return &outputFile{pending, path}, nil
+}
+
+// CloseAtomicallyReplace also makes the directory's new entry durable.
+func (file *outputFile) CloseAtomicallyReplace() error {
+	if err := file.PendingFile.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return config.SyncDirectory(filepath.Dir(file.path))
 }
 
 // discard removes the temporary file, unless it has replaced the destination.

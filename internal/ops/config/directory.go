@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,15 +14,25 @@ import (
 
 // CreatePrivateDirectory creates a directory that only this user can enter, or checks an existing one.
 func CreatePrivateDirectory(path string) error {
-	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-		if err := os.MkdirAll(path, 0o700); err != nil {
-			return err
-		}
-		if err := SyncDirectory(filepath.Dir(path)); err != nil {
-			return err
-		}
+	if err := createSyncedDirectory(filepath.Clean(path), SyncDirectory); err != nil {
+		return err
 	}
 	return CheckPrivatePath(path)
+}
+
+// createSyncedDirectory creates path and its missing ancestors, and passes the parent of each to syncDirectory.
+func createSyncedDirectory(path string, syncDirectory func(string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createSyncedDirectory(parent, syncDirectory); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(parent)
 }
 
 // RestrictDirectory creates a directory that only this user can enter, or removes the others' access to an existing one.

@@ -156,7 +156,9 @@ func runNode(
 			configuration.Server.DataDirectory, version, clusterversion.Current)
 	}
 	host, err := openHost(configuration, dialer, placements, logger)
-	if err != nil {
+	if errors.Is(err, replication.ErrCorrupt) {
+		return describeStorageFailure(configuration, err)
+	} else if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", configuration.Server.DataDirectory, err)
 	}
 	var running sync.WaitGroup
@@ -238,17 +240,20 @@ func runNode(
 	case err := <-host.GetFatalErrors():
 		server.Close()
 		<-serveResult
-		if errors.Is(err, versioned.ErrUnsupported) {
-			return fmt.Errorf("ledger node %d stopped; keep its data directory and start a newer release: %w",
-				configuration.Ledger.NodeID, err)
-		}
-		return fmt.Errorf(
-			"ledger node %d stopped, because its storage in %s failed; free or replace the disk and start it again, and it will recover from its peers: %w",
-			configuration.Ledger.NodeID,
-			configuration.Server.DataDirectory,
-			err,
-		)
+		return describeStorageFailure(configuration, err)
 	}
+}
+
+// describeStorageFailure adds the operator's next step to err.
+func describeStorageFailure(configuration *config.Config, err error) error {
+	nodeID, advice := configuration.Ledger.NodeID, "free or replace the disk and start it again"
+	if errors.Is(err, versioned.ErrUnsupported) {
+		return fmt.Errorf("ledger node %d stopped; keep its data directory and start a newer release: %w", nodeID, err)
+	} else if errors.Is(err, replication.ErrCorrupt) {
+		advice = "move that directory aside and start it again, without 'pomona ledger init'"
+	}
+	return fmt.Errorf("ledger node %d stopped, because its storage in %s failed; %s, and it will recover from its peers: %w",
+		nodeID, configuration.Server.DataDirectory, advice, err)
 }
 
 // peerService implements [peerv1connect.PeerServiceHandler].

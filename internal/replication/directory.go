@@ -70,6 +70,10 @@ func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error
 		options := storage.DefaultOptions
 		options.Sleep = time.Sleep
 		directory.engine = storage.OpenEngine(directory.disk, files, options)
+		// An earlier release's writes have no links. Pebble loses only a suffix of its flushes, so it cannot
+		// lose those writes and keep a link that it has flushed after them.
+		directory.engine.ExtendChains()
+		directory.disk.FlushMemtable()
 	}); err != nil {
 		return nil, err
 	}

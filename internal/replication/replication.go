@@ -64,6 +64,8 @@ var (
 	ErrNoReplica = errors.New("no running replica on this node")
 	// ErrRecovering reports a local read before the replica has recovered.
 	ErrRecovering = errors.New("replica is recovering")
+	// ErrCorrupt reports a damaged file in the data directory.
+	ErrCorrupt = storage.ErrCorrupt
 	// ErrAlreadyInitialized reports an [InitGroups] of a group that is already on disk.
 	ErrAlreadyInitialized = storage.ErrAlreadyInitialized
 )

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -17,14 +18,13 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 )
 
 // A store draws its memtable size from minMemtableBytes up to maxMemtableBytes. Replicas receive the same
 // writes, so with one size a whole quorum would flush at once. The sizes are small because every write
 // waits while Pebble allocates a memtable, and because checkpoints of minIngestedBytes or more bypass it.
 const minMemtableBytes, maxMemtableBytes = 4 << 20, 6 << 20
-
-var errCorrupt = errors.New("stored data is corrupt")
 
 // Disk is an open Pebble store. It holds the directory's lock.
 type Disk struct {
@@ -39,8 +39,8 @@ type Disk struct {
 // Open opens or creates the store in directory.
 //
 // reportFatal receives the failures that Pebble cannot return to a caller: a
-// full disk, a failed log write, and errors in background work. Pebble cannot
-// continue after the first two, so the goroutine that met one, and any call
+// full disk, a failed log write, and errors in background work. Pebble must not
+// continue after any of them, so the goroutine that met one, and any call
 // that depends on it, blocks until the process exits.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal func(error)) (*Disk, error) {
 	events := eventLogger{logger: logger, reportFatal: reportFatal}
@@ -51,9 +51,10 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             events,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { reportFatal(redactError(err)) },
+			// Pebble would retry a failed compaction without a pause, and keep writing to a damaged directory.
+			BackgroundError: func(err error) { events.Fatalf("background work failed: %v", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				reportFatal(fmt.Errorf("%w in %s", errCorrupt, info.Path))
+				reportFatal(fmt.Errorf("%w in %s", storage.ErrCorrupt, info.Path))
 			},
 		},
 		Cache: cache.Cache,
@@ -82,7 +83,14 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 		return pebble.SpanPolicy{}, statestore.GetPrefixEnd(storage.GetSpanPrefix(startKey)), nil
 	}
+	// Without its marker file, Pebble would create a new store and delete the tables. The value store is created after it.
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, valuestore.FileName)); err == nil {
+		options.ErrorIfNotExists = true
+	}
 	database, err := pebble.Open(directory, options)
+	if options.ErrorIfNotExists && isIncompleteStore(err) {
+		return nil, fmt.Errorf("%w: a file is missing or has the wrong size: %.300s", storage.ErrCorrupt, err)
+	}
 	if err != nil {
 		return nil, redactError(err)
 	}
@@ -94,10 +102,16 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	return disk, nil
 }
 
+// isIncompleteStore recognizes the errors of [pebble.Open] for damage that Pebble does not mark as corruption.
+func isIncompleteStore(err error) bool {
+	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch")
+}
+
 // redactError drops the details of a corruption error, which can quote keys.
 func redactError(err error) error {
 	if pebble.IsCorruptionError(err) {
-		return errCorrupt
+		return storage.ErrCorrupt
 	}
 	return err
 }
@@ -110,6 +124,9 @@ func checkError(operation string, err error) {
 
 // Close releases the store. No snapshot may be open.
 func (disk *Disk) Close() error { return disk.database.Close() }
+
+// FlushMemtable moves all earlier writes from the write-ahead log to tables.
+func (disk *Disk) FlushMemtable() { checkError("flush", disk.database.Flush()) }
 
 func estimateBatchSize(operations storage.Batch) int {
 	size := 32
@@ -159,7 +176,17 @@ func (reader reader) iterate(options *pebble.IterOptions, use func(iterator *peb
 	use(iterator)
 }
 
+// blobFilePanic is what Pebble v2.1.7 panics with in place of reporting a blob file that is missing or has no valid footer.
+const blobFilePanic = "unknown metadata type: <nil>"
+
 func copyValue(iterator *pebble.Iterator) []byte {
+	defer func() {
+		if recovered := recover(); recovered == blobFilePanic {
+			storage.Fail("read a *.blob file: %w", storage.ErrCorrupt)
+		} else if recovered != nil {
+			panic(recovered)
+		}
+	}()
 	value, err := iterator.ValueAndErr()
 	checkError("read", err)
 	return bytes.Clone(value)

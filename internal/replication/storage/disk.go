@@ -10,6 +10,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 )
 
+// ErrCorrupt reports damage to any file of a node's storage.
+var ErrCorrupt = valuestore.ErrCorrupt
+
 // Disk is a node's key-value store. A replica cannot continue after an I/O
 // error or corruption, so the methods report one by calling [Fail]. They are
 // called concurrently, except in a simulation.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -77,6 +78,7 @@ func OpenEngine(disk Disk, directory blockfile.Directory, options Options) *Engi
 	log, err := raftlog.Open(directory, values, options.Log)
 	requireSuccess(err)
 	engine := &Engine{Log: log, disk: disk, values: values, options: options, groupDisks: map[Group]*GroupDisk{}}
+	engine.verifyChains()
 	engine.restoreReferences()
 	engine.migrateLogs()
 	return engine
@@ -110,6 +112,9 @@ func (engine *Engine) ImportGroups(votersByGroup map[uint32][]uint64, writeState
 	}
 	if err := writeState(); err != nil {
 		return err
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(votersByGroup)) {
+		engine.GetGroupDisk(Group(groupID)).extendChain(&batch)
 	}
 	engine.disk.Write(batch, true)
 	return nil
@@ -173,8 +178,8 @@ func (engine *Engine) LoadLog(group Group, position wire.Position) (raftlog.Stat
 		return state, engine.ReadEntries(group, position.Index, state.LastIndex, math.MaxUint64)
 	}
 	if position.Index != 0 && position.Index < state.Previous.Index {
-		Fail("log of group %d is corrupt: it starts after index %d, and the checkpoint is at index %d",
-			group, state.Previous.Index, position.Index)
+		Fail("%w: the log of group %d starts after index %d, and its checkpoint is at index %d",
+			ErrCorrupt, group, state.Previous.Index, position.Index)
 	}
 	state.Previous, state.LastIndex, state.CommitIndex = position, position.Index, position.Index
 	return state, nil

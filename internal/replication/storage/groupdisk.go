@@ -19,10 +19,13 @@ var referencePrefix = []byte("\xf7\x1e\x8c\x52\xb9\x03\xd4\x6a\x91\x2f\xe5\x78\x
 // key spaces in the value store, and its readers do not see the difference.
 type GroupDisk struct {
 	engine *Engine
+	group  Group
 	pins   pinTracker
 
-	// writeMutex is held during each write, and guards referencesByKey.
+	// writeMutex is held during each write, and guards the fields below.
 	writeMutex sync.Mutex
+	// writeSequence numbers the last link of the write chain, and is zero without one.
+	writeSequence uint64
 	// referencesByKey mirrors the group's tagReference records, so that a write need not read what it replaces.
 	referencesByKey map[string]valuestore.Reference
 }
@@ -33,7 +36,7 @@ func (engine *Engine) GetGroupDisk(group Group) *GroupDisk {
 	defer engine.mutex.Unlock()
 	if engine.groupDisks[group] == nil {
 		engine.groupDisks[group] = &GroupDisk{
-			engine: engine, pins: pinTracker{values: engine.values}, referencesByKey: map[string]valuestore.Reference{},
+			engine: engine, group: group, pins: pinTracker{values: engine.values}, referencesByKey: map[string]valuestore.Reference{},
 		}
 	}
 	return engine.groupDisks[group]
@@ -105,7 +108,10 @@ func (disk *GroupDisk) writeSeparated(batch Batch, pause func(), write func(batc
 			referenceRecords.add(OperationSet, replaceTag(operation.Key, tagReference), encoded)
 		}
 	}
-	write(append(batch, referenceRecords...), len(released) > 0)
+	if batch = append(batch, referenceRecords...); len(batch) > 0 {
+		disk.extendChain(&batch)
+	}
+	write(batch, len(released) > 0)
 	disk.pins.release(released...)
 }
 

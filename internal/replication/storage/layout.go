@@ -18,6 +18,7 @@ import (
 //	's' group generation key  the state machine's key space at the checkpoint; a
 //	                          large value is referencePrefix and its reference
 //	'v' group generation key  each such reference again, so that a restart finds them all
+//	'w' group sequence        empty; the links of the write chain (chain.go), with 8 big-endian bytes
 //
 // migration.go has the records of version 1.
 const formatVersion = 2
@@ -28,6 +29,7 @@ const (
 	tagDiverged   = 'd'
 	tagState      = 's'
 	tagReference  = 'v'
+	tagChain      = 'w'
 )
 
 // GetSpanPrefix returns the prefix of the keys that change at the same rate as key: a tag, one
@@ -62,6 +64,8 @@ func ClaimDisk(disk Disk, deploymentID string, nodeID uint64) error {
 		if err := checkOwner(value, deploymentID, nodeID); err != nil {
 			return err
 		}
+	} else if len(statestore.ListPrefixes(disk, nil, 1)) > 0 {
+		return fmt.Errorf("%w: it has records, but no owner record", ErrCorrupt)
 	}
 	current := wire.AppendBytes(wire.AppendIntegers(nil, formatVersion, nodeID), []byte(deploymentID))
 	if !slices.Equal(value, current) {

@@ -1,0 +1,21 @@
+# A damaged MANIFEST lost committed charges
+
+Found by a model tester. After one bit of a stopped node's Pebble `MANIFEST` was inverted, the node started, took its shard back, and let 1,000
+exhausted patients spend 197% of their allowance.
+
+**Cause.** Pebble takes an invalid record for a torn tail, drops the tables of that edit, and replays its newest write-ahead log on the rest.
+Checkpoints are incremental, so the store had the newest applied index without an earlier checkpoint's keys. Recovery compares only logs.
+
+**Fix.** Each write of a group sets a key with its sequence number and deletes its predecessor's; the first also sets a permanent key. A start
+requires exactly those two keys. A digest of the key space would need a read before each write, and the previous release would leave it stale
+after a rollback. It leaves the chain valid. That release's own writes have no links, so each start flushes a link after them.
+
+A directory without Pebble's marker file or the owner record is refused too; Pebble used to create a new store there, and delete the tables.
+Pebble's panic for a damaged blob file becomes the storage error when a read meets it.
+
+**Cost.** Two small operations in each write, and one flush at each start. Damage that precedes the first start of this release is found only
+by the comparison of replicas, which now follows every start.
+
+**Tests.** `TestDamagedFileStopsNodeOrIsHarmless` deletes, truncates and inverts every file of a directory at four offsets.
+`TestLostSuffixOfManifestStopsNodeOrIsHarmless` truncates the manifest every 64 bytes.
+`TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestChainStaysValidUnderEarlierRelease` covers a rollback.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -9,18 +11,28 @@ import (
 // hashRepeatTicks is the interval at which a replica sends its latest hash again, since messages can be lost.
 const hashRepeatTicks = 10 * ticksPerSecond
 
+// A comparison follows a replica's start after at least startHashTicks, and up to startHashSpreadTicks more.
+const (
+	startHashTicks       = 2 * ticksPerSecond
+	startHashSpreadTicks = 8 * ticksPerSecond
+)
+
 // comparison finds a replica whose state differs from its peers' although it
 // has applied the same log, as after a memory error or a nondeterministic defect.
 //
-// The leader periodically proposes a hash entry. Each replica captures its key
-// space at that entry, hashes it on QueueHash, and sends the digest to the other
-// members. Any difference is reported in [Status]. A replica stops only when a
-// majority of the voters agrees on another digest. It then answers recovery
-// requests and serves its log, which is sound, but never its state.
+// The leader proposes a hash entry periodically, and after any member's start, when a
+// disk is first read. Each replica captures its key space at that entry, hashes it on
+// QueueHash, and sends the digest to the other members. Any difference is reported in
+// [Status]. A replica stops only when a majority of the voters agrees on another digest. It
+// then answers recovery requests and serves its log, which is sound, but never its state.
 type comparison struct {
 	// elapsedTicks counts from the last hash entry. Followers count too, so that elections do not delay the next one.
 	elapsedTicks int64
-	latest       StateHash
+	// hasProposed is set once this incarnation has proposed a hash entry.
+	hasProposed bool
+	// uncomparedTicks counts the ticks since then at which this replica led a member that no hash entry has followed.
+	uncomparedTicks int64
+	latest          StateHash
 	// membership is the one at latest.Index.
 	membership wire.Membership
 	nextKeys   [][]byte
@@ -42,15 +54,35 @@ func (replica *Replica) tickComparison() {
 	comparison := &replica.comparison
 	comparison.elapsedTicks++
 	// The groups' intervals differ by up to a quarter, so that a node does not hash them all at once.
-	intervalTicks := int64(replica.limits.HashInterval / TickInterval)
-	intervalTicks += intervalTicks * int64(replica.group%64*37%64) / 256
-	if comparison.elapsedTicks >= intervalTicks && replica.isReadyLeader() {
-		comparison.elapsedTicks = 0
-		replica.proposals.add(proposal{kind: proposalHash, done: func(Outcome) {}})
+	intervalTicks, phase := int64(replica.limits.HashInterval/TickInterval), int64(replica.group%64*37%64)
+	intervalTicks += intervalTicks * phase / 256
+	if replica.isReadyLeader() {
+		if !comparison.hasProposed || slices.ContainsFunc(replica.peers, replica.needsComparison) {
+			comparison.uncomparedTicks++
+		}
+		if comparison.elapsedTicks >= intervalTicks || comparison.uncomparedTicks >= startHashTicks+startHashSpreadTicks*phase/64 {
+			replica.proposeComparison()
+		}
 	}
 	if replica.tickCount%hashRepeatTicks == 0 {
 		replica.sendStateHash()
 	}
+}
+
+// needsComparison reports whether peer has started and recovered since this replica last proposed a hash entry for it.
+func (replica *Replica) needsComparison(peer *peer) bool {
+	return peer.comparedNonce != peer.recoveryRequest.Nonce && replica.isActive(peer.nodeID)
+}
+
+func (replica *Replica) proposeComparison() {
+	comparison := &replica.comparison
+	comparison.elapsedTicks, comparison.uncomparedTicks, comparison.hasProposed = 0, 0, true
+	for _, peer := range replica.peers {
+		if replica.needsComparison(peer) {
+			peer.comparedNonce = peer.recoveryRequest.Nonce
+		}
+	}
+	replica.proposals.add(proposal{kind: proposalHash, done: func(Outcome) {}})
 }
 
 // captureState runs on QueueApply. It copies no value, so later entries need not wait for the hash.

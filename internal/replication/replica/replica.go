@@ -94,6 +94,8 @@ type peer struct {
 	appends         appendState
 	// stateHash is the latest one received.
 	stateHash StateHash
+	// comparedNonce is that of the last incarnation for which this replica proposed a hash entry.
+	comparedNonce uint64
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64

@@ -165,7 +165,7 @@ shows a group with no leader whose replicas await that node, and then replace th
 Fence the node first: destroy it or its keys, so that it never runs again. If it does, or if the
 waiting replicas have lost data too, committed charges can be lost.
 
-A node keeps the excuse until its process exits.`,
+An excuse that leaves a group without a majority is refused. A node keeps an excuse until its process exits.`,
 		Args: requireArguments("ID"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 			nodeID, err := parseNodeID(arguments[0])

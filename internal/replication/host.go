@@ -247,5 +247,11 @@ func (host *Host) ExcusePeer(nodeID uint64) error {
 	return nil
 }
 
+// IsExcused reports whether [Host.ExcusePeer] has accepted nodeID.
+func (host *Host) IsExcused(nodeID uint64) bool {
+	_, isExcused := host.excusedPeers.Load(nodeID)
+	return isExcused
+}
+
 // GetSyncLatency returns how long a sync of the node's disk currently takes.
 func (host *Host) GetSyncLatency() time.Duration { return host.syncLatency.GetEstimate(time.Now()) }

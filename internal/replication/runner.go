@@ -194,7 +194,4 @@ func (runner *runner) GetSyncLatency() time.Duration {
 	return runner.host.syncLatency.GetEstimate(time.Now())
 }
 
-func (runner *runner) IsExcused(nodeID uint64) bool {
-	_, isExcused := runner.host.excusedPeers.Load(nodeID)
-	return isExcused
-}
+func (runner *runner) IsExcused(nodeID uint64) bool { return runner.host.IsExcused(nodeID) }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -97,7 +96,7 @@ func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 		return nil, apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again",
 			lost.Id, lost.Address)
 	}
-	if err := cmp.Or(ctx.Err(), manager.Host.ExcusePeer(lost.Id)); err != nil {
+	if err := manager.excuseLocally(ctx, lost.Id); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
@@ -123,9 +122,28 @@ func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 }
 
 // ExcusePeer implements PeerService.ExcusePeer.
-func (manager *Manager) ExcusePeer(_ context.Context, request *peerv1.ExcusePeerRequest) (*peerv1.ExcusePeerResponse, error) {
-	if err := manager.Host.ExcusePeer(request.NodeId); err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+func (manager *Manager) ExcusePeer(ctx context.Context, request *peerv1.ExcusePeerRequest) (*peerv1.ExcusePeerResponse, error) {
+	return &peerv1.ExcusePeerResponse{}, manager.excuseLocally(ctx, request.NodeId)
+}
+
+// excuseLocally refuses an excuse that would leave a group of this node's placement without a majority.
+func (manager *Manager) excuseLocally(ctx context.Context, nodeID uint64) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	return &peerv1.ExcusePeerResponse{}, nil
+	for _, group := range manager.Placements.GetPlacement().Groups {
+		excusedIDs := slices.DeleteFunc(slices.Clone(group.Voters), func(voterID uint64) bool {
+			return voterID != nodeID && !manager.Host.IsExcused(voterID)
+		})
+		if slices.Contains(excusedIDs, nodeID) && 2*len(excusedIDs) >= len(group.Voters) {
+			return apierror.New(apierror.InvalidArgument,
+				"%s has the voters %v at node %d, and those that remain without the excused nodes %v are no majority, "+
+					"so they may lack committed charges: start the other nodes with their disks, or restore a backup",
+				sharding.GroupID(group.GroupId), group.Voters, manager.NodeID, excusedIDs)
+		}
+	}
+	if err := manager.Host.ExcusePeer(nodeID); err != nil {
+		return apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	return nil
 }

@@ -17,7 +17,8 @@ const recoveryRetryTicks = ticksPerSecond / 5
 //     incarnation. Whoever counted an acknowledgement or a vote is among them
 //     and counts no more. One round is not enough: a leader could commit with
 //     this replica's old acknowledgement and a voter that has already replied,
-//     and then lose its own disk before it replies.
+//     and then lose its own disk before it replies. An excused voter need not
+//     reply, if the others that have a disk are a majority.
 //   - A leader has committed a barrier without this replica. No candidate that
 //     holds an old vote can then win, and the barrier's log covers every entry
 //     that can still be committed.
@@ -53,6 +54,14 @@ func (recovery *recovery) noteMemberships(committed, latest wire.Membership, las
 	}
 }
 
+// listMemberships returns the memberships that can be in effect.
+func (recovery *recovery) listMemberships() []wire.Membership {
+	if recovery.latest.Index > recovery.committed.Index {
+		return []wire.Membership{recovery.committed, recovery.latest}
+	}
+	return []wire.Membership{recovery.committed}
+}
+
 // listPossibleLeaders returns the other nodes that could be counting on this one.
 func (replica *Replica) listPossibleLeaders() []uint64 {
 	var nodeIDs []uint64
@@ -61,16 +70,33 @@ func (replica *Replica) listPossibleLeaders() []uint64 {
 	if replica.log.getLatestMembership().Index == 0 {
 		nodeIDs = slices.Clone(replica.seedPeers)
 	}
-	for _, membership := range []wire.Membership{replica.recovery.committed, replica.recovery.latest} {
-		if membership.Index >= replica.recovery.committed.Index {
-			nodeIDs = mergeNodeIDs(nodeIDs, membership.Voters, []uint64{membership.RemovedVoter})
-		}
+	for _, membership := range replica.recovery.listMemberships() {
+		nodeIDs = mergeNodeIDs(nodeIDs, membership.Voters, []uint64{membership.RemovedVoter})
 	}
 	return excludeNodeID(excludeNodeID(nodeIDs, 0), replica.nodeID)
 }
 
 func (replica *Replica) listRequiredPeers() []uint64 {
 	return slices.DeleteFunc(replica.listPossibleLeaders(), replica.environment.IsExcused)
+}
+
+// hasStoredMajority reports whether this replica and the peers that have replied, without those whose disks are
+// empty, are a majority of each membership. Otherwise a whole quorum may have committed an entry that none of them has.
+func (replica *Replica) hasStoredMajority() bool {
+	recovery := replica.recovery
+	for _, membership := range recovery.listMemberships() {
+		storedCount := 0
+		for _, nodeID := range membership.Voters {
+			response := recovery.responses[nodeID]
+			if nodeID == replica.nodeID && replica.log.getLast().Index != 0 || response != nil && response.Last.Index != 0 {
+				storedCount++
+			}
+		}
+		if storedCount <= len(membership.Voters)/2 {
+			return false
+		}
+	}
+	return true
 }
 
 func (replica *Replica) listAwaitedPeers() []uint64 {
@@ -130,6 +156,10 @@ func (replica *Replica) evaluateRecovery() {
 		return
 	}
 	requiredPeers := replica.listRequiredPeers()
+	hasExcuse := len(requiredPeers) < len(replica.listPossibleLeaders())
+	if hasExcuse && !replica.hasStoredMajority() {
+		return
+	}
 	nonces := map[uint64]uint64{}
 	for _, nodeID := range requiredPeers {
 		nonces[nodeID] = recovery.responses[nodeID].Nonce
@@ -139,7 +169,7 @@ func (replica *Replica) evaluateRecovery() {
 		return
 	}
 	recovery.pathCounter = &replica.counters.FullRecoveries
-	if len(requiredPeers) < len(replica.listPossibleLeaders()) {
+	if hasExcuse {
 		recovery.pathCounter = &replica.counters.ExcusedRecoveries
 	}
 	sourceID, target := replica.nodeID, replica.log.getLast()

@@ -30,13 +30,18 @@ type scriptedGroup struct {
 	random *rand.Rand
 	tasks  []func()
 	sent   []*wire.Message
+	// excusedIDs are the nodes for which IsExcused is true.
+	excusedIDs []uint64
 }
 
 func (group *scriptedGroup) Send(message *wire.Message)  { group.sent = append(group.sent, message) }
 func (group *scriptedGroup) DrawRandom() uint64          { return group.random.Uint64() }
 func (*scriptedGroup) GetRoundTrip(uint64) time.Duration { return 0 }
 func (*scriptedGroup) GetSyncLatency() time.Duration     { return 0 }
-func (*scriptedGroup) IsExcused(uint64) bool             { return false }
+func (group *scriptedGroup) IsExcused(nodeID uint64) bool {
+	return slices.Contains(group.excusedIDs, nodeID)
+}
+
 func (group *scriptedGroup) Submit(_ Queue, work, done func()) {
 	group.tasks = append(group.tasks, work, done)
 }
@@ -197,6 +202,35 @@ func TestEmptyReplicaAwaitsTheCurrentMembers(t *testing.T) {
 	group.respond(nil, 2, 3)
 	if awaited := group.listAwaitedPeers(); !slices.Equal(awaited, []uint64{4}) || group.recovery.round != 1 {
 		t.Errorf("round %d awaits nodes %v, expected round 1 to await node 4", group.recovery.round, awaited)
+	}
+}
+
+func TestExcusesEndRecoveryOnlyWithMajorityOfStoredReplicas(t *testing.T) {
+	stored := map[uint32][]uint64{0: initialMembership.Voters}
+	for name, testCase := range map[string]struct {
+		votersByStoredGroup map[uint32][]uint64
+		excusedIDs          []uint64
+		editResponse        func(*wire.RecoveryResponse)
+		isRecovered         bool
+	}{
+		"one excuse":              {stored, []uint64{3}, nil, true},
+		"two excuses":             {stored, []uint64{2, 3}, nil, false},
+		"one excuse, empty local": {nil, []uint64{3}, nil, false},
+		"one excuse, empty peer": {stored, []uint64{3}, func(response *wire.RecoveryResponse) {
+			*response = wire.RecoveryResponse{Request: response.Request, Nonce: response.Nonce}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := startScriptedGroup(t, testCase.votersByStoredGroup, initialMembership.Voters)
+			group.excusedIDs = testCase.excusedIDs
+			for tick := int64(0); tick < 4*recoveryRetryTicks && group.recovery != nil && group.receiver == nil; tick++ {
+				group.Tick()
+				group.respond(testCase.editResponse, 2)
+			}
+			if hasEnded := group.recovery == nil || group.receiver != nil; hasEnded != testCase.isRecovered {
+				t.Errorf("the wait for peers has ended: %t, expected %t", hasEnded, testCase.isRecovered)
+			}
+		})
 	}
 }
 

@@ -175,7 +175,7 @@ var defects = []defect{
 	},
 	{"recovery_ignores_removed_voter", recoveryPath, []string{"[]uint64{membership.RemovedVoter}", "nil"}, replicationChecks},
 	{"recovery_ignores_proposed_membership", recoveryPath, []string{
-		"replica.recovery.committed, replica.recovery.latest}", "replica.recovery.committed}",
+		"recovery.committed, recovery.latest}", "recovery.committed}",
 	}, replicationChecks},
 	{
 		"recovery_awaits_overwritten_membership",

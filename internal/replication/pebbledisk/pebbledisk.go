@@ -89,7 +89,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	}
 	database, err := pebble.Open(directory, options)
 	if options.ErrorIfNotExists && isIncompleteStore(err) {
-		return nil, fmt.Errorf("%w: a file is missing or has the wrong size: %.300s", storage.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: a file is missing or has the wrong size: %.300s", storage.ErrCorrupt, err.Error())
 	}
 	if err != nil {
 		return nil, redactError(err)

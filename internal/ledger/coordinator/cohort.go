@@ -80,11 +80,7 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 
 // EncodePatients returns the set of the confirmed patients.
 func (cohort *Cohort) EncodePatients() []byte {
-	return cohort.encodeUnion(slices.Sorted(maps.Keys(cohort.PatientsByShard)))
-}
-
-// encodeUnion returns the set of the patients of shards, which are in ascending order.
-func (cohort *Cohort) encodeUnion(shards []uint32) []byte {
+	shards := slices.Sorted(maps.Keys(cohort.PatientsByShard))
 	sets := make([]patient.PackedSet, len(shards))
 	for index, shard := range shards {
 		sets[index] = cohort.PatientsByShard[shard]

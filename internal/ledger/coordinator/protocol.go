@@ -17,8 +17,6 @@ type Environment interface {
 	RunCalls(ctx context.Context, calls []router.Call)
 	// GetTime reads a monotonic clock.
 	GetTime() time.Time
-	// ScheduleTask runs task after delay, concurrently with the caller.
-	ScheduleTask(delay time.Duration, task func(context.Context))
 }
 
 // Protocol has the coordinator's steps of the escrow protocol. It blocks only in its environment's RunCalls,
@@ -30,19 +28,13 @@ type Protocol struct {
 
 	environment Environment
 	layout      sharding.Layout
-	// grants and reports are indexed by decision group.
-	grants  []grantCache
-	reports []reportQueue
 	// bases has the set that each shard last admitted for each study through this process.
 	bases patient.SetCache[baseKey]
 }
 
 // NewProtocol returns the protocol of one process.
 func NewProtocol(environment Environment, layout sharding.Layout) *Protocol {
-	return &Protocol{
-		MaxAdmitBytes: 2 * decision.ChunkSize, environment: environment, layout: layout,
-		grants: make([]grantCache, layout.DecisionGroupCount), reports: make([]reportQueue, layout.DecisionGroupCount),
-	}
+	return &Protocol{MaxAdmitBytes: 2 * decision.ChunkSize, environment: environment, layout: layout}
 }
 
 func (protocol *Protocol) runCall(ctx context.Context, call router.Call) error {
@@ -62,23 +54,7 @@ func (protocol *Protocol) proposeDecision(
 	return call.Result.(*statev1.DecisionResult), protocol.runCall(ctx, call)
 }
 
-// taskTimeout bounds a task of [nodeEnvironment.ScheduleTask].
-const taskTimeout = 5 * time.Second
-
-// nodeEnvironment is the [Environment] of a ledger node. Its tasks end with ctx.
-type nodeEnvironment struct {
-	*router.Router
-	ctx context.Context
-}
+// nodeEnvironment is the [Environment] of a ledger node.
+type nodeEnvironment struct{ *router.Router }
 
 func (nodeEnvironment) GetTime() time.Time { return time.Now() }
-
-func (environment nodeEnvironment) ScheduleTask(delay time.Duration, task func(context.Context)) {
-	time.AfterFunc(delay, func() {
-		ctx, cancel := context.WithTimeout(environment.ctx, taskTimeout)
-		defer cancel()
-		if ctx.Err() == nil {
-			task(ctx)
-		}
-	})
-}

@@ -30,7 +30,7 @@ type Coordinator struct {
 // New returns a coordinator whose background work ends with ctx.
 func New(ctx context.Context, router *router.Router) *Coordinator {
 	coordinator := &Coordinator{router: router}
-	coordinator.Protocol = NewProtocol(nodeEnvironment{router, ctx}, router.GetLayout())
+	coordinator.Protocol = NewProtocol(nodeEnvironment{router}, router.GetLayout())
 	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.GetEnrollment)
 	return coordinator
 }
@@ -88,7 +88,7 @@ func appendReserveCalls(
 		current := &messages[index]
 		current.reserve = statev1.Reserve{
 			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet,
-			TransactionDigest: template.TransactionDigest, Speculative: template.Speculative,
+			TransactionDigest: template.TransactionDigest,
 		}
 		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
 		calls = append(calls, router.Call{
@@ -157,7 +157,6 @@ func (protocol *Protocol) admitAnswers(
 	if len(earlier) > 0 {
 		ctx = router.WithLargeResult(ctx)
 	}
-	final.GetAdmit().Report = protocol.findReport(id, opened.Outcome.GetTransaction())
 	admitted, err := protocol.proposeDecision(ctx, id, final)
 	// A rejection has an outcome if the transaction has ended meanwhile.
 	if err != nil && admitted.Outcome == nil {

@@ -1,11 +1,9 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -14,17 +12,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-const (
-	// TransactionShardTimeout is how long a direct transaction waits for a shard. It covers an election.
-	TransactionShardTimeout = 3 * time.Second
-	// maxPresumedCount keeps an opening small enough to share a log entry. In a larger cohort somebody is
-	// usually denied, and the set would be logged twice.
-	maxPresumedCount = 1000
-)
+// TransactionShardTimeout is how long a direct transaction waits for a shard. It covers an election.
+const TransactionShardTimeout = 3 * time.Second
 
 // hashTransactionID returns nil for a nil id.
 func hashTransactionID(id *pomonav1.TransactionID) []byte {
@@ -41,17 +33,10 @@ func makeOpenCommand(open *statev1.OpenTransaction) *statev1.DecisionCommand {
 }
 
 // ReserveTransaction opens a direct transaction in decision group id, and takes it to its fixed admitted set.
-// That usually takes the time of one Raft commit; see presumption.go in package decision. It modifies open.
+// The set is durable in that group before the caller sees it, so its commit needs no shard and no coordinator.
 func (protocol *Protocol) ReserveTransaction(
 	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *Cohort,
 ) (*Reservation, error) {
-	open.Report = protocol.findReport(id, open.Id)
-	isRetry, hasAllShards := open.Report != nil, len(open.Shards) == cohort.countShards()
-	if !isRetry && hasAllShards && cohort.NamedCount > 0 && cohort.NamedCount <= maxPresumedCount {
-		if sequence, found := protocol.takeSequence(id, open.Shards); found {
-			return protocol.reserveWhileOpening(ctx, id, open, cohort, sequence)
-		}
-	}
 	opened, err := protocol.proposeDecision(ctx, id, makeOpenCommand(open))
 	if err != nil {
 		return nil, err
@@ -59,50 +44,8 @@ func (protocol *Protocol) ReserveTransaction(
 	return protocol.Reserve(ctx, id, opened, cohort, TransactionShardTimeout)
 }
 
-// reserveWhileOpening proposes open and the Reserve commands in parallel, under the granted sequence.
-func (protocol *Protocol) reserveWhileOpening(
-	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *Cohort, sequence uint64,
-) (*Reservation, error) {
-	presumed := cohort.encodeShards(open.Shards)
-	open.Presumption = &statev1.Presumption{Sequence: sequence, Patients: presumed}
-	calls := append(make([]router.Call, 0, 1+len(presumed)), makeDecisionCall(id, makeOpenCommand(open)))
-	calls = appendReserveCalls(calls, presumed, TransactionShardTimeout, &statev1.Reserve{
-		Id:        &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: sequence},
-		CostUnits: open.CostUnits, TransactionDigest: hashTransactionID(open.Id), Speculative: true,
-	})
-	protocol.environment.RunCalls(ctx, calls)
-	opened := calls[0].Result.(*statev1.DecisionResult)
-	answers, err := collectAnswers(calls[1:], cohort)
-
-	isConfirmed := opened.OpenedAsPresumed && slices.EqualFunc(answers, presumed, hasSamePatients)
-	protocol.addReport(id, open.Id, &statev1.PresumptionReport{Sequence: sequence, Confirmed: isConfirmed})
-	if isConfirmed {
-		outcome := opened.Outcome
-		outcome.State = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED
-		outcome.NamedCount, outcome.AdmittedCount = cohort.NamedCount, cohort.NamedCount
-		return &Reservation{Outcome: outcome, AdmittedPatientSet: cohort.encodeUnion(open.Shards)}, nil
-	}
-	if opened.OpenedAsPresumed {
-		opened.Reservation = &statev1.Reservation{Sequence: sequence, CostUnits: open.CostUnits, Shards: open.Shards}
-	}
-	switch {
-	case calls[0].Err != nil:
-		return nil, calls[0].Err
-	case opened.Reservation == nil, opened.Reservation.Sequence != sequence, apierror.GetReason(err) == apierror.Conflict:
-		// Another try has opened the transaction, or has a hold that this one must replace.
-		return protocol.Reserve(ctx, id, opened, cohort, TransactionShardTimeout)
-	case err != nil:
-		return nil, err
-	}
-	return protocol.admitAnswers(ctx, id, opened, answers, cohort)
-}
-
-func hasSamePatients(left, right *statev1.ShardPatients) bool {
-	return bytes.Equal(left.PatientSet, right.PatientSet)
-}
-
-// resolvePresumption fixes the admitted set of a transaction whose coordinator has not reported. The shards
-// repeat their first answers, so the set is the one that the caller has seen, if it has seen any.
+// resolvePresumption fixes the admitted set of a transaction whose coordinator of version 2 has not reported. The
+// shards repeat their first answers, so the set is the one that the caller has seen, if it has seen any.
 func (protocol *Protocol) resolvePresumption(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult,
 ) (*Reservation, error) {
@@ -111,18 +54,13 @@ func (protocol *Protocol) resolvePresumption(
 		cohort.PatientsByShard[presumed.Shard] = patient.OpenPackedSet(presumed.PatientSet)
 		cohort.NamedCount += cohort.PatientsByShard[presumed.Shard].CountMembers()
 	}
-	if protocol.findReport(id, opened.Outcome.GetTransaction()).GetConfirmed() {
-		return protocol.admitAnswers(ctx, id, opened, opened.Reservation.Presumed, cohort)
-	}
 	return protocol.Reserve(ctx, id, opened, cohort, TransactionShardTimeout)
 }
 
-// Commit replicates the staged values, and then commits a round or a direct transaction. It modifies commit.
+// Commit replicates the staged values, and then commits a round or a direct transaction.
 func (protocol *Protocol) Commit(
 	ctx context.Context, id sharding.GroupID, staging *Staging, commit *statev1.Commit,
 ) (*pomonav1.Outcome, error) {
-	transaction := commit.Subject.GetTransaction()
-	commit.Report = protocol.findReport(id, transaction)
 	command := &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Commit{Commit: commit}}
 	result, err := protocol.ProposeStaged(ctx, id, staging, command)
 	if len(result.GetReservation().GetPresumed()) > 0 {
@@ -130,9 +68,6 @@ func (protocol *Protocol) Commit(
 			return nil, err
 		}
 		result, err = protocol.proposeDecision(ctx, id, command)
-	}
-	if err == nil && commit.Report != nil {
-		protocol.deleteReport(id, transaction, commit.Report.Sequence)
 	}
 	return result.GetOutcome(), err
 }

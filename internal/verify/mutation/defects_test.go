@@ -14,8 +14,7 @@ const (
 	recoveryPath = "replication/replica/recovery.go"
 	receiverPath = "replication/replica/receiver.go"
 
-	decidePath      = "ledger/state/decision/decide.go"
-	transactionPath = "ledger/coordinator/transaction.go"
+	decidePath = "ledger/state/decision/decide.go"
 )
 
 var (
@@ -105,13 +104,11 @@ var defects = []defect{
 	{"earlier_attempt_not_aborted", "ledger/state/decision/open.go", []string{
 		`group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")`, "",
 	}, ledgerChecks},
-	{"answer_before_holds", transactionPath, []string{
-		" && slices.EqualFunc(answers, presumed, hasSamePatients)", " || slices.Contains(answers, nil)",
-	}, ledgerChecks},
-	{"answer_before_opening", transactionPath, []string{
-		"opened.OpenedAsPresumed && ", "",
-		"outcome := opened.Outcome",
-		"outcome := &pomonav1.Outcome{Subject: &pomonav1.Outcome_Transaction{Transaction: open.Id}, CostUnits: open.CostUnits}",
+	{"answer_before_admission", "ledger/coordinator/reserve.go", []string{
+		"	admitted, err := protocol.proposeDecision(ctx, id, final)\n",
+		"admitted, err := protocol.proposeDecision(ctx, id, final)\n" +
+			"if err != nil && admitted.Outcome == nil { admitted, err = &statev1.DecisionResult{Outcome: opened.Outcome, AdmittedAsAnswered: true}, nil\n" +
+			"opened.Outcome.State, opened.Outcome.NamedCount = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED, cohort.NamedCount }\n",
 	}, ledgerChecks},
 	{"commit_of_unconfirmed_presumption", decidePath, []string{
 		"if outcome.State != stateReserved {",
@@ -120,7 +117,7 @@ var defects = []defect{
 	{"admit_omits_presumed_shard", decidePath, []string{
 		"len(command.AnsweredShards) < len(reservation.Presumed)", "false",
 	}, ledgerChecks},
-	{"grant_never_expires", "ledger/state/decision/group.go", []string{"group.expireGrants()", ""}, ledgerChecks},
+	{"grant_never_expires", "ledger/state/decision/clock.go", []string{"group.expireGrants()", ""}, ledgerChecks},
 	{"grant_not_flushed", "ledger/state/decision/storage.go", []string{"group.grants.Flush()", ""}, ledgerChecks},
 	{"losing_try_not_released", "ledger/state/decision/presumption.go", []string{
 		"group.releaseOnShards(command.Shards, &statev1.ShardDecision{Sequence: sequence})", "",

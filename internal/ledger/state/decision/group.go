@@ -15,7 +15,7 @@
 //  5. The decision joins the permanent history, and one queue per shard. It
 //     leaves a queue when the shard has confirmed that it settled the hold.
 //
-// A small direct transaction shortens steps 1 to 3 to one; see presumption.go.
+// A coordinator of version 2 shortens steps 1 to 3 to one; see presumption.go.
 //
 // A commit is complete once this group has it: a shard that is down
 // keeps the allowance held, and can neither block nor split the charge.

@@ -9,7 +9,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// A small direct transaction takes steps 1 and 2 of the package comment in parallel, and omits step 3.
+// For a small direct transaction, a coordinator of version 2 takes steps 1 and 2 of the package comment in parallel,
+// and omits step 3. Its commands are in stored logs, and arrive during a rolling upgrade.
 //
 // Its coordinator has a grant of sequence numbers, so it can reserve before the transaction is open. A granted
 // number is undecided, and so holds the floor, until an opening names it or the grant expires. Every hold

@@ -32,6 +32,8 @@ type account struct {
 	groups [decisionGroupCount]groupAccount
 	// transactions holds every transaction and attempt, in order of opening.
 	transactions []*transaction
+	// reads are the budget reads in progress.
+	reads []*budgetRead
 	// blobsByID holds the values that clients have staged.
 	blobsByID map[uint64][]byte
 	// setsBySHA256 holds every set that a shard has admitted for an attempt.

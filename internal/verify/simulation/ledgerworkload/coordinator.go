@@ -133,12 +133,15 @@ func (workload *workload) readBudget(enrolled *patientAccount) {
 	spentUnitsAtStart, isHealed := enrolled.spentUnits, !workload.run.HasFaults()
 	maxRemainingUnits := workload.account.boundPersonRemaining(enrolled)
 	workload.startTask(0, func(ctx context.Context, protocol *coordinator.Protocol) {
+		read := workload.account.startRead(enrolled)
+		defer workload.account.endRead(read)
 		query := &statev1.GetBalance{TokenDigest: []byte(enrolled.digest)}
 		if budget, err := protocol.ReadBalance(ctx, patient.GetShard(enrolled.index), query); err == nil {
 			if budget.RemainingUnits > maxRemainingUnits {
 				workload.run.Fail(fmt.Errorf("patient %#x reads {%v}, above %d", enrolled.index, budget, maxRemainingUnits))
 			} else if budget.Merge == nil {
 				workload.account.checkBudgetRead(enrolled, spentUnitsAtStart, budget)
+				workload.run.Fail(read.checkAnswer(budget))
 			}
 			workload.hasReadBudget = workload.hasReadBudget || isHealed
 		} else if !apierror.IsRetryable(err) {

@@ -85,9 +85,13 @@ func (workload *workload) startTransaction(group uint32) {
 		open.TimeoutMs = decision.MaxTransactionTimeoutMs
 	}
 	coordinateTransaction := func() {
-		workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
-			id := sharding.MakeDecisionGroupID(group)
-			reserved, err := protocol.ReserveTransaction(ctx, id, proto.CloneOf(open), cohort)
+		drawn, id := workload.drawProcess(group), sharding.MakeDecisionGroupID(group)
+		drawn.runTask(func(ctx context.Context) {
+			reserveTransaction := drawn.protocol.ReserveTransaction
+			if len(open.Shards) > 0 && run.DrawChance(0.4) {
+				reserveTransaction = drawn.reserveAsSecondVersion
+			}
+			reserved, err := reserveTransaction(ctx, id, proto.CloneOf(open), cohort)
 			if !workload.checkReservation(group, reserved, err) {
 				return
 			}

@@ -45,7 +45,7 @@ func (workload *workload) newProcess() *process {
 }
 
 // drawProcess usually returns the same process for a group, as a client that follows the leader does. A crash
-// loses the process's tasks, grants and reports.
+// loses the process's tasks.
 func (workload *workload) drawProcess(group uint32) *process {
 	index := int(group)
 	if workload.run.DrawChance(0.25) {
@@ -91,11 +91,6 @@ func (process *process) resumeTask(waiting *task) {
 
 // GetTime implements [coordinator.Environment].
 func (process *process) GetTime() time.Time { return time.Unix(0, 0).Add(process.run.GetTime()) }
-
-// ScheduleTask implements [coordinator.Environment].
-func (process *process) ScheduleTask(delay time.Duration, steps func(context.Context)) {
-	process.run.Schedule(delay, func() { process.runTask(steps) })
-}
 
 // RunCalls implements [coordinator.Environment]. Each call may be lost, delayed past its timeout, or repeated.
 func (process *process) RunCalls(ctx context.Context, calls []router.Call) {

@@ -94,6 +94,11 @@ func (workload *workload) CheckCommand(groupID uint32, command, result []byte, m
 	if isVersionCommand(command) {
 		return nil
 	}
+	defer func() {
+		for _, read := range workload.account.reads {
+			workload.account.recordBudget(read)
+		}
+	}()
 	if groupID < shardCount {
 		return workload.account.checkShardCommand(groupID, command, result, machine)
 	}

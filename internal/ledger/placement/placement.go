@@ -89,6 +89,8 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 	case *statev1.CatalogCommand_RaiseClusterVersion:
 		err = checkBaseVersion(current, operation.RaiseClusterVersion.GetBaseVersion())
 		next.ClusterVersion = max(next.ClusterVersion, operation.RaiseClusterVersion.GetClusterVersion())
+	case *statev1.CatalogCommand_AssignLedgerId:
+		next.LedgerId = cmp.Or(next.LedgerId, operation.AssignLedgerId)
 	case *statev1.CatalogCommand_FinishMove:
 		if group := FindGroup(next, operation.FinishMove.GetGroupId()); group != nil &&
 			group.MoveVersion == operation.FinishMove.GetMoveVersion() {

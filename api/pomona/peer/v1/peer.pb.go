@@ -685,8 +685,10 @@ type WatchCatalogRequest struct {
 	PolicyCount      uint32                 `protobuf:"varint,2,opt,name=policy_count,json=policyCount,proto3" json:"policy_count,omitempty"`
 	// The sum of the policies' update_count.
 	PolicyUpdateCount uint64 `protobuf:"varint,10,opt,name=policy_update_count,json=policyUpdateCount,proto3" json:"policy_update_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller's, if the node's last response had needs_placement.
+	Placement     *v11.Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchCatalogRequest) Reset() {
@@ -740,13 +742,22 @@ func (x *WatchCatalogRequest) GetPolicyUpdateCount() uint64 {
 	return 0
 }
 
+func (x *WatchCatalogRequest) GetPlacement() *v11.Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 // WatchCatalogResponse has only the fields that are newer than the caller's.
 type WatchCatalogResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Placement     *v11.Placement         `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
-	Policies      []*v1.Policy           `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Placement *v11.Placement         `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
+	Policies  []*v1.Policy           `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	// The caller's placement is the newer one.
+	NeedsPlacement bool `protobuf:"varint,3,opt,name=needs_placement,json=needsPlacement,proto3" json:"needs_placement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchCatalogResponse) Reset() {
@@ -791,6 +802,13 @@ func (x *WatchCatalogResponse) GetPolicies() []*v1.Policy {
 		return x.Policies
 	}
 	return nil
+}
+
+func (x *WatchCatalogResponse) GetNeedsPlacement() bool {
+	if x != nil {
+		return x.NeedsPlacement
+	}
+	return false
 }
 
 type ExcusePeerRequest struct {
@@ -1026,15 +1044,17 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x17ExchangePoliciesRequest\x12-\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"I\n" +
 	"\x18ExchangePoliciesResponse\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\x95\x01\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xcf\x01\n" +
 	"\x13WatchCatalogRequest\x12+\n" +
 	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\x12!\n" +
 	"\fpolicy_count\x18\x02 \x01(\rR\vpolicyCount\x12.\n" +
 	"\x13policy_update_count\x18\n" +
-	" \x01(\x04R\x11policyUpdateCount\"\x7f\n" +
+	" \x01(\x04R\x11policyUpdateCount\x128\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\xa8\x01\n" +
 	"\x14WatchCatalogResponse\x128\n" +
 	"\tplacement\x18\x01 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12-\n" +
-	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\",\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x12'\n" +
+	"\x0fneeds_placement\x18\x03 \x01(\bR\x0eneedsPlacement\",\n" +
 	"\x11ExcusePeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"\x14\n" +
 	"\x12ExcusePeerResponse\"Q\n" +
@@ -1110,25 +1130,26 @@ var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	20, // 9: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
 	21, // 10: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
 	21, // 11: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	22, // 12: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	21, // 13: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 14: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
-	6,  // 15: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	9,  // 16: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	15, // 17: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	11, // 18: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	13, // 19: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 20: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
-	7,  // 21: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	10, // 22: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	16, // 23: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	12, // 24: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	14, // 25: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	22, // 12: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
+	22, // 13: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	21, // 14: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 15: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
+	6,  // 16: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	9,  // 17: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	15, // 18: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	11, // 19: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	13, // 20: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 21: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
+	7,  // 22: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	10, // 23: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	16, // 24: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	12, // 25: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	14, // 26: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }

@@ -31,6 +31,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_UpdateNodes
 	//	*CatalogCommand_ApplyPlan
 	//	*CatalogCommand_FinishMove
+	//	*CatalogCommand_AssignLedgerId
 	//	*CatalogCommand_RecordManifest
 	//	*CatalogCommand_RaiseClusterVersion
 	//	*CatalogCommand_UpdatePolicy
@@ -122,6 +123,15 @@ func (x *CatalogCommand) GetFinishMove() *FinishMove {
 	return nil
 }
 
+func (x *CatalogCommand) GetAssignLedgerId() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_AssignLedgerId); ok {
+			return x.AssignLedgerId
+		}
+	}
+	return 0
+}
+
 func (x *CatalogCommand) GetRecordManifest() *RecordManifest {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_RecordManifest); ok {
@@ -184,6 +194,11 @@ type CatalogCommand_FinishMove struct {
 	FinishMove *FinishMove `protobuf:"bytes,5,opt,name=finish_move,json=finishMove,proto3,oneof"`
 }
 
+type CatalogCommand_AssignLedgerId struct {
+	// Sets the placement's ledger_id, unless it has one.
+	AssignLedgerId uint64 `protobuf:"fixed64,6,opt,name=assign_ledger_id,json=assignLedgerId,proto3,oneof"`
+}
+
 type CatalogCommand_RecordManifest struct {
 	RecordManifest *RecordManifest `protobuf:"bytes,20,opt,name=record_manifest,json=recordManifest,proto3,oneof"`
 }
@@ -209,6 +224,8 @@ func (*CatalogCommand_UpdateNodes) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ApplyPlan) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_FinishMove) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_AssignLedgerId) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RecordManifest) isCatalogCommand_Operation() {}
 
@@ -1084,8 +1101,11 @@ type Placement struct {
 	NodesVersion uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	// The highest version that a group may enter. Zero means 1.
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Random, and never changed. Zero until the catalog has entered version 3. A
+	// restored catalog has no placement, and so gets a new ID.
+	LedgerId      uint64 `protobuf:"fixed64,7,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -1156,6 +1176,13 @@ func (x *Placement) GetNodesVersion() uint64 {
 func (x *Placement) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Placement) GetLedgerId() uint64 {
+	if x != nil {
+		return x.LedgerId
 	}
 	return 0
 }
@@ -1552,7 +1579,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xa5\x05\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xd1\x05\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1560,7 +1587,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"apply_plan\x18\x04 \x01(\v2\x1a.pomona.state.v1.ApplyPlanH\x00R\tapplyPlan\x12>\n" +
 	"\vfinish_move\x18\x05 \x01(\v2\x1b.pomona.state.v1.FinishMoveH\x00R\n" +
-	"finishMove\x12J\n" +
+	"finishMove\x12*\n" +
+	"\x10assign_ledger_id\x18\x06 \x01(\x06H\x00R\x0eassignLedgerId\x12J\n" +
 	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12Z\n" +
 	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
@@ -1621,14 +1649,15 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\xfb\x01\n" +
+	"\fGetPlacement\"\x98\x02\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1f.pomona.state.v1.GroupPlacementR\x06groups\x12 \n" +
 	"\vrebalancing\x18\x04 \x01(\bR\vrebalancing\x12#\n" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"a\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
+	"\tledger_id\x18\a \x01(\x06R\bledgerId\"a\n" +
 	"\x13RaiseClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +
@@ -1740,6 +1769,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_UpdateNodes)(nil),
 		(*CatalogCommand_ApplyPlan)(nil),
 		(*CatalogCommand_FinishMove)(nil),
+		(*CatalogCommand_AssignLedgerId)(nil),
 		(*CatalogCommand_RecordManifest)(nil),
 		(*CatalogCommand_RaiseClusterVersion)(nil),
 		(*CatalogCommand_UpdatePolicy)(nil),

@@ -164,16 +164,16 @@ func (result budgetResult) printText(writer io.Writer) {
 		fmt.Fprintln(writer, "Consent:\twithdrawn")
 	}
 	if result.Merge != nil {
-		result.Merge.printText(writer, result.ExcessPriorSpend)
+		result.Merge.printText(writer, result.describeOverspend())
 	} else if result.ExcessPriorSpend > 0 {
 		fmt.Fprintf(writer, "A further prior spend of %s was stated after the allowance for it was spent or reserved.\n",
 			result.ExcessPriorSpend.formatAsSpend())
 	}
 	if result.IsPriorSpendUnbounded {
 		fmt.Fprintf(writer, "A hospital stated prior spend at a lower Rényi order. "+
-			"Nothing remains until it states that spend under policy %s.\n", result.Policy)
+			"Nothing remains until it states at least that spend under policy %s.\n", result.Policy)
 	}
-	if result.IsProvisional {
+	if result.IsProvisional && (result.Merge == nil || !result.Merge.IsPending) {
 		fmt.Fprintln(writer, "This read is provisional: part of the reserved amount may already be committed or released.")
 	}
 }

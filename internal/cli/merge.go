@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -25,7 +26,9 @@ type mergeSummary struct {
 
 type mergeResult struct {
 	budgetResult
-	Overspend renyiValue `json:"overspend"`
+	// Overspend is a lower bound if IsOverspendUnbounded is set.
+	Overspend            renyiValue `json:"overspend"`
+	IsOverspendUnbounded bool       `json:"overspend_unbounded"`
 }
 
 func (app *application) newPatientsMergeCommand() *cobra.Command {
@@ -36,12 +39,13 @@ func (app *application) newPatientsMergeCommand() *cobra.Command {
 		Long: `Charge the spend of DUPLICATE_TOKEN to KEPT_TOKEN, keep a withdrawal of either, and deny DUPLICATE_TOKEN in
 every later reservation. This cannot be undone. Hospitals then use KEPT_TOKEN for the person's records.
 
-Keep the token whose policy has the lower Rényi order: spend does not convert to a higher one, so the
-opposite merge is refused. Releases that included both tokens cost more than their two charges, and the
-difference is charged too.
+Keep the token whose policy has the lower Rényi order, because spend does not convert to a higher one. A
+merge that would exhaust the person, when the opposite one would not, is refused. Releases that included
+both tokens cost more than their two charges, and the difference is charged too.
 
-The command waits for the reservations on both tokens. If it is interrupted, both may be denied until it is
-repeated. It exits with code 1 if the merged spend exceeds the allowance.`,
+The command waits for the reservations on both tokens, and searches the access log for their direct
+transactions. If it is interrupted, both may be denied until it is repeated, which continues the search. It
+exits with code 1 if the merged spend exceeds the allowance or has no upper bound.`,
 		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"
   pomona patients merge - -   # reads both from standard input, so that no process list shows them`,
 		Args: requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
@@ -73,11 +77,32 @@ func (app *application) mergePatients(
 	if err != nil {
 		return err
 	}
-	result := mergeResult{budget, budget.ExcessPriorSpend}
-	if err := app.printResult(result, budget.printText); err != nil || result.Overspend == 0 {
+	result := mergeResult{budget, budget.ExcessPriorSpend, budget.hasUnboundedSpend()}
+	if err := app.printResult(result, budget.printText); err != nil || budget.describeOverspend() == "" {
 		return err
 	}
-	return fmt.Errorf("the tokens are merged, and the person is overspent by up to %s", result.Overspend.formatAsSpend())
+	if result.Overspend == 0 {
+		return errors.New("the tokens are merged, and the person may be overspent: part of the spend has no upper bound")
+	}
+	return fmt.Errorf("the tokens are merged, and the person is overspent by %s", budget.describeOverspend())
+}
+
+func (result budgetResult) hasUnboundedSpend() bool {
+	return result.IsPriorSpendUnbounded || result.Merge != nil && (result.Merge.IsSpendUnbounded || result.Merge.IsOverlapUnbounded)
+}
+
+// describeOverspend returns the empty string if the spend is within the allowance.
+func (result budgetResult) describeOverspend() string {
+	switch excess := result.ExcessPriorSpend; {
+	case result.hasUnboundedSpend() && excess > 0:
+		return excess.formatAsSpend() + " and an unbounded amount"
+	case result.hasUnboundedSpend():
+		return "unbounded"
+	case excess > 0:
+		return "up to " + excess.formatAsSpend()
+	default:
+		return ""
+	}
 }
 
 func newMergeSummary(summary *pomonav1.MergeSummary) *mergeSummary {
@@ -92,7 +117,7 @@ func newMergeSummary(summary *pomonav1.MergeSummary) *mergeSummary {
 	}
 }
 
-func (summary *mergeSummary) printText(writer io.Writer, overspend renyiValue) {
+func (summary *mergeSummary) printText(writer io.Writer, overspend string) {
 	fmt.Fprintf(writer, "Merged tokens:\t%d\n", summary.TokenCount)
 	for _, line := range []struct {
 		isShown bool
@@ -101,7 +126,7 @@ func (summary *mergeSummary) printText(writer io.Writer, overspend renyiValue) {
 		{summary.Spend > 0, "  spend of duplicates\t" + summary.Spend.formatAsSpend()},
 		{summary.Overlap > 0, "  shared releases\t" + summary.Overlap.formatAsSpend()},
 		{summary.Withheld > 0, "  stricter policy\t" + summary.Withheld.formatAsSpend()},
-		{overspend > 0, "Overspend:\tup to " + overspend.formatAsSpend()},
+		{overspend != "", "Overspend:\t" + overspend},
 		{summary.IsDuplicate, "This token is a duplicate, and is always denied. The budget is that of the kept token."},
 		{summary.IsPending, "The person is denied until the operator's 'pomona patients merge' finishes."},
 		{summary.IsSpendUnbounded, "The person is exhausted: a duplicate's spend has no bound at this Rényi order."},

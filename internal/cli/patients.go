@@ -67,8 +67,8 @@ policy's order. The whole file is checked before anyone is enrolled, and the com
 
 Prior spend also counts for a patient who is already enrolled. The values of different hospitals are
 added, even if they are equal. A patient keeps the policy of the first enrollment. A row that states
-another policy or prior spend than the ledger has is a conflict: it is imported, and the command lists its
-line and exits with code 1.`,
+another policy or prior spend than the ledger has, or prior spend for an overspent patient, is a conflict:
+it is imported, and the command lists its line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard
   pomona patients import export.tsv --policy standard --hospital hospital-2 --column "Patient Token"`,
 		Args: requireArguments("FILE"),
@@ -136,12 +136,12 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	if result.ConflictCount > len(lines) {
 		lines = append(lines, "...")
 	}
-	err = fmt.Errorf("%s: conflict in %s (line %s): the ledger had another policy or prior spend for the patient; "+
+	err = fmt.Errorf("%s: conflict in %s (line %s): the ledger had another policy or prior spend for the patient, or the patient is overspent; "+
 		"the whole file is imported, the patient keeps the policy, and the stated prior spend is counted",
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+
-			"the patient has no allowance until you import it at that order, under the policy that 'pomona budget show' names",
+			"the patient has no allowance until you import at least that value at that order, under the policy that 'pomona budget show' names",
 			err, formatCount(result.UnboundedCount, "such row"))
 	}
 	return err

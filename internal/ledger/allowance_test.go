@@ -142,14 +142,15 @@ func TestEqualPriorSpendsAreAddedUnlessShared(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
 	request := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: f.tokens[0][:], PriorSpendUnits: []uint64{7}}
-	for _, request.Hospital = range []string{"hospital-1", "hospital-2"} {
+	for position, hospitalName := range []string{"hospital-1", "hospital-2"} {
+		request.Hospital = hospitalName
 		testutil.Must(f.operator.EnrollPatients(f.ctx, request))
-		f.checkBudget(0, 7, 0)
+		f.checkBudget(0, 7*uint64(position+1), 0)
 	}
-	request.Hospital = ""
+	request.Hospital, request.SharesPriorSpend = "", new(true)
 	testutil.Must(f.hospital.EnrollPatients(f.ctx, request))
 	f.checkBudget(0, 14, 0)
-	request.Hospital, request.SharesPriorSpend = "hospital-2", new(false)
-	testutil.Must(f.operator.EnrollPatients(f.ctx, request))
+	request.SharesPriorSpend = nil
+	testutil.Must(f.hospital.EnrollPatients(f.ctx, request))
 	f.checkBudget(0, 21, 0)
 }

@@ -553,11 +553,10 @@ type EnrollPatientsRequest struct {
 	// hospitals are added.
 	PriorSpendUnits []uint64 `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Optional and random. A retry with the same value reports the first try's
-	// enrolled_count.
+	// counts and conflicts.
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Asserts that a value equal to another hospital's is the same spend, which
-	// then counts once. If absent, it is true for the operator, who then repeats
-	// one total for each of a patient's hospitals, and false for a hospital.
+	// then counts once. Absent means false.
 	SharesPriorSpend *bool `protobuf:"varint,6,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3,oneof" json:"shares_prior_spend,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -643,14 +642,15 @@ type EnrollPatientsResponse struct {
 	EnrolledCount uint32 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// Zero-based positions of the tokens that were first enrolled with another
 	// policy, whose prior spend has risen, or for which the hospital stated more
-	// before. These keep their policy and gain the hospital, and the prior spend
-	// still counts.
+	// before, and of those with a prior spend whose total exceeds the allowance or
+	// is unbounded. These keep their policy and gain the hospital, and the prior
+	// spend still counts.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
 	// Those of conflict_positions whose prior spend is stated at a lower Rényi
 	// order than their own policy's, which does not bound it. They have no
-	// allowance until the hospital states it under their own policy.
+	// allowance until the hospital states at least as much under their own policy.
 	UnboundedPositions []uint32 `protobuf:"varint,5,rep,packed,name=unbounded_positions,json=unboundedPositions,proto3" json:"unbounded_positions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -968,7 +968,8 @@ type GetBudgetResponse struct {
 	ConsentWithdrawn bool       `protobuf:"varint,6,opt,name=consent_withdrawn,json=consentWithdrawn,proto3" json:"consent_withdrawn,omitempty"`
 	Statement        *Statement `protobuf:"bytes,7,opt,name=statement,proto3" json:"statement,omitempty"`
 	// Prior spend that was stated after the allowance for it was spent or held.
-	// It is not in committed_units, and takes whatever a hold returns.
+	// It is not in committed_units, and takes whatever a hold returns. If any
+	// amount is unbounded, this is the excess of the others.
 	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
 	// See EnrollPatientsResponse.unbounded_positions.
 	PriorSpendUnbounded bool `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
@@ -1088,7 +1089,7 @@ type MergeSummary struct {
 	Pending bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The duplicates' spend, unless spend_unbounded is set.
 	SpendUnits uint64 `protobuf:"varint,4,opt,name=spend_units,json=spendUnits,proto3" json:"spend_units,omitempty"`
-	// A duplicate has spend at a lower Rényi order. The person is exhausted.
+	// The ledger has charged a duplicate at a lower Rényi order. The person is exhausted.
 	SpendUnbounded bool `protobuf:"varint,5,opt,name=spend_unbounded,json=spendUnbounded,proto3" json:"spend_unbounded,omitempty"`
 	// What the releases that included several of the tokens cost beyond their
 	// charges, unless overlap_unbounded is set.

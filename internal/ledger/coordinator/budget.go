@@ -37,11 +37,14 @@ func (coordinator *Coordinator) ReadBudget(
 func (protocol *Protocol) ReadBalance(
 	ctx context.Context, shard uint32, query *statev1.GetBalance,
 ) (*pomonav1.GetBudgetResponse, error) {
-	for isDuplicate := false; ; isDuplicate = true {
+	for isDuplicate, isWithdrawn := false, false; ; isDuplicate = true {
 		token, err := protocol.readToken(ctx, shard, query)
 		if err != nil || token.balance.Merge == nil {
 			return token.GetBudgetResponse, err
 		}
+		// The kept token receives a duplicate's earlier withdrawal only when the merge finishes.
+		isWithdrawn = isWithdrawn || token.ConsentWithdrawn
+		token.ConsentWithdrawn = isWithdrawn
 		keptDigest := token.balance.Merge.KeptDigest
 		if len(keptDigest) == 0 {
 			token.describeMerge(isDuplicate)
@@ -148,8 +151,8 @@ func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 	refundedUnits := budget.RemainingUnits
 	if budget.PriorSpendUnbounded = balance.PriorSpendUnbounded; !budget.PriorSpendUnbounded {
 		refundedUnits = min(refundedUnits, balance.ExcessPriorSpendUnits)
-		budget.ExcessPriorSpendUnits = balance.ExcessPriorSpendUnits - refundedUnits
 	}
+	budget.ExcessPriorSpendUnits = balance.ExcessPriorSpendUnits - min(refundedUnits, balance.ExcessPriorSpendUnits)
 	budget.RemainingUnits -= refundedUnits
 	balance.ChargedPriorSpendUnits += refundedUnits
 	budget.CommittedUnits = balance.Policy.CapacityUnits - budget.RemainingUnits - budget.ReservedUnits

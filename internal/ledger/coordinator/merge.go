@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -13,7 +12,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // A merge has five steps. Each is idempotent, and after each the person is either as before or has less allowance.
@@ -22,7 +23,8 @@ import (
 //  2. The kept token is suspended: reservations deny it.
 //  3. The duplicates are denied for good. From then on their shards name the kept token in the results of
 //     withdrawals, declarations and reads, and the coordinator continues these calls there before it answers.
-//  4. When no reservation on any of the tokens is undecided, their spend is final, and is read.
+//  4. When no reservation on any of the tokens is undecided, their spend is final, and is read. The search of the
+//     access log for shared transactions may take several calls; see mergesearch.go.
 //  5. One command charges it to the kept token, copies any withdrawal and ends the suspension.
 
 // Merge is the argument of [Protocol.MergePatients].
@@ -61,32 +63,62 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	if err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, Request: command, Result: result}); err != nil {
 		return false, err
 	}
-	indexes := []patient.Index{named[0].balance.PatientIndex, named[1].balance.PatientIndex}
-	tokens, err := protocol.suspendPerson(ctx, result.Person, merge.Caller, indexes)
+	tokens, err := protocol.suspendPerson(ctx, result.Person, merge, named[0].balance.PatientIndex)
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
 	}
-	overlapUnits, err := protocol.boundOverlap(ctx, tokens, merge.AssumesUnsampled)
+	scan, isComplete, err := protocol.searchAccessLog(ctx, tokens)
 	if err != nil {
 		return false, err
 	}
-	err = protocol.chargeKeptToken(ctx, result.Person, tokens, overlapUnits)
-	return err == nil, err
+	update := &statev1.UpdateMerge{TokenDigest: result.Person.TokenDigests[0], State: &statev1.MergeState{TokenCount: scan.TokenCount}}
+	if isComplete {
+		overlapUnits, err := protocol.boundOverlap(ctx, scan, merge.AssumesUnsampled)
+		if err != nil {
+			return false, err
+		}
+		if update, err = makeFinalUpdate(result.Person, tokens, overlapUnits); err != nil {
+			return false, err
+		}
+	}
+	update.OverlapSearch = scan.OverlapSearch
+	err = protocol.proposeMergeUpdate(ctx, update)
+	return isComplete && err == nil, err
 }
 
 // checkMergeDirection refuses a new merge that would exhaust the person, when the opposite merge would not.
 // A merge that the catalog has recorded must be finished, so it is never refused.
 func (protocol *Protocol) checkMergeDirection(ctx context.Context, merge Merge, kept, duplicate tokenBudget) error {
-	if duplicate.Policy.Order >= kept.Policy.Order || duplicate.CommittedUnits == 0 && duplicate.ReservedUnits == 0 {
+	var refusal error
+	switch {
+	case hasUnboundedSpend(kept, duplicate):
+		refusal = apierror.New(apierror.Conflict,
+			"duplicate_token has spend at Rényi order %d, which has no bound at kept_token's order %d: swap the two tokens",
+			duplicate.Policy.Order, kept.Policy.Order)
+	case !leavesAllowance(kept, duplicate) && leavesAllowance(duplicate, kept):
+		refusal = apierror.New(apierror.Conflict,
+			"policy %q of duplicate_token leaves no allowance at kept_token's Rényi order %d: swap the two tokens",
+			duplicate.Policy.Name, kept.Policy.Order)
+	default:
 		return nil
 	}
 	person, err := protocol.getPerson(ctx, merge.DuplicateDigest)
 	if err != nil || !bytes.Equal(person.TokenDigests[0], merge.DuplicateDigest) {
 		return err
 	}
-	return apierror.New(apierror.Conflict,
-		"duplicate_token has spend at Rényi order %d, which has no bound at kept_token's order %d: swap the two tokens",
-		duplicate.Policy.Order, kept.Policy.Order)
+	return refusal
+}
+
+func (token tokenBudget) getUsedUnits() uint64 { return token.CommittedUnits + token.ReservedUnits }
+
+func hasUnboundedSpend(kept, duplicate tokenBudget) bool {
+	return duplicate.Policy.Order < kept.Policy.Order && duplicate.getUsedUnits() > 0
+}
+
+// leavesAllowance reports whether anything remains after a merge, if the tokens shared no release.
+func leavesAllowance(kept, duplicate tokenBudget) bool {
+	allowedUnits := kept.Policy.CapacityUnits - budget.ComputeWithheldUnits(kept.Policy, duplicate.Policy)
+	return !hasUnboundedSpend(kept, duplicate) && accounting.AddUnits(kept.getUsedUnits(), duplicate.getUsedUnits()) < allowedUnits
 }
 
 // getPerson returns the tokens of the person that has digest, the kept one first.
@@ -108,13 +140,16 @@ func (protocol *Protocol) proposeMergeUpdate(ctx context.Context, update *statev
 	})
 }
 
-// suspendPerson performs steps 2 and 3, and returns the state of each token afterwards.
+// suspendPerson performs steps 2 and 3, and returns the state of each token afterwards. The shard of each duplicate
+// writes an access record with that token and the kept one. keptIndex is the index of merge.KeptDigest.
 func (protocol *Protocol) suspendPerson(
-	ctx context.Context, person *statev1.PersonRecord, caller *statev1.Caller, auditedIndexes []patient.Index,
+	ctx context.Context, person *statev1.PersonRecord, merge Merge, keptIndex patient.Index,
 ) ([]tokenBudget, error) {
-	suspensions := budget.ListMergeSuspensions(person)
-	suspensions[0].Caller, suspensions[0].PatientIndexes = caller, auditedIndexes
-	for _, suspension := range suspensions {
+	for position, suspension := range budget.ListMergeSuspensions(person) {
+		if position > 0 {
+			suspension.Caller, suspension.PatientIndexes = merge.Caller, []patient.Index{keptIndex}
+			suspension.NamedDuplicate = bytes.Equal(suspension.TokenDigest, merge.DuplicateDigest)
+		}
 		if err := protocol.proposeMergeUpdate(ctx, suspension); err != nil {
 			return nil, err
 		}
@@ -142,41 +177,48 @@ func isSpendFinal(tokens []tokenBudget) bool {
 	})
 }
 
-// chargeKeptToken performs step 5.
-func (protocol *Protocol) chargeKeptToken(
-	ctx context.Context, person *statev1.PersonRecord, tokens []tokenBudget, overlapUnits uint64,
-) error {
-	state := &statev1.MergeState{TokenCount: uint32(len(tokens)), Finished: true, OverlapUnits: overlapUnits}
-	state.SpendUnits, state.WithheldUnits = convertDuplicates(tokens[0].Policy, tokens[1:])
-	return protocol.proposeMergeUpdate(ctx, &statev1.UpdateMerge{
+// makeFinalUpdate returns the command of step 5.
+func makeFinalUpdate(person *statev1.PersonRecord, tokens []tokenBudget, overlapUnits uint64) (*statev1.UpdateMerge, error) {
+	var duplicates []*statev1.Balance
+	for _, token := range tokens[1:] {
+		if token.balance.PriorSpend == nil {
+			return nil, apierror.New(apierror.Unavailable,
+				"the call needs cluster version %d, but a duplicate's shard has an earlier leader", clusterversion.Third)
+		}
+		duplicates = append(duplicates,
+			&statev1.Balance{Policy: token.Policy, Statement: token.Statement, PriorSpend: token.balance.PriorSpend})
+	}
+	state := budget.DescribeDuplicates(tokens[0].Policy, duplicates)
+	state.OverlapUnits = overlapUnits
+	return &statev1.UpdateMerge{
 		TokenDigest: person.TokenDigests[0], State: state,
 		ConsentWithdrawn: slices.ContainsFunc(tokens, func(token tokenBudget) bool { return token.ConsentWithdrawn }),
-	})
+	}, nil
 }
 
-// forwardPriorSpend charges a kept token the prior spend that has just been declared for one of its duplicates.
-func (protocol *Protocol) forwardPriorSpend(ctx context.Context, keptDigest []byte) error {
+// convertMerge gives a merge that finished at version 2 its duplicates' declarations. It never finishes a merge.
+func (protocol *Protocol) convertMerge(ctx context.Context, keptDigest []byte) error {
 	person, err := protocol.getPerson(ctx, keptDigest)
 	if err != nil {
 		return err
 	}
 	tokens, err := protocol.readPerson(ctx, person)
-	switch {
-	case apierror.GetReason(err) == apierror.UnknownPatient:
+	if apierror.GetReason(err) == apierror.UnknownPatient {
 		// A restore has lost one of the tokens. The merge cannot read any spend until that token is enrolled again.
 		return nil
-	case err != nil:
+	} else if err != nil {
 		return err
-	case !isSpendFinal(tokens):
-		return apierror.New(apierror.Unavailable, "the operator has not finished the merge of a patient with prior spend")
 	}
-	overlapUnits := tokens[0].balance.Merge.OverlapUnits
-	if !tokens[0].balance.Merge.Finished {
-		if overlapUnits, err = protocol.boundOverlap(ctx, tokens, false); err != nil {
-			return err
-		}
+	state := tokens[0].balance.Merge
+	if !state.GetFinished() || int(state.TokenCount) != len(tokens) ||
+		slices.ContainsFunc(tokens[1:], func(token tokenBudget) bool { return token.Provisional }) {
+		return apierror.New(apierror.Unavailable, "the merge of a patient with prior spend is unfinished, or its spend is not settled")
 	}
-	return protocol.chargeKeptToken(ctx, person, tokens, overlapUnits)
+	update, err := makeFinalUpdate(person, tokens, state.OverlapUnits)
+	if err != nil {
+		return err
+	}
+	return protocol.proposeMergeUpdate(ctx, update)
 }
 
 // describeMerge completes the budget of a kept token.
@@ -186,7 +228,7 @@ func (token tokenBudget) describeMerge(isDuplicate bool) {
 		TokenCount: state.TokenCount, Duplicate: isDuplicate, Pending: !state.Finished, WithheldUnits: state.WithheldUnits,
 	}
 	if summary.SpendUnbounded = state.SpendUnits == math.MaxUint64; !summary.SpendUnbounded {
-		summary.SpendUnits = state.SpendUnits
+		summary.SpendUnits = accounting.AddUnits(state.SpendUnits, token.balance.DuplicatePriorSpendUnits)
 	}
 	if summary.OverlapUnbounded = state.OverlapUnits == math.MaxUint64; !summary.OverlapUnbounded {
 		summary.OverlapUnits = state.OverlapUnits
@@ -220,30 +262,4 @@ func (protocol *Protocol) ProposeToPerson(
 		hospital, digest = "", result.KeptDigests
 	}
 	return nil
-}
-
-// WithdrawTokens withdraws tokens, enrolled or not, and the kept tokens of those that are duplicates. It returns the
-// ascending positions of the tokens that hospital has not enrolled.
-func (coordinator *Coordinator) WithdrawTokens(
-	ctx context.Context, caller *statev1.Caller, hospital string, tokens []patient.Token,
-) ([]uint32, error) {
-	makeCommand := func(hospital string, digests []byte) *statev1.ShardCommand {
-		withdrawal := &statev1.WithdrawPatients{Hospital: hospital, TokenDigests: digests, Caller: caller}
-		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawPatients{WithdrawPatients: withdrawal}}
-	}
-	parts := coordinator.splitTokens(tokens)
-	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
-	runInParallel(len(parts), func(index int) {
-		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
-			result, err := coordinator.router.ProposeToShard(ctx, batch.shard, makeCommand(hospital, batch.digests))
-			for _, offset := range result.UnknownPositions {
-				unknown[index] = append(unknown[index], batch.positions[offset])
-			}
-			for keptDigest := range slices.Chunk(result.KeptDigests, patient.DigestSize) {
-				err = cmp.Or(err, coordinator.ProposeToPerson(ctx, "", keptDigest, makeCommand))
-			}
-			return err
-		})
-	})
-	return slices.Sorted(slices.Values(slices.Concat(unknown...))), cmp.Or(errs...)
 }

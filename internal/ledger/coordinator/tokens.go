@@ -30,7 +30,7 @@ type shardTokens struct {
 
 // splitTokens returns one element for each shard that has tokens, in order of shard.
 func (coordinator *Coordinator) splitTokens(tokens []patient.Token) []shardTokens {
-	parts := make([]shardTokens, coordinator.router.GetLayout().ShardCount)
+	parts := make([]shardTokens, coordinator.layout.ShardCount)
 	for position := range tokens {
 		digest := tokens[position].GetDigest()
 		shard := digest.GetShard(len(parts))
@@ -80,32 +80,22 @@ func (coordinator *Coordinator) EnrollTokens(
 			}
 			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
 				enroll.SharesPriorSpend = sharesPriorSpend
-				for _, position := range batch.positions {
-					enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, priorSpendUnits[position])
-				}
+				enroll.PriorSpendUnits = appendSelected(nil, priorSpendUnits, batch.positions)
 			}
-			result, err := coordinator.router.ProposeToShard(
-				ctx,
-				batch.shard,
-				&statev1.ShardCommand{Operation: &statev1.ShardCommand_Enroll{Enroll: enroll}},
-			)
-			for offset, patientIndex := range result.Enrollment.GetPatientIndexes() {
+			answer, err := coordinator.declareBatch(ctx, batch, enroll, priorSpendUnits)
+			if err != nil {
+				return err
+			}
+			for offset, patientIndex := range answer.PatientIndexes {
 				response.PatientIndexes[batch.positions[offset]] = patientIndex
-			}
-			for keptDigest := range slices.Chunk(result.KeptDigests, patient.DigestSize) {
-				err = cmp.Or(err, coordinator.forwardPriorSpend(ctx, keptDigest))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, offset := range result.Enrollment.GetConflictPositions() {
-				response.ConflictPositions = append(response.ConflictPositions, batch.positions[offset])
-			}
-			for _, offset := range result.Enrollment.GetUnboundedPositions() {
-				response.UnboundedPositions = append(response.UnboundedPositions, batch.positions[offset])
-			}
-			response.EnrolledCount += result.Enrollment.GetEnrolledCount()
-			response.RaisedPriorSpendCount += result.Enrollment.GetRaisedPriorSpendCount()
-			return err
+			response.ConflictPositions = append(response.ConflictPositions, answer.ConflictPositions...)
+			response.UnboundedPositions = append(response.UnboundedPositions, answer.UnboundedPositions...)
+			response.EnrolledCount += answer.EnrolledCount
+			response.RaisedPriorSpendCount += answer.RaisedPriorSpendCount
+			return nil
 		})
 	})
 	if err := cmp.Or(errs...); err != nil {
@@ -113,6 +103,8 @@ func (coordinator *Coordinator) EnrollTokens(
 	}
 	slices.Sort(response.UnboundedPositions)
 	slices.Sort(response.ConflictPositions)
+	// A duplicate may conflict both by its policy and at its kept token.
+	response.ConflictPositions = slices.Compact(response.ConflictPositions)
 	return response, nil
 }
 

@@ -6,6 +6,8 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // MergePatients implements LedgerService.
@@ -16,6 +18,12 @@ func (service *Service) MergePatients(
 	duplicate, duplicateErr := parseToken(request.DuplicateToken)
 	if err := cmp.Or(keptErr, duplicateErr); err != nil {
 		return nil, err
+	}
+	// The check precedes the catalog's record, because an earlier version could suspend the person but not finish.
+	if version := service.members.Placements.GetClusterVersion(); version < clusterversion.Third {
+		return nil, apierror.New(apierror.Unavailable,
+			"a merge needs cluster version %d, and this node knows version %d: finish the upgrade of the ledger nodes",
+			clusterversion.Third, version)
 	}
 	keptDigest, duplicateDigest := kept.GetDigest(), duplicate.GetDigest()
 	isFinished, err := service.coordinator.MergePatients(ctx, coordinator.Merge{

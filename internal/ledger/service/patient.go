@@ -102,7 +102,7 @@ func (service *Service) EnrollPatients(
 		policy,
 		tokens,
 		request.PriorSpendUnits,
-		request.GetSharesPriorSpend() || request.SharesPriorSpend == nil && getHospital(ctx) == "",
+		request.GetSharesPriorSpend(),
 	)
 }
 

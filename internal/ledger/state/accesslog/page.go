@@ -3,6 +3,8 @@
 package accesslog
 
 import (
+	"slices"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -33,5 +35,8 @@ func (page *Page) IsFull() bool {
 func (page *Page) SelectRecord(patientSet []byte) bool {
 	page.scannedCount++
 	page.scannedBytes += len(patientSet)
+	if indexes := page.Query.AnyPatientIndexes; len(indexes) > 0 {
+		return slices.ContainsFunc(indexes, patient.OpenPackedSet(patientSet).Contains)
+	}
 	return page.Query.PatientIndex == nil || patient.OpenPackedSet(patientSet).Contains(*page.Query.PatientIndex)
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// maxRecentEnrollmentCount covers the retries of every import that can run at once.
-const maxRecentEnrollmentCount = 4096
-
 // hospital is the patients that one hospital enrolled on the shard.
 type hospital struct {
 	name     string
@@ -34,19 +31,27 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 
 	policy := command.Policy
 	shard.policies[policy.Id] = policy
-	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(digests))}
+	batch, isThirdVersion := shard.newDeclarationBatch(), shard.hasThirdVersion()
+	response := batch.result.Enrollment
+	response.PatientIndexes = make([]patient.Index, len(digests))
 	hasPriorSpend := len(command.PriorSpendUnits) > 0
 	var declarer *hospital
-	if command.MergesPriorSpend && hasPriorSpend {
+	if command.MergesPriorSpend && hasPriorSpend && !isThirdVersion {
 		declarer = modifyHospital(shard.declarers, command.Hospital)
 	}
 	gapUnits, isRestored := shard.computeGapUnits(policy)
 	_, hasEarlyWithdrawals := shard.store.Get([]byte(earlyWithdrawalKey))
-	var keptDigests []byte
 	for position, digest := range digests {
+		// From version 3, a hospital's prior spend is in value, and priorSpendUnits is zero.
 		var priorSpendUnits uint64
+		var value *statev1.PriorSpendValue
 		if hasPriorSpend {
 			priorSpendUnits = command.PriorSpendUnits[position]
+		}
+		if isThirdVersion && command.MergesPriorSpend && priorSpendUnits > 0 {
+			value, priorSpendUnits = &statev1.PriorSpendValue{
+				Hospital: command.Hospital, Units: priorSpendUnits, Order: policy.Order, Shared: command.SharesPriorSpend,
+			}, 0
 		}
 		slot, found := shard.directory.findSlot(digest)
 		if !found {
@@ -59,25 +64,25 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 			if declarer != nil && priorSpendUnits > 0 {
 				declarer.patients.Add(patient.MakeIndex(shard.id, slot))
 			}
+			var lostValues []*statev1.PriorSpendValue
+			if isRestored {
+				lostValues = shard.readLostPatient(digest).PriorSpendValues
+			}
+			shard.declareFirstValues(patient.MakeIndex(shard.id, slot), value, lostValues)
 			if isRestored || hasEarlyWithdrawals {
 				shard.coverNewPatient(slot, digest, gapUnits)
 			}
+		} else if isThirdVersion {
+			shard.recordSourceHospitals(patient.MakeIndex(shard.id, slot), command.Hospital)
 		}
 		isConflict := shard.policyIDs[slot] != uint8(policy.Id)
-		if !command.MergesPriorSpend {
+		switch {
+		case !command.MergesPriorSpend:
 			isConflict = isConflict || hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits
-		} else if priorSpendUnits > 0 {
-			// Rényi divergence never decreases with the order, so a value bounds the spend at its own order and below only.
-			isUnbounded := policy.Order < shard.policies[shard.policyIDs[slot]].Order
-			if isUnbounded {
-				response.UnboundedPositions = append(response.UnboundedPositions, uint32(position))
-			}
-			declared := shard.declarePriorSpend(declarer, slot, priorSpendUnits, isUnbounded, command.SharesPriorSpend)
-			if declared.isRaised {
-				response.RaisedPriorSpendCount++
-			}
-			isConflict = isConflict || declared.isRaised || declared.isBelowEarlier
-			keptDigests = append(keptDigests, declared.keptDigest...)
+		case value != nil:
+			isConflict = batch.declareValue(position, slot, value) || isConflict
+		case priorSpendUnits > 0:
+			isConflict = batch.declareSecondVersionValue(position, slot, declarer, command) || isConflict
 		}
 		if isConflict {
 			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
@@ -88,10 +93,14 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 	if command.Hospital != "" {
 		modifyHospital(shard.hospitals, command.Hospital).patients.AddMany(response.PatientIndexes)
 	}
-	shard.recordEnrollmentCounts(command.RequestId, response)
+	if isThirdVersion {
+		batch.recordRequest(command.RequestId, len(digests))
+	} else {
+		shard.recordEnrollmentCounts(command.RequestId, response)
+	}
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
 	shard.recordAccess(command.Caller, access, response.PatientIndexes...)
-	return &statev1.ShardResult{Enrollment: response, KeptDigests: keptDigests}
+	return batch.result
 }
 
 // OmitCeiling returns the immutable part of policy, which is what a shard stores.
@@ -109,28 +118,6 @@ func modifyHospital(table *statestore.Table[string, *hospital], name string) *ho
 	}
 	table.Set(name, row)
 	return row
-}
-
-// recordEnrollmentCounts remembers the counts of response, or restores those of
-// the request's first application. The rest of a repeated enrollment's answer is
-// the same, except that a value which became the patient's total is no conflict.
-func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse) {
-	if requestID == 0 {
-		return
-	}
-	if response.EnrolledCount > 0 || response.RaisedPriorSpendCount > 0 {
-		kept := shard.recentEnrollments[max(0, len(shard.recentEnrollments)+1-maxRecentEnrollmentCount):]
-		shard.recentEnrollments = append(kept, &statev1.RecentEnrollment{
-			RequestId: requestID, EnrolledCount: response.EnrolledCount, RaisedPriorSpendCount: response.RaisedPriorSpendCount,
-		})
-		return
-	}
-	for _, recent := range shard.recentEnrollments {
-		if recent.RequestId == requestID {
-			response.EnrolledCount, response.RaisedPriorSpendCount = recent.EnrolledCount, recent.RaisedPriorSpendCount
-			return
-		}
-	}
 }
 
 func (shard *Shard) validateEnrollment(command *statev1.Enroll, digests []patient.Digest) error {

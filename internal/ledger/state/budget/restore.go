@@ -9,7 +9,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -90,26 +92,20 @@ type Declaration struct {
 	Order uint32
 }
 
-// ReplayDeclarations applies declarations, oldest first. Those that the backup includes have no effect.
+// ReplayDeclarations applies declarations, and enters version 3. A duplicate keeps its values, for a repeated merge.
 func (shard *Shard) ReplayDeclarations(declarations []Declaration) {
-	lostRecords := map[patient.Digest]*statev1.PriorSpendRecord{}
+	versioned.WriteVersion(shard.store, clusterversion.Third)
 	for _, declared := range declarations {
-		if slot, found := shard.directory.findSlot(declared.Digest); found {
-			isUnbounded := declared.Order < shard.policies[shard.policyIDs[slot]].Order
-			shard.declarePriorSpend(modifyHospital(shard.declarers, declared.Hospital), slot, declared.Units, isUnbounded, declared.IsShared)
+		if shard.ReplayDeclaration(declared) == nil {
 			continue
 		}
-		if lostRecords[declared.Digest] == nil {
-			lostRecords[declared.Digest] = new(statev1.PriorSpendRecord)
+		if index, found := shard.findPatient(declared.Digest, ""); found {
+			shard.storeInRecord(index, shard.readConvertedPriorSpend(index), declared.makeValue())
+		} else {
+			record := shard.readLostPatient(declared.Digest)
+			record.PriorSpendValues = addPriorValue(record.PriorSpendValues, declared.makeValue())
+			shard.store.Set(makeLostPatientKey(declared.Digest), statestore.Marshal(record))
 		}
-		mergeDeclaration(lostRecords[declared.Digest], declared.IsShared,
-			&statev1.PriorSpendDeclaration{Hospital: declared.Hospital, Units: declared.Units})
-	}
-	for digest, priorSpend := range lostRecords {
-		totalUnits, _ := sumPriorSpend(priorSpend)
-		record := shard.readLostPatient(digest)
-		record.PriorSpendUnits = max(record.PriorSpendUnits, totalUnits)
-		shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
 	}
 }
 
@@ -192,11 +188,17 @@ func (shard *Shard) computeGapUnits(policy *pomonav1.Policy) (units uint64, isRe
 func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits uint64) {
 	lost, index := shard.readLostPatient(digest), patient.MakeIndex(shard.id, slot)
 	if lost.Withdrawn {
-		shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: lost.Caller})
+		for _, caller := range append(lost.LaterCallers, lost.Caller) {
+			shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: caller})
+		}
 	}
 	undeclaredUnits := lost.PriorSpendUnits - min(lost.PriorSpendUnits, shard.priorSpendUnits[slot])
 	shard.chargeGap(slot, accounting.AddUnits(gapUnits, undeclaredUnits))
-	if lost.Merge != nil {
+	if lost.Merge != nil && shard.hasThirdVersion() {
+		record := shard.readConvertedPriorSpend(index)
+		record.Merge = lost.Merge
+		shard.writePriorSpend(index, record)
+	} else if lost.Merge != nil {
 		// The enrollment's own prior spend is declared next.
 		shard.writePriorSpend(index, &statev1.PriorSpendRecord{Merge: lost.Merge})
 	}

@@ -71,9 +71,9 @@ type Shard struct {
 	holdsByStudy map[string][]*hold
 	latestSets   patient.SetCache[string]
 
-	// declarers has the patients whose prior spend each hospital has declared. itemized and withExcess are as in
-	// priorspend.go.
-	declarers            *statestore.Table[string, *hospital]
+	// declarers has the patients whose prior spend each hospital has declared, and sharers those for which it has
+	// declared it as shared. Neither applies to itemized patients. itemized and withExcess are as in priorspend.go.
+	declarers, sharers   *statestore.Table[string, *hospital]
 	itemized, withExcess *patient.Set
 	// earlierHolds has the holds that may be older than some patient's excess. Nil stands for all holds.
 	earlierHolds map[*hold]bool
@@ -124,6 +124,8 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 		return shard.updateMerge(operation.UpdateMerge)
 	case *statev1.ShardCommand_WithdrawPatients:
 		return shard.withdrawPatients(operation.WithdrawPatients)
+	case *statev1.ShardCommand_DeclarePriorSpend:
+		return shard.declareForKeptTokens(operation.DeclarePriorSpend)
 	default:
 		return reject(apierror.InvalidArgument, "shard command has no known operation")
 	}

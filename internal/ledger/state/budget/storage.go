@@ -21,6 +21,7 @@ import (
 //	"b" page:8           per slot: remaining units:8
 //	"o" hospital name    HospitalRecord
 //	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster version 2)
+//	"e" hospital name    the same for prior spend that it declared as shared (cluster version 3)
 //	"q" slot:8           PriorSpendRecord (cluster version 2)
 //	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go
 //	"c" decision group:8 DecisionCursorRecord
@@ -137,6 +138,10 @@ func (shard *Shard) loadState() (err error) {
 	if shard.declarers, err = statestore.OpenTable(shard.store, declarerCodec); err != nil {
 		return err
 	}
+	declarerCodec.Prefix = 'e'
+	if shard.sharers, err = statestore.OpenTable(shard.store, declarerCodec); err != nil {
+		return err
+	}
 	if shard.holds, err = statestore.OpenTable(shard.store, holdCodec); err != nil {
 		return err
 	}
@@ -194,6 +199,7 @@ func (shard *Shard) Flush() {
 	shard.store.Set([]byte(headerKey), statestore.Marshal(header))
 	shard.hospitals.Flush()
 	shard.declarers.Flush()
+	shard.sharers.Flush()
 	shard.holds.Flush()
 	shard.cursors.Flush()
 	shard.studies.Flush()

@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"slices"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -19,7 +21,7 @@ func (shard *Shard) withdrawPatients(command *statev1.WithdrawPatients) *statev1
 	if err != nil {
 		return reject(apierror.InvalidArgument, "%v", err)
 	}
-	result := &statev1.ShardResult{}
+	result, isThirdVersion := &statev1.ShardResult{}, shard.hasThirdVersion()
 	var indexes []patient.Index
 	for position, digest := range digests {
 		if _, found := shard.findPatient(digest, command.Hospital); !found {
@@ -27,9 +29,8 @@ func (shard *Shard) withdrawPatients(command *statev1.WithdrawPatients) *statev1
 		}
 		if index, found := shard.findPatient(digest, ""); found {
 			indexes, result.KeptDigests = append(indexes, index), append(result.KeptDigests, shard.readKeptDigest(index)...)
-		} else if record := shard.readLostPatient(digest); !record.Withdrawn {
-			record.Withdrawn, record.Caller = true, command.Caller
-			shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
+		} else {
+			shard.withdrawUnenrolled(digest, command.Caller, isThirdVersion)
 		}
 	}
 	if len(indexes) < len(digests) {
@@ -39,4 +40,20 @@ func (shard *Shard) withdrawPatients(command *statev1.WithdrawPatients) *statev1
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}
 	shard.recordAccess(command.Caller, access, indexes...)
 	return result
+}
+
+// withdrawUnenrolled stores a withdrawal until the enrollment, which writes an access record for each stored caller.
+// These are the first call of each actor if keepsEachActor is set, and otherwise only the first call.
+func (shard *Shard) withdrawUnenrolled(digest patient.Digest, caller *statev1.Caller, keepsEachActor bool) {
+	record := shard.readLostPatient(digest)
+	hasSameActor := func(earlier *statev1.Caller) bool { return earlier.GetActor() == caller.GetActor() }
+	switch {
+	case !record.Withdrawn:
+		record.Withdrawn, record.Caller = true, caller
+	case keepsEachActor && caller != nil && !hasSameActor(record.Caller) && !slices.ContainsFunc(record.LaterCallers, hasSameActor):
+		record.LaterCallers = append(record.LaterCallers, caller)
+	default:
+		return
+	}
+	shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
 }

@@ -139,8 +139,11 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	}
 	f := startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
 	directory := f.Configs[0].Server.DataDirectory
+	configPath := filepath.Join(directory, "../../ledger-1.toml")
+	f.recordPersonHistory(100)
+	restoreID := f.restoreSoleNode(configPath)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, deploymentFileName),
-		[]byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()), 0o600))
+		[]byte(f.Configs[0].Identity.GetManifest().DeploymentID.String()+"+restore_id="+restoreID), 0o600))
 	request := newStudyRequest(goldenStudy, 10)
 	request.Spec.RoundCount, request.Spec.NoiseMultiplier, request.Spec.RetainedVersionCount = 100, 20, 2
 	stopRenewing := f.startStudy(request)
@@ -154,7 +157,8 @@ func TestWriteGoldenDirectory(t *testing.T) {
 	// What precedes is in the checkpoints, and what follows is only in the logs.
 	f.StopNodes(1)
 	queryDirectory(t, directory, 1)
-	killUnderLoad := f.startNodeProcess(filepath.Join(directory, "../../ledger-1.toml"))
+	killUnderLoad := f.startNodeProcess(configPath)
+	f.recordPersonHistory(110)
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("second", 2*capacityUnits)))
 	testutil.Must(
 		f.hospital.EnrollPatients(

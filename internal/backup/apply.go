@@ -45,6 +45,9 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 	if err := checkRestoreUnused(ctx, source, index.Id, witness); err != nil {
 		return err
 	}
+	if err := (snapshot{source, index}).adoptManifest(ctx, configuration); err != nil {
+		return err
+	}
 	importGroup := func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {
 		position := slices.IndexFunc(index.Groups, func(group *statev1.GroupBackup) bool {
 			return group.GroupId == uint32(id)

@@ -137,6 +137,7 @@ func (creation *Creation) writeBackup(
 			Id: id, DeploymentId: configuration.Identity.GetManifest().DeploymentID.String(),
 			StartTimeUnixMs: time.Now().UnixMilli(),
 			ShardCount:      uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
+			Manifest: configuration.Identity.GetManifest().EncodeGzip(),
 		}
 		copier := groupCopier{
 			writer: target.NewWriter(creation.Index, parent), nodes: ledger.ListKnownNodes(configuration),

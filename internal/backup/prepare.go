@@ -87,15 +87,17 @@ func writeRestore(
 	ctx context.Context, backup snapshot, restoreID string, configuration *config.Config,
 	evidence Evidence, worstCase WorstCase,
 ) (*Report, error) {
+	if err := backup.adoptManifest(ctx, configuration); err != nil {
+		return nil, err
+	}
 	source, index, manifest, now := backup.source, backup.index, configuration.Identity.GetManifest(), time.Now()
-	err := cmp.Or(checkDeployment(index, manifest), backup.checkLayout(ctx),
-		worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
+	err := cmp.Or(backup.checkLayout(ctx), worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
 	if err != nil {
 		return nil, err
 	}
 	prepared := &statev1.BackupIndex{
 		Id: restoreID, SourceId: index.Id, DeploymentId: index.DeploymentId, StartTimeUnixMs: now.UnixMilli(),
-		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount,
+		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount, Manifest: manifest.EncodeGzip(),
 	}
 	state := &preparation{
 		backup: backup, worstCase: worstCase, writer: source.NewWriter(prepared, index),

@@ -74,7 +74,7 @@ func (app *application) newManifestShowCommand() *cobra.Command {
 		Use:   "show [FILE]",
 		Short: "Show what a draft or a manifest changes, its digest and its signatures",
 		Long: `Show what a draft or a manifest changes, its digest and its signatures. Without FILE, show the configuration's
-manifest, after bringing it up to date from the ledger.`,
+manifest, after bringing it up to date from the ledger. It fails if the ledger has an earlier one.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	printSelected := func(draft *identity.Draft) error {
@@ -92,8 +92,13 @@ manifest, after bringing it up to date from the ledger.`,
 		if len(paths) == 0 {
 			return app.runWithSession(func(ctx context.Context, session *session, _ []string) error {
 				// A session opens without the ledger too, and its manifest may then be out of date.
-				if _, err := session.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: session.manifest.Sequence}); err != nil {
+				response, err := session.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: session.manifest.Sequence})
+				if err != nil {
 					return err
+				}
+				if response.Sequence < session.manifest.Sequence {
+					return fmt.Errorf("the configuration has manifest %d, but the ledger uses manifest %d: publish the configuration's file",
+						session.manifest.Sequence, response.Sequence)
 				}
 				return printSelected(session.manifest.ToDraft())
 			})(command, paths)

@@ -58,6 +58,25 @@ func (manifest *Manifest) SelectNewer(other *Manifest) (*Manifest, error) {
 	return newer, nil
 }
 
+// CountRemovedTrustees returns the number of earlier's trustees that the manifest lacks.
+func (manifest *Manifest) CountRemovedTrustees(earlier *Manifest) (count int) {
+	for _, trustee := range earlier.Trustees {
+		if _, found := manifest.FindTrustee(trustee.Name); !found {
+			count++
+		}
+	}
+	return count
+}
+
+// FindCommitteeSequence returns the sequence of the latest manifest of the chain that added or removed a trustee.
+func (manifest *Manifest) FindCommitteeSequence() uint64 {
+	link := manifest
+	for link.previous != nil && len(link.Trustees) == len(link.previous.Trustees) && link.CountRemovedTrustees(link.previous) == 0 {
+		link = link.previous
+	}
+	return link.Sequence
+}
+
 // CheckDraftAge returns an error unless the content may come into force at now. A first manifest has no DraftTime, and always may.
 func (content *ManifestContent) CheckDraftAge(now time.Time) error {
 	if age := now.Sub(content.DraftTime); content.Sequence > 1 && (age > MaxDraftAge || age < -clockSkewMargin) {
@@ -187,7 +206,8 @@ func decodeDraft(decoder *json.Decoder, previous *Manifest) (*Draft, error) {
 // store, and call GetManifest for each operation; a different pointer means that earlier
 // verification results are out of date. It is safe for concurrent use.
 type ManifestStore struct {
-	current atomic.Pointer[storedManifest]
+	current          atomic.Pointer[storedManifest]
+	confirmationTime atomic.Pointer[time.Time]
 }
 
 type storedManifest struct {
@@ -211,6 +231,15 @@ func NewManifestStore(pinned *Manifest) *ManifestStore {
 
 // GetManifest returns the current manifest.
 func (store *ManifestStore) GetManifest() *Manifest { return store.current.Load().manifest }
+
+// ConfirmManifest records that the ledger had no later manifest at now.
+func (store *ManifestStore) ConfirmManifest(now time.Time) { store.confirmationTime.Store(&now) }
+
+// IsConfirmedSince reports whether the latest ConfirmManifest has a time after start.
+func (store *ManifestStore) IsConfirmedSince(start time.Time) bool {
+	confirmationTime := store.confirmationTime.Load()
+	return confirmationTime != nil && confirmationTime.After(start)
+}
 
 // WatchManifest returns the current manifest, and a context that ends when it is replaced.
 func (store *ManifestStore) WatchManifest() (*Manifest, context.Context) {

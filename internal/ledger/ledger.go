@@ -124,6 +124,9 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 	if err := pinLayout(configuration); err != nil {
 		return err
 	}
+	if err := manifestexchange.AdoptCopy(configuration, slog.Default()); err != nil {
+		return err
+	}
 	return openPlacementCache(configuration, slog.Default()).MergePlacement(initial)
 }
 
@@ -164,6 +167,9 @@ func runNode(
 	var running sync.WaitGroup
 	defer func() { err = cmp.Or(err, host.CloseAfter(running.Wait)) }()
 	if err := pinLayout(configuration); err != nil {
+		return err
+	}
+	if err := manifestexchange.AdoptCopy(configuration, logger); err != nil {
 		return err
 	}
 

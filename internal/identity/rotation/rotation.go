@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -71,10 +72,13 @@ func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	if len(response.GetManifest()) == 0 {
-		return nil
+	if len(response.GetManifest()) > 0 {
+		if err := follower.AdoptManifest(response.GetManifest()); err != nil {
+			return err
+		}
 	}
-	return follower.AdoptManifest(response.GetManifest())
+	follower.Manifests.ConfirmManifest(time.Now())
+	return nil
 }
 
 // FollowLedger is Run with the ledger as the source. It changes to another random node every 30 s,
@@ -93,28 +97,29 @@ func (follower Follower) FollowLedger(ctx context.Context, dialer *transport.Dia
 	})
 }
 
-// Run calls fetch and checks the files every two seconds, until ctx ends. The two are independent,
+// Run calls each of fetches and checks the files every two seconds, until ctx ends. All are independent,
 // because new files are the remedy when the ledger refuses the process.
-func (follower Follower) Run(ctx context.Context, fetch func(context.Context) error) {
+func (follower Follower) Run(ctx context.Context, fetches ...func(context.Context) error) {
 	logger := cmp.Or(follower.Logger, slog.Default())
-	filesDone := make(chan struct{})
-	go func() {
-		defer close(filesDone)
-		if follower.Files != nil {
-			watcher := &fileWatcher{configuration: follower.Files, logger: logger}
-			repeatUpdate(ctx, logger, "cannot reload the identity's files", watcher.reloadChangedFiles)
-		}
-	}()
-	repeatUpdate(ctx, logger, "cannot adopt the ledger's manifest", func() error {
-		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		defer cancel()
-		// An unreachable ledger is reported by the calls that need it.
-		if err := fetch(ctx); !errors.Is(err, ErrUnreachable) {
-			return err
-		}
-		return nil
-	})
-	<-filesDone
+	var running sync.WaitGroup
+	defer running.Wait()
+	if follower.Files != nil {
+		watcher := &fileWatcher{configuration: follower.Files, logger: logger}
+		running.Go(func() { repeatUpdate(ctx, logger, "cannot reload the identity's files", watcher.reloadChangedFiles) })
+	}
+	for _, fetch := range fetches {
+		running.Go(func() {
+			repeatUpdate(ctx, logger, "cannot adopt the ledger's manifest", func() error {
+				ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+				defer cancel()
+				// An unreachable ledger is reported by the calls that need it.
+				if err := fetch(ctx); !errors.Is(err, ErrUnreachable) {
+					return err
+				}
+				return nil
+			})
+		})
+	}
 }
 
 // repeatUpdate logs each run of equal errors once.

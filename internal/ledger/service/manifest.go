@@ -2,12 +2,15 @@ package service
 
 import (
 	"context"
-	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
@@ -27,13 +30,14 @@ func (service *Service) PublishManifest(
 	return service.manifests.PublishManifest(ctx, request.Manifest, service.checkTrusteeRemovals)
 }
 
-// checkTrusteeRemovals refuses a manifest that would leave a charged round fewer than the f + 1 trustees that its release
-// needs. One manifest removes at most f of the round's 2f + 1 signers, but two in a row can remove more.
-func (service *Service) checkTrusteeRemovals(ctx context.Context, offered *identity.Manifest) error {
-	current := service.identity.GetManifest()
-	isRemoved := func(trustee identity.Trustee) bool { _, found := offered.FindTrustee(trustee.Name); return !found }
-	if offered.Sequence <= current.Sequence || !slices.ContainsFunc(current.Trustees, isRemoved) {
+// checkTrusteeRemovals refuses a manifest that would leave a charged round fewer than the f + 1 of its 2f + 1 signers that its
+// release needs. next lacks at most f of current's trustees, so only a round of an earlier committee can be affected.
+func (service *Service) checkTrusteeRemovals(ctx context.Context, current, next *identity.Manifest) error {
+	if next.CountRemovedTrustees(current) == 0 {
 		return nil
+	}
+	if err := service.fenceEarlierCommittees(ctx, current); err != nil {
+		return err
 	}
 	listed, err := service.ListStudies(ctx, &pomonav1.ListStudiesRequest{})
 	if err != nil {
@@ -56,15 +60,55 @@ func (service *Service) checkTrusteeRemovals(ctx context.Context, offered *ident
 			return err
 		}
 		packages := result.CommittedRound.GetSealedSum().GetPackages()
-		remainingCount, threshold := countSigners(offered, packages), current.GetMaxFaultyTrusteeCount()+1
+		remainingCount, threshold := countSigners(next, packages), len(packages)/2+1
 		if remainingCount < min(threshold, countSigners(current, packages)) {
 			return apierror.New(apierror.Conflict,
 				"manifest %d keeps %d of the trustees that can reveal the charged round %d of study %q, expected %d: "+
 					"publish it after that round's release, or stop the study to abandon the round",
-				offered.Sequence, remainingCount, study.CurrentRound, study.Name, threshold)
+				next.Sequence, remainingCount, study.CurrentRound, study.Name, threshold)
 		}
 	}
 	return nil
+}
+
+// fenceEarlierCommittees makes every decision group refuse the rounds of the committees before current's. Otherwise a commit
+// that is in flight, or that passes through a node with an earlier manifest, could follow the check for charged rounds.
+func (service *Service) fenceEarlierCommittees(ctx context.Context, current *identity.Manifest) error {
+	sequence := current.FindCommitteeSequence()
+	if sequence == 1 || !service.manifests.StoresManifests() {
+		return nil
+	}
+	proposals, ctx := errgroup.WithContext(ctx)
+	for index := range uint32(service.layout.DecisionGroupCount) {
+		proposals.Go(func() error {
+			_, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(index), &statev1.DecisionCommand{
+				Operation: &statev1.DecisionCommand_RequireManifest{RequireManifest: &statev1.RequireManifest{Sequence: sequence}},
+			})
+			return err
+		})
+	}
+	return proposals.Wait()
+}
+
+// checkSigners refuses a commit that an earlier committee signed, and returns the manifest_sequence of its RoundCommit.
+func (service *Service) checkSigners(ctx context.Context, group sharding.GroupID, request *pomonav1.CommitAttemptRequest) (uint64, error) {
+	manifest, packages := service.identity.GetManifest(), request.SealedSum.Packages
+	if manifest.Sequence == 1 {
+		return 0, nil
+	}
+	if count := countSigners(manifest, packages); count < max(len(packages), manifest.GetTrusteeQuorum()) {
+		// The retry of a commit from before the change still succeeds.
+		result, err := service.getOutcome(ctx, group, decision.MakeAttemptSubject(request.Attempt))
+		if err != nil || decision.IsCharged(result.Outcome.GetState()) {
+			return 0, err
+		}
+		return 0, apierror.New(apierror.Stale, "%d of the %d signers are trustees of manifest %d, expected all and at least %d",
+			count, len(packages), manifest.Sequence, manifest.GetTrusteeQuorum())
+	}
+	if !service.manifests.StoresManifests() {
+		return 0, nil
+	}
+	return manifest.Sequence, nil
 }
 
 // countSigners returns the number of manifest's trustees that have one of packages.

@@ -172,6 +172,10 @@ func (service *Service) CommitAttempt(
 	if err := validateRoundCommit(study, request); err != nil {
 		return nil, err
 	}
+	manifestSequence, err := service.checkSigners(ctx, study.group, request)
+	if err != nil {
+		return nil, err
+	}
 	checkedSets, err := service.checkUncharged(ctx, study, request)
 	if err != nil {
 		return nil, err
@@ -186,6 +190,7 @@ func (service *Service) CommitAttempt(
 		Survivors:         staging.AddBlob([]byte(strings.Join(request.Survivors, "\n"))),
 		RosterClientCount: request.RosterClientCount,
 		SurvivorCount:     uint32(len(request.Survivors)),
+		ManifestSequence:  manifestSequence,
 	}
 	for _, prepared := range request.SealedSum.Packages {
 		round.Packages = append(round.Packages,

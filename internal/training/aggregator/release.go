@@ -87,6 +87,9 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err != nil {
 		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
+	if err := trustees.checkSignersRemain(committed); err != nil {
+		return runner.failRound(ctx, log, id, reasonSignersRemoved, err)
+	}
 	// The study's allow_noisy_rounds may have changed since the attempt opened.
 	var refresh errgroup.Group
 	var study *pomonav1.Study
@@ -100,11 +103,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	}
 	runner.record = study
 	if errors.Is(err, secagg.ErrCheckFailed) {
-		attemptCounter.WithLabelValues(resultUnmaskFailed).Inc()
-		log.logger.Error("round is charged and cannot be unmasked, so the study pauses", "error", err)
-		_, err = runner.aggregator.ledger.FailRound(ctx,
-			&pomonav1.FailRoundRequest{Attempt: id, Reason: reasonUnmaskFailed, Detail: formatDetail(err)})
-		return err
+		return runner.failRound(ctx, log, id, reasonUnmaskFailed, err)
 	}
 	if err != nil {
 		return fmt.Errorf("unmask round %d: %w", id.GetRound(), err)
@@ -134,6 +133,14 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	attemptCounter.WithLabelValues(result).Inc()
 	log.logStage("release", "model_bytes", len(next.file))
 	return nil
+}
+
+// failRound ends a charged round that cannot be unmasked.
+func (runner *studyRunner) failRound(ctx context.Context, log *stageLog, id *pomonav1.AttemptID, reason string, cause error) error {
+	attemptCounter.WithLabelValues(resultUnmaskFailed).Inc()
+	log.logger.Error("round is charged and cannot be unmasked, so the study pauses", "error", cause)
+	_, err := runner.aggregator.ledger.FailRound(ctx, &pomonav1.FailRoundRequest{Attempt: id, Reason: reason, Detail: formatDetail(cause)})
+	return err
 }
 
 // freeGradients recycles the decoded sum, which is the largest allocation of a round.

@@ -248,12 +248,7 @@ func (clients *trusteeClients) unmaskSum(
 ) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()
-	signerIndexes := slices.DeleteFunc(record.Context.ListTrustees(), func(trusteeIndex int) bool {
-		return len(clients.processes[trusteeIndex]) == 0 ||
-			!slices.ContainsFunc(committed.GetSealedSum().GetPackages(), func(sealed *pomonav1.TrusteePackage) bool {
-				return sealed.GetTrustee() == clients.committee.GetName(trusteeIndex)
-			})
-	})
+	signerIndexes := clients.listSigners(committed)
 	request := &pomonav1.RevealSharesRequest{Attempt: committed.GetAttempt(), Digest: committed.GetCertificate().GetDigest()}
 	replies := callTrustees(
 		clients,

@@ -169,8 +169,8 @@ func TestTrusteeFaults(t *testing.T) {
 	study.waitForSpend("shared", spentUnits+study.waitForRelease(joined))
 }
 
-func TestRoundOfAnOldCommitteeIsReleased(t *testing.T) {
-	t.Parallel()
+// startUnrevealedRound returns once a round is charged.
+func startUnrevealedRound(t *testing.T) (*testCluster, *testStudy, announcedAttempt, []*participation) {
 	cluster := startCluster(t)
 	// Trustees 0 to 2 sign, and none reveals until the new manifest replaces the aggregator's clients.
 	cluster.startAggregator(t, "only", func(started *aggregator) {
@@ -182,7 +182,7 @@ func TestRoundOfAnOldCommitteeIsReleased(t *testing.T) {
 		}
 	})
 	study := cluster.createStudy(t, "replaced", threeHospitals, smallParameterCount, nil)
-	_, joined := study.runAttempt(nil)
+	attempt, joined := study.runAttempt(nil)
 	pollUntil(t, func(ctx context.Context) error {
 		response, err := cluster.admin.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: "replaced"})
 		if err == nil && !response.GetStudy().GetReleasePending() {
@@ -190,7 +190,12 @@ func TestRoundOfAnOldCommitteeIsReleased(t *testing.T) {
 		}
 		return err
 	})
+	return cluster, study, attempt, joined
+}
 
+func TestRoundOfAnOldCommitteeIsReleased(t *testing.T) {
+	t.Parallel()
+	cluster, study, _, joined := startUnrevealedRound(t)
 	next := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.ReplaceTrustee(0, cluster.Trustees[0].Address))
 	requireValue(cluster.admin.PublishManifest(t.Context(), &pomonav1.PublishManifestRequest{Manifest: next.EncodeJSON()}))(t)
 	if err := cluster.Deployment.AdoptManifest(next); err != nil {

@@ -110,6 +110,9 @@ func (relay *relay) newHandler() http.Handler {
 	return mux
 }
 
+// maxManifestConfirmationAge allows for one slow poll of the ledger.
+const maxManifestConfirmationAge = 5 * time.Second
+
 // ProbeRelay implements pomonav1connect.RelayServiceHandler.
 func (relay *relay) ProbeRelay(ctx context.Context, request *pomonav1.ProbeRelayRequest) (*pomonav1.ProbeRelayResponse, error) {
 	if request.GetWait() {
@@ -117,13 +120,17 @@ func (relay *relay) ProbeRelay(ctx context.Context, request *pomonav1.ProbeRelay
 			return nil, err
 		}
 	}
-	return &pomonav1.ProbeRelayResponse{
-		Incarnation:      relay.incarnation,
-		TotalBytes:       relay.traffic.TotalBytes.Load(),
-		UploadBytes:      relay.traffic.UploadBytes.Load(),
-		ModelBytes:       relay.traffic.ModelBytes.Load(),
-		ManifestSequence: new(relay.manifests.GetManifest().Sequence),
-	}, nil
+	response := &pomonav1.ProbeRelayResponse{
+		Incarnation: relay.incarnation,
+		TotalBytes:  relay.traffic.TotalBytes.Load(),
+		UploadBytes: relay.traffic.UploadBytes.Load(),
+		ModelBytes:  relay.traffic.ModelBytes.Load(),
+	}
+	// Agents skip their own polls on this report, which a relay that the ledger refuses must therefore not make.
+	if relay.manifests.IsConfirmedSince(time.Now().Add(-maxManifestConfirmationAge)) {
+		response.ManifestSequence = new(relay.manifests.GetManifest().Sequence)
+	}
+	return response, nil
 }
 
 func (relay *relay) countTraffic(client http.Client) *http.Client {

@@ -132,7 +132,7 @@ type BackupIndex struct {
 	Groups []*GroupBackup `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Set only for a prepared restore: the backup whose gap it covers.
 	SourceId string `protobuf:"bytes,8,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	// The newest manifest file that the writer knew, or empty.
+	// The newest manifest file that the writer knew, in gzip, or empty.
 	Manifest      []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

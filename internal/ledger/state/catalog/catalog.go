@@ -1,13 +1,12 @@
 // Package catalog is the state machine of the catalog group, which holds what
 // all ledger nodes share: the policies, the placement of replicas on
-// nodes, and the order of manifests. Every node caches it, so no round waits for this group.
+// nodes, and the manifest. Every node caches it, so no round waits for this group.
 //
 // api/pomona/state/v1/catalog.proto defines the commands and queries. The stored
-// format is one CatalogRecord under the key "catalog", and the records of merge.go.
+// format is one CatalogRecord under the key "catalog", and the records of merge.go and manifest.go.
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -61,7 +60,7 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 		return catalog.updatePolicy(command.GetUpdatePolicy())
 	}
 	if command.GetRecordManifest() != nil {
-		return catalog.recordManifest(command.GetRecordManifest().Digests)
+		return catalog.recordManifest(command.GetRecordManifest())
 	}
 	if command.GetRecordMerge() != nil {
 		return catalog.recordMerge(command.GetRecordMerge())
@@ -85,6 +84,11 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 	}
 	if query.GetGetPerson() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Person: catalog.ReadPerson(query.GetGetPerson().TokenDigest)})
+	}
+	if query.GetGetManifest() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{
+			ManifestSequence: catalog.record.ManifestSequence, Manifest: catalog.ReadManifest(query.GetGetManifest().KnownSequence),
+		})
 	}
 	if query.GetGetPlacement() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Placement: catalog.record.Placement})
@@ -141,21 +145,6 @@ func (catalog *Catalog) updatePolicy(command *statev1.UpdatePolicy) []byte {
 		catalog.saveRecord()
 	}
 	return catalog.listPolicies()
-}
-
-func (catalog *Catalog) recordManifest(digests [][]byte) []byte {
-	recorded := catalog.record.ManifestDigests
-	for index := range min(len(recorded), len(digests)) {
-		if !bytes.Equal(recorded[index], digests[index]) {
-			return reject(apierror.Conflict, "manifest %d is already published with digest %x, not %.32x: draft the change again",
-				index+1, recorded[index], digests[index])
-		}
-	}
-	if len(digests) > len(recorded) {
-		catalog.record.ManifestDigests = digests
-		catalog.saveRecord()
-	}
-	return statestore.Marshal(&statev1.CatalogResult{})
 }
 
 func (catalog *Catalog) listPolicies() []byte {

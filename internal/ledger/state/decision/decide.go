@@ -102,6 +102,9 @@ func (group *Group) commitTransaction(command *statev1.Commit) *statev1.Decision
 	if (outcome.GetAttempt() != nil) != (command.Round != nil) {
 		return reject(apierror.InvalidArgument, "round must be set for an attempt, and only for an attempt")
 	}
+	if rejection := group.checkRoundManifest(command.Round); rejection != nil {
+		return rejection
+	}
 	costUnits, rejection := getActualCosts(command.CostUnits, reservation.CostUnits)
 	if rejection != nil {
 		return rejection

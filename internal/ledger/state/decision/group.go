@@ -128,6 +128,8 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.reportPresumptions(operation.ReportPresumptions)
 	case *statev1.DecisionCommand_SetSaltKey:
 		return group.setSaltKey(operation.SetSaltKey)
+	case *statev1.DecisionCommand_RequireManifest:
+		return group.requireManifest(operation.RequireManifest)
 	case *statev1.DecisionCommand_Commit:
 		return group.commitTransaction(operation.Commit)
 	case *statev1.DecisionCommand_Abort:

@@ -16,6 +16,7 @@ import (
 // rest is also held in memory.
 //
 //	"#"                     DecisionGroupRecord
+//	"#manifest"             see manifest.go (cluster version 3)
 //	"t" subject key         TransactionRecord
 //	"g" first sequence:8    SequenceGrant (cluster version 2)
 //	"q" shard:1 position:7  QueuedDecisionRecord

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,8 +44,9 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 					appendLocked(run, &run.record.Merges, merge)
 					return
 				}
-				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT && run.hasLowerOrder(merge.Duplicate, merge.Kept) {
-					// The error asks to keep the other token, whose policy has the lower order.
+				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT &&
+					(run.hasLowerOrder(merge.Duplicate, merge.Kept) || strings.Contains(err.Error(), "leaves no allowance")) {
+					// The error asks to keep the other token, whose policy has the lower order or is stricter.
 					merge.Kept, merge.Duplicate = merge.Duplicate, merge.Kept
 				}
 				if !sleepFor(ctx, time.Second) {

@@ -75,12 +75,13 @@ type EnrollmentResult struct {
 	// EnrolledCount is the number of patients who were new to the ledger.
 	EnrolledCount int
 	// ConflictPositions are the ascending positions of the tokens that were first enrolled with
-	// another policy, which they keep, whose prior spend has risen, or for which the hospital stated more before.
+	// another policy, which they keep, whose prior spend has risen, for which the hospital stated more before,
+	// or that have a prior spend and are overspent.
 	ConflictPositions []int
 	// RaisedPriorSpendCount is the number of patients who were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount int
 	// UnboundedPositions are those of ConflictPositions that have a prior spend, and whose own policy has a higher
-	// order. They have no allowance until the hospital states their prior spend under that policy.
+	// order. They have no allowance until the hospital states at least that value under that policy.
 	UnboundedPositions []int
 }
 

@@ -68,6 +68,10 @@ func (app *application) mergePatients(
 	ctx context.Context, session *session, request *pomonav1.MergePatientsRequest,
 ) error {
 	response, err := session.MergePatients(ctx, request)
+	if err != nil && ctx.Err() != nil {
+		// The root command would replace an error that wraps context.Canceled with the signal alone.
+		err = context.Cause(ctx)
+	}
 	if client.IsRetryable(err) || err != nil && ctx.Err() != nil {
 		return fmt.Errorf("both tokens may be denied until you repeat the command: %w", err)
 	} else if err != nil {

@@ -63,7 +63,7 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	if err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, Request: command, Result: result}); err != nil {
 		return false, err
 	}
-	tokens, err := protocol.suspendPerson(ctx, result.Person, merge, named[0].balance.PatientIndex)
+	tokens, err := protocol.suspendPerson(ctx, result.Person, merge, named)
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
 	}
@@ -141,13 +141,16 @@ func (protocol *Protocol) proposeMergeUpdate(ctx context.Context, update *statev
 }
 
 // suspendPerson performs steps 2 and 3, and returns the state of each token afterwards. The shard of each duplicate
-// writes an access record with that token and the kept one. keptIndex is the index of merge.KeptDigest.
+// writes an access record with that token and the kept one. named has the two tokens of merge.
 func (protocol *Protocol) suspendPerson(
-	ctx context.Context, person *statev1.PersonRecord, merge Merge, keptIndex patient.Index,
+	ctx context.Context, person *statev1.PersonRecord, merge Merge, named [2]tokenBudget,
 ) ([]tokenBudget, error) {
 	for position, suspension := range budget.ListMergeSuspensions(person) {
-		if position > 0 {
-			suspension.Caller, suspension.PatientIndexes = merge.Caller, []patient.Index{keptIndex}
+		if position == 0 {
+			// A read of the duplicate's own duplicates no longer passes through it once they name the kept token.
+			suspension.ConsentWithdrawn = named[1].ConsentWithdrawn
+		} else {
+			suspension.Caller, suspension.PatientIndexes = merge.Caller, []patient.Index{named[0].balance.PatientIndex}
 			suspension.NamedDuplicate = bytes.Equal(suspension.TokenDigest, merge.DuplicateDigest)
 		}
 		if err := protocol.proposeMergeUpdate(ctx, suspension); err != nil {

@@ -1,0 +1,201 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+var highPolicy = memoryPolicies[2]
+
+// newEnrolledLedger has tokenCount tokens of highPolicy, without prior spend.
+func newEnrolledLedger(t *testing.T, version uint32, tokenCount int) *memoryLedger {
+	ledger := newMemoryLedger(t, version)
+	for number := range tokenCount {
+		testutil.Must(ledger.enrollToken("north", highPolicy, number, 0))
+	}
+	return ledger
+}
+
+func (ledger *memoryLedger) expectCommitted(number int, expectedUnits uint64) {
+	ledger.t.Helper()
+	if response := ledger.readBudget(number); response.CommittedUnits != expectedUnits || response.ReservedUnits != 0 {
+		ledger.t.Errorf("token %d has %v, expected committed_units %d and no reservation", number, response, expectedUnits)
+	}
+}
+
+// recordMerge performs only the catalog's step of a merge.
+func (ledger *memoryLedger) recordMerge(kept, duplicate int) *statev1.PersonRecord {
+	record, result := &statev1.RecordMerge{KeptDigest: makeTokenDigest(kept), DuplicateDigest: makeTokenDigest(duplicate)}, &statev1.CatalogResult{}
+	command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordMerge{RecordMerge: record}}
+	testutil.RequireNoError(ledger.t, ledger.executeCall(router.Call{GroupID: sharding.Catalog, Request: command, Result: result}))
+	return result.Person
+}
+
+// mergeAtSecondVersion proposes the commands of that version's coordinator, which computed spendUnits and overlapUnits.
+func (ledger *memoryLedger) mergeAtSecondVersion(kept, duplicate int, spendUnits, overlapUnits uint64) {
+	state := &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: spendUnits, OverlapUnits: overlapUnits}
+	updates := budget.ListMergeSuspensions(ledger.recordMerge(kept, duplicate))
+	for _, update := range append(updates, &statev1.UpdateMerge{TokenDigest: makeTokenDigest(kept), State: state}) {
+		testutil.RequireNoError(ledger.t, ledger.proposeMergeUpdate(ledger.t.Context(), update))
+	}
+}
+
+func TestMergeSearchesALongLogToItsEnd(t *testing.T) {
+	for _, assumesUnsampled := range []bool{false, true} {
+		ledger := newEnrolledLedger(t, clusterversion.Third, 5)
+		for range 20 {
+			ledger.chargeTokens(1, false, 4)
+		}
+		ledger.chargeTokens(10, false, 0)
+		ledger.chargeTokens(10, false, 1)
+		ledger.chargeTokens(10, true, 2, 3)
+		for kept, expectedUnits := range map[int]uint64{0: 20, 2: highPolicy.CapacityUnits} {
+			merge := ledger.makeMerge(kept, kept+1)
+			merge.AssumesUnsampled = assumesUnsampled
+			if callCount := testutil.Must(ledger.finishMerge(merge)); callCount < 5 {
+				t.Errorf("the merge took %d calls, expected at least 5", callCount)
+			}
+			ledger.expectCommitted(kept, expectedUnits)
+			if callCount := testutil.Must(ledger.finishMerge(merge)); callCount != 1 {
+				t.Errorf("the repeated merge took %d calls, expected 1", callCount)
+			}
+		}
+	}
+}
+
+func TestRepeatedMergeRepairsAnOverlapOfSecondVersion(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third-1, 4)
+	ledger.chargeTokens(10, false, 0)
+	ledger.chargeTokens(10, false, 1)
+	ledger.chargeTokens(10, true, 2, 3)
+	// Both searches timed out, and the second assumed unsampled releases.
+	ledger.mergeAtSecondVersion(0, 1, 10, math.MaxUint64)
+	ledger.mergeAtSecondVersion(2, 3, 10, 20)
+	ledger.enterVersion(clusterversion.Third)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	ledger.expectCommitted(0, 20)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(2, 3)))
+	ledger.expectCommitted(2, highPolicy.CapacityUnits)
+}
+
+func TestDeclarationConvertsAMergeOfSecondVersion(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third-1, 4)
+	ledger.chargeTokens(10, false, 1)
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 4))
+	ledger.mergeAtSecondVersion(0, 1, 10+4, 0)
+	testutil.Must(ledger.enrollToken("south", memoryPolicies[0], 3, 1))
+	ledger.mergeAtSecondVersion(2, 3, math.MaxUint64, 0)
+	ledger.enterVersion(clusterversion.Third)
+
+	testutil.Must(ledger.enrollToken("south", highPolicy, 0, 4))
+	ledger.expectCommitted(0, 10+4)
+	testutil.Must(ledger.enrollToken("south", highPolicy, 3, 4))
+	ledger.expectCommitted(2, 4)
+}
+
+func TestRepeatedValuesOfMergedTokensAreNoConflict(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 3))
+	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	for _, step := range []struct {
+		number               int
+		units, expectedUnits uint64
+		isConflict           bool
+	}{{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, false}, {0, 7, 7, false}, {1, 5, 7, true}, {1, 8, 8, true}, {0, 8, 8, false}} {
+		response := testutil.Must(ledger.enrollToken("north", highPolicy, step.number, step.units))
+		if ledger.expectCommitted(0, step.expectedUnits); (len(response.ConflictPositions) > 0) != step.isConflict {
+			t.Errorf("step %+v: response is %v", step, response)
+		}
+	}
+}
+
+func TestOverspendIsReportedBesideAnUnboundedAmount(t *testing.T) {
+	ledger, units := newEnrolledLedger(t, clusterversion.Third, 2), highPolicy.CapacityUnits*2/3
+	ledger.chargeTokens(units, true, 0, 1)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	if response := ledger.readBudget(0); !response.Merge.OverlapUnbounded || response.ExcessPriorSpendUnits != 2*units-highPolicy.CapacityUnits {
+		t.Errorf("budget is %v, expected an unbounded overlap and an excess of %d", response, 2*units-highPolicy.CapacityUnits)
+	}
+}
+
+func TestMergeIntoALaxPolicyWithoutAllowanceIsRefused(t *testing.T) {
+	ledger, strict := newMemoryLedger(t, clusterversion.Third), makePolicy(1, 2, 12)
+	testutil.Must(ledger.enrollToken("north", memoryPolicies[0], 0, 0))
+	testutil.Must(ledger.enrollToken("north", strict, 1, 0))
+	if _, err := ledger.finishMerge(ledger.makeMerge(0, 1)); apierror.GetReason(err) != apierror.Conflict {
+		t.Errorf("error is %v, expected a conflict", err)
+	}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(1, 0)))
+	ledger.expectCommitted(1, 0)
+}
+
+func TestOvertakenMergeHasItsAccessRecord(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 4)
+	ledger.recordMerge(0, 1)
+	for _, step := range []struct {
+		kept, duplicate int
+		expectedCounts  []int
+	}{{0, 2, []int{2, 1, 1}}, {0, 1, []int{3, 2, 1}}, {0, 1, []int{3, 2, 1}}, {3, 0, []int{4, 3, 2}}} {
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(step.kept, step.duplicate)))
+		for number, expectedCount := range step.expectedCounts {
+			if count := ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_MERGE, number); count != expectedCount {
+				t.Errorf("step %+v: token %d has %d merge records", step, number, count)
+			}
+		}
+	}
+}
+
+func TestPendingMergeShowsWithdrawalAndOutlastsAnImport(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	testutil.Must(ledger.WithdrawTokens(t.Context(), nil, "north", []patient.Token{makeToken(1)}))
+	for _, suspension := range budget.ListMergeSuspensions(ledger.recordMerge(0, 1)) {
+		testutil.RequireNoError(t, ledger.proposeMergeUpdate(t.Context(), suspension))
+	}
+	if !ledger.readBudget(1).ConsentWithdrawn {
+		t.Error("consent_withdrawn is false during the merge, expected true")
+	}
+	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 5))
+	if response := ledger.readBudget(0); !response.Merge.Pending {
+		t.Errorf("budget is %v after an import, expected a pending merge", response)
+	}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	ledger.expectCommitted(0, 5)
+}
+
+func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {
+	const personCount, maxCommandCount = 100, memoryShardCount * (1 + memoryShardCount)
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2*personCount)
+	var duplicates []patient.Token
+	var units []uint64
+	for kept := range personCount {
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(kept, personCount+kept)))
+		duplicates, units = append(duplicates, makeToken(personCount+kept)), append(units, uint64(1+kept))
+	}
+	// The retry has the first try's request ID, and must get its answer.
+	for range 2 {
+		ledger.commands = nil
+		response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, 1<<20, "north", highPolicy, duplicates, units, false))
+		testutil.Must(ledger.WithdrawTokens(t.Context(), nil, "north", duplicates))
+		if len(ledger.commands) > 2*maxCommandCount || response.RaisedPriorSpendCount != personCount ||
+			len(response.ConflictPositions) != personCount || !slices.IsSorted(response.ConflictPositions) {
+			t.Errorf("%d commands gave %v, expected at most %d and a conflict for each token", len(ledger.commands), response, 2*maxCommandCount)
+		}
+	}
+	for kept := range personCount {
+		if ledger.expectCommitted(kept, units[kept]); !ledger.readBudget(kept).ConsentWithdrawn {
+			t.Errorf("kept token %d is not withdrawn", kept)
+		}
+	}
+}

@@ -14,10 +14,8 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -263,13 +261,11 @@ func TestRestoreRefusesUnsafeStepsAndExcludesSurvivors(t *testing.T) {
 		t.Errorf("committed_units is %d, expected the recorded 400 and the stated 450", expectedUnits)
 	}
 
-	// The old node 3 runs for a while, with a longer log and more policies. It is then replaced by an empty node.
+	// The old node 3 starts, with a longer log and more policies. It is then replaced by an empty node.
 	cluster.killProcesses(survivor)
 	reinstallDisk()
 	cluster.setRestoreID(survivor, "")
-	cluster.startProcesses(survivor)
 	cluster.checkSurvivorIsExcluded(survivor, tokens[0], expectedUnits)
-	cluster.killProcesses(survivor)
 	cluster.eraseDisks(survivor)
 	cluster.setRestoreID(survivor, restoreID)
 	cluster.startProcesses(survivor)
@@ -301,15 +297,8 @@ func (cluster *fixture) checkSurvivorIsExcluded(
 	survivor *localcluster.Process, token client.Token, expectedUnits uint64,
 ) {
 	t := cluster.t
-	dialer := clustertest.LoadConfig(t, cluster.Cluster, "admin").NewDialer()
-	pinned := ledgerclient.NewPinned(dialer, []string{survivor.Address})
-	defer pinned.Close()
-	testutil.Must(pinned.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{}))
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	if budget, err := pinned.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:]}); err == nil {
-		t.Errorf("the surviving node answered %v, expected it to reach no leader", budget)
-	}
+	_, err := cluster.runCommand(survivor.Name, "ledger", "run")
+	testutil.RequireErrorText(t, err, "belongs to a ledger that the restore")
 	policies := testutil.Must(cluster.operator.ListPolicies(t.Context(), &pomonav1.ListPoliciesRequest{})).Policies
 	if units := cluster.getBudget(token).CommittedUnits; units != expectedUnits || len(policies) != 1 {
 		t.Errorf("committed_units is %d with %d policies, expected %d with 1", units, len(policies), expectedUnits)

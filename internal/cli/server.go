@@ -96,8 +96,10 @@ func (app *application) newInitCommand(initialize func(*config.Config) error) *c
 		Use:   "init",
 		Short: "Create this node's replicas for a new cluster",
 		Long: `Create this node's replicas for a new cluster. Run it once on each node, before the first start.
+The cluster serves once all of these nodes run.
 
-Do not run it on a node that has lost its disk: "ledger run" recovers that node from its peers.`,
+It refuses a node that was initialized before, as CONFIG.initialized shows, or whose peers have started.
+A node that has lost its disk needs only "ledger run", which recovers it from its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			loaded, err := app.loadRoleConfig(identity.RoleLedger)

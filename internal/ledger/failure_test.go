@@ -157,29 +157,6 @@ func TestRoundsNeedNoCatalogAfterARestart(t *testing.T) {
 	checkEqual(t, "policy count", len(testutil.Must(f.operator.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{})).Policies), 1)
 }
 
-func TestInitOnAMajorityOfLostDisksGrantsNoAllowance(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, smallTopology)
-	// Node 3 is part of every later quorum, so its logs have the charge and all that precedes it.
-	f.StopNodes(1)
-	f.WaitForLeaders()
-	f.chargeTokens("key", 1, f.tokens[0])
-	f.StopNodes(2, 3)
-	for _, lost := range f.Configs[:2] {
-		testutil.RequireNoError(t, os.RemoveAll(lost.Server.DataDirectory))
-		testutil.RequireNoError(t, ledger.Init(lost))
-	}
-	f.StartNodes(1, 2)
-	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
-	defer cancel()
-	if _, err := f.operator.CreatePolicy(ctx, newPolicyRequest("second", capacityUnits)); err == nil {
-		t.Error("the two initialized nodes accepted a command without node 3")
-	}
-	f.StartNodes(3)
-	f.WaitForLeaders()
-	f.checkBudget(0, costUnits, 0)
-}
-
 func TestStateSurvivesRestartsAndADiskLoss(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)

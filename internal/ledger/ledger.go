@@ -18,6 +18,7 @@
 //	settlement        advances a decision group's clock and delivers its decisions
 //	placement         decides which nodes hold each group
 //	membership        follows the placement: starts, moves and deletes replicas
+//	ledgeridentity    keeps a node from serving an emptied, second or replaced ledger
 //	placementcache    keeps the nodes and the placement
 //	policycache       keeps the policies, so that no round waits for the catalog
 //	cachefile         stores those two caches on disk
@@ -34,7 +35,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -43,10 +43,12 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
@@ -79,56 +81,6 @@ const (
 	placementFileName = "placement.cache"
 	policiesFileName  = "policies.cache"
 )
-
-// Init creates this node's replicas of a new cluster. It runs once on each node,
-// before the cluster's first start. A node that has lost its disk must not run
-// it: [Run] copies that node's replicas from its peers.
-func Init(configuration *config.Config) error {
-	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
-		return err
-	}
-	if restoreID := configuration.Ledger.RestoreID; restoreID != "" {
-		return fmt.Errorf("ledger.restore_id is %q, so the cluster is not new: run 'pomona restore apply'", restoreID)
-	}
-	return ImportReplicas(configuration, nil)
-}
-
-// ImportReplicas is like [Init], but each replica starts with the key space that importGroup, if it is not nil, passes
-// to writePairs. configuration must be that of a ledger node.
-func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) error {
-	nodeID := configuration.Ledger.NodeID
-	if node, _ := configuration.Ledger.FindNode(nodeID); node.IsStandby {
-		return fmt.Errorf(
-			"node %d is a standby in ledger.nodes, which needs no init: start it with 'pomona ledger run', and then run 'pomona node add'",
-			nodeID,
-		)
-	}
-	if nodeCount := len(configuration.Ledger.ListInitialNodes()); nodeCount < configuration.Ledger.ReplicaCount {
-		return fmt.Errorf("ledger.nodes has %d nodes that are not standbys, expected at least ledger.replica_count, which is %d",
-			nodeCount, configuration.Ledger.ReplicaCount)
-	}
-	if err := config.RestrictDirectory(configuration.Server.DataDirectory); err != nil {
-		return fmt.Errorf("data_directory: %w", err)
-	}
-	initial := newInitialPlacement(configuration.Ledger)
-	votersByGroup := map[uint32][]uint64{}
-	for _, group := range initial.Groups {
-		if slices.Contains(group.Voters, nodeID) {
-			votersByGroup[group.GroupId] = group.Voters
-		}
-	}
-	importState := importGroup.bindGroups(votersByGroup)
-	if err := replication.InitGroups(getStorageConfig(configuration), votersByGroup, importState); err != nil {
-		return err
-	}
-	if err := pinLayout(configuration); err != nil {
-		return err
-	}
-	if err := manifestexchange.AdoptCopy(configuration, slog.Default()); err != nil {
-		return err
-	}
-	return openPlacementCache(configuration, slog.Default()).MergePlacement(initial)
-}
 
 // Run serves until ctx ends, and then returns nil. It returns an error at once
 // if the node's storage fails.
@@ -173,6 +125,17 @@ func runNode(
 		return err
 	}
 
+	storedGroupIDs, err := host.ListStoredGroups()
+	if err != nil {
+		return err
+	}
+	guard, err := ledgeridentity.NewGuard(configuration, dialer, placements, len(storedGroupIDs) > 0, logger)
+	if errors.Is(err, replication.ErrCorrupt) {
+		return describeStorageFailure(configuration, err)
+	} else if err != nil {
+		return err
+	}
+
 	// The background work outlasts ctx, so that the calls in progress can finish.
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
@@ -199,14 +162,20 @@ func runNode(
 		Policies:   policies,
 		Logger:     logger,
 		Stopping:   ctx.Done(),
+		CheckPeer:  guard.CheckPeer,
 	}
-	running.Go(func() { members.Run(backgroundCtx) })
+	running.Go(func() {
+		if guard.WaitForConfirmation(backgroundCtx) {
+			members.Run(backgroundCtx)
+		}
+	})
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
 	mux := http.NewServeMux()
-	mux.Handle(service.NewHandler(
-		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller))
+	servicePath, serviceHandler := service.NewHandler(
+		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller)
+	mux.Handle(servicePath, requireQuorumForCopies(groups, serviceHandler))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
 		transport.NewHandlerOptions())
 	peerPrefix := router.GetPeerPathPrefix(configuration.Ledger.RestoreID)
@@ -215,11 +184,14 @@ func runNode(
 	mux.Handle(replication.PeerPath, host)
 	permissions := service.GetPermissions()
 	// A node of version 1 calls peerPath, where callers refuses it with both versions.
-	for _, path := range []string{peerPrefix + peerPath, peerPrefix + keyspaceexport.Path, peerPath, replication.PeerPath} {
+	for _, path := range []string{
+		peerPrefix + peerPath, peerPrefix + keyspaceexport.Path, peerPath, replication.PeerPath,
+		peerv1connect.IdentityServiceGetIdentityProcedure,
+	} {
 		permissions[path] = []identity.Role{identity.RoleLedger}
 	}
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
-		Identity: configuration.Identity, Handler: callers.WrapHandler(mux), Permissions: permissions, Logger: logger,
+		Identity: configuration.Identity, Handler: callers.WrapHandler(guard.WrapHandler(mux)), Permissions: permissions, Logger: logger,
 		Refusals: &controller.Log,
 	})
 	if err != nil {
@@ -243,11 +215,30 @@ func runNode(
 	case err := <-serveResult:
 		host.ResignLeaderships(handoverTimeout)
 		return err
+	case err := <-guard.GetFatalErrors():
+		server.Close()
+		<-serveResult
+		return err
 	case err := <-host.GetFatalErrors():
 		server.Close()
 		<-serveResult
 		return describeStorageFailure(configuration, err)
 	}
+}
+
+// requireQuorumForCopies refuses the calls that a node can answer from its own copies, unless its ledger is running.
+func requireQuorumForCopies(groups *router.Router, next http.Handler) http.Handler {
+	checker := &router.QuorumChecker{Router: groups}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case pomonav1connect.LedgerServiceListPoliciesProcedure, pomonav1connect.LedgerServiceResolvePatientsProcedure:
+			if err := checker.CheckQuorum(request.Context()); err != nil {
+				transport.WriteError(writer, request, err)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // describeStorageFailure adds the operator's next step to err.
@@ -308,6 +299,7 @@ func openHost(
 			}
 			return nodeID, nil
 		},
+		AddHeaders:         placements.SetLedgerHeader,
 		MeasureUtilization: cpuusage.NewMeter().MeasureUtilization,
 		Logger:             logger,
 	})

@@ -18,11 +18,7 @@ import (
 // ImportGroupFunc passes a group's initial key space to writePairs. It is called concurrently for several groups.
 type ImportGroupFunc func(id sharding.GroupID, writePairs func([]replication.Pair) error) error
 
-// bindGroups returns nil if importGroup is nil.
 func (importGroup ImportGroupFunc) bindGroups(votersByGroup map[uint32][]uint64) replication.ImportFunc {
-	if importGroup == nil {
-		return nil
-	}
 	return func(writePairs func(uint32, []replication.Pair) error) error {
 		var imports errgroup.Group
 		imports.SetLimit(runtime.GOMAXPROCS(0))

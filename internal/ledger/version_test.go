@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,7 +14,6 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
-	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -90,13 +90,13 @@ func serveAsFirstVersion(t *testing.T, cluster *ledgertest.Cluster, nodeID uint6
 	return server
 }
 
+// setCachedClusterVersion makes new data directories look like those of another release, which have no init record.
 func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version uint32) {
-	var record statev1.PlacementCacheRecord
 	for _, configuration := range cluster.Configs {
-		path := filepath.Join(configuration.Server.DataDirectory, "placement.cache")
-		testutil.RequireNoError(t, cachefile.Read(path, 1, &record))
+		record := readPlacementRecord(t, configuration)
 		record.Placement.ClusterVersion = version
-		testutil.RequireNoError(t, cachefile.Write(path, &record))
+		testutil.RequireNoError(t, cachefile.Write(getPlacementPath(configuration), record))
+		testutil.RequireNoError(t, os.Remove(filepath.Join(configuration.Server.DataDirectory, "init.record")))
 	}
 }
 

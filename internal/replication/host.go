@@ -70,6 +70,7 @@ func Open(config Config) (*Host, error) {
 		ResolveAddress:   config.ResolveAddress,
 		Dial:             config.Dial,
 		AuthenticatePeer: config.AuthenticatePeer,
+		AddHeaders:       config.AddHeaders,
 		Deliver:          host.deliverMessage,
 		Logger:           config.Logger,
 	})

@@ -14,6 +14,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
+// ErrChecksum reports a damaged file.
+var ErrChecksum = errors.New("checksum does not match")
+
 // Record is a message with a versioned format.
 type Record interface {
 	proto.Message
@@ -40,7 +43,7 @@ func Read(path string, formatVersion uint32, record Record) (err error) {
 	}
 	length := len(content) - sha256.Size
 	if length < 0 || sha256.Sum256(content[:length]) != [sha256.Size]byte(content[length:]) {
-		return errors.New("checksum does not match")
+		return ErrChecksum
 	}
 	if err := proto.Unmarshal(content[:length], record); err != nil {
 		return err

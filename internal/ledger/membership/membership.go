@@ -37,6 +37,8 @@ type Manager struct {
 	Placements *placementcache.Cache
 	Policies   *policycache.Cache
 	Logger     *slog.Logger
+	// CheckPeer is called for a node that has denied a poll.
+	CheckPeer func(ctx context.Context, nodeID uint64)
 	// Stopping is closed when the node starts to shut down.
 	Stopping <-chan struct{}
 }

@@ -72,6 +72,7 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 		running.Go(func() { manager.watchLocalCatalog(ctx) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.runPlanner) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.raiseClusterVersion) })
+		running.Go(func() { manager.runWhileLeading(ctx, id, manager.assignLedgerID) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
 			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger}.Run(ctx)

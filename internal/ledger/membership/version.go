@@ -2,6 +2,8 @@ package membership
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -31,6 +33,17 @@ func (manager *Manager) raiseClusterVersion(ctx context.Context, _ sharding.Grou
 			warningTime = time.Now().Add(warningInterval)
 		}
 		_ = transport.Sleep(ctx, retryInterval)
+	}
+}
+
+// assignLedgerID is the work of the catalog's leader until a ledger that an earlier release created has an ID.
+func (manager *Manager) assignLedgerID(ctx context.Context, _ sharding.GroupID, _ uint64) {
+	for manager.Placements.GetPlacement().LedgerId == 0 && transport.Sleep(ctx, retryInterval) == nil {
+		if manager.Placements.GetClusterVersion() >= clusterversion.Third {
+			operation := &statev1.CatalogCommand_AssignLedgerId{AssignLedgerId: 1 + rand.Uint64N(math.MaxUint64)}
+			// The next iteration repeats a failed command.
+			_, _ = manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: operation})
+		}
 	}
 }
 

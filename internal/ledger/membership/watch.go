@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -109,8 +111,16 @@ func (manager *Manager) pollPeer(ctx context.Context, peer *router.Peer) {
 	request.PolicyUpdateCount = policycache.ComputeVersion(policies) - uint64(len(policies))
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if response, err := peer.WatchCatalog(ctx, request); err == nil {
+	response, err := peer.WatchCatalog(ctx, request)
+	if response.GetNeedsPlacement() {
+		// The peer may know no node that is still in the cluster, and so cannot poll one.
+		request.Placement = manager.Placements.GetPlacement()
+		response, err = peer.WatchCatalog(ctx, request)
+	}
+	if err == nil {
 		manager.mergeCatalog(response.Placement, response.Policies)
+	} else if connect.CodeOf(err) == connect.CodePermissionDenied {
+		manager.CheckPeer(ctx, peer.NodeID)
 	}
 }
 
@@ -119,10 +129,14 @@ func (manager *Manager) pollPeer(ctx context.Context, peer *router.Peer) {
 func (manager *Manager) WatchCatalog(ctx context.Context, request *peerv1.WatchCatalogRequest) (*peerv1.WatchCatalogResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollDuration)
 	defer cancel()
+	if request.Placement != nil {
+		manager.mergeCatalog(request.Placement, nil)
+		return &peerv1.WatchCatalogResponse{}, nil
+	}
 	for {
 		current, placementChanged := manager.Placements.WatchPlacement()
 		policies, policiesChanged := manager.Policies.WatchPolicies()
-		response := &peerv1.WatchCatalogResponse{}
+		response := &peerv1.WatchCatalogResponse{NeedsPlacement: current.Version < request.PlacementVersion}
 		if current.Version > request.PlacementVersion {
 			response.Placement = current
 		}

@@ -118,14 +118,14 @@ func (cache *Cache) ListNodes() []*pomonav1.LedgerNode {
 // ListConfiguredNodes returns the nodes of the configuration file.
 func (cache *Cache) ListConfiguredNodes() []*pomonav1.LedgerNode { return cache.configuredNodes }
 
-// MergePlacement adopts candidate if it is newer, even if the file cannot be
+// MergePlacement adopts candidate if it is newer and of the same ledger, even if the file cannot be
 // written. candidate may be nil.
 func (cache *Cache) MergePlacement(candidate *statev1.Placement) error {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	previous := cache.current.Load()
-	if candidate.GetVersion() <= previous.placement.Version {
-		return nil
+	if isAdopted, err := isNewer(candidate, previous.placement); !isAdopted {
+		return err
 	}
 	if err := cache.checkLayout(candidate); err != nil {
 		return err

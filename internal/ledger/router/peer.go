@@ -12,6 +12,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -37,12 +38,23 @@ func (router *Router) NewPeer(node *pomonav1.LedgerNode) *Peer {
 	httpClient := router.options.Dialer.NewControlClient(transport.ExpectLedgerNode(node.Id))
 	baseURL := transport.FormatURL(node.Address) + GetPeerPathPrefix(router.options.RestoreID)
 	return &Peer{
-		PeerServiceClient: peerv1connect.NewPeerServiceClient(httpClient, baseURL, transport.NewClientOptions()),
+		PeerServiceClient: peerv1connect.NewPeerServiceClient(peerClient{httpClient, router.options.Placements}, baseURL, transport.NewClientOptions()),
 		NodeID:            node.Id,
 		address:           node.Address,
 		httpClient:        httpClient,
 		layout:            router.options.Layout,
 	}
+}
+
+// peerClient names this node's ledger in each request, so that a node of another ledger refuses it.
+type peerClient struct {
+	*http.Client
+	placements *placementcache.Cache
+}
+
+func (client peerClient) Do(request *http.Request) (*http.Response, error) {
+	client.placements.SetLedgerHeader(request.Header)
+	return client.Client.Do(request)
 }
 
 // Close closes the connection, unless a call is using it.

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/provision"
 )
 
@@ -103,9 +105,9 @@ func (cluster *Cluster) newProcess(name string, index int, principal identity.Pr
 	}
 }
 
-// initializeLedger runs "pomona ledger init" on an empty data directory.
+// initializeLedger runs "pomona ledger init" on an empty data directory. The cluster must never have started.
 func (process *Process) initializeLedger(ctx context.Context) error {
-	if err := os.RemoveAll(process.DataDirectory); err != nil {
+	if err := errors.Join(os.RemoveAll(process.DataDirectory), os.RemoveAll(process.ConfigPath+ledgeridentity.MarkerSuffix)); err != nil {
 		return err
 	}
 	command := exec.CommandContext(ctx, process.binaryPath, "ledger", "init", "--config", process.ConfigPath)

@@ -41,6 +41,8 @@ type Config struct {
 	ResolveAddress   func(nodeID uint64) (address string, found bool)
 	Dial             func(ctx context.Context, nodeID uint64, address string) (net.Conn, error)
 	AuthenticatePeer func(request *http.Request) (nodeID uint64, err error)
+	// AddHeaders, unless it is nil, extends the header of each upgrade request.
+	AddHeaders func(header http.Header)
 	// Deliver receives each message. Its connection is not read until it returns.
 	Deliver func(message *wire.Message)
 	Logger  *slog.Logger

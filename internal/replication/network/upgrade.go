@@ -41,7 +41,11 @@ func dialPeer(ctx context.Context, config *Config, nodeID uint64) (net.Conn, err
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { closeConnection(connection) })
-	err = requestUpgrade(connection, address, formatRecipient(config.DeploymentID, nodeID))
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}, recipientHeader: {formatRecipient(config.DeploymentID, nodeID)}}
+	if config.AddHeaders != nil {
+		config.AddHeaders(header)
+	}
+	err = requestUpgrade(connection, address, header)
 	if !stopClosing() {
 		err = ctx.Err()
 	}
@@ -52,12 +56,12 @@ func dialPeer(ctx context.Context, config *Config, nodeID uint64) (net.Conn, err
 	return connection, nil
 }
 
-func requestUpgrade(connection net.Conn, address, recipient string) error {
+func requestUpgrade(connection net.Conn, address string, header http.Header) error {
 	request, err := http.NewRequest(http.MethodGet, "https://"+address+Path, nil)
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}, recipientHeader: {recipient}}
+	request.Header = header
 	if err := request.Write(connection); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // ErrAlreadyInitialized reports an [Engine.InitGroups] of a group that is on disk.
-var ErrAlreadyInitialized = errors.New("group is already initialized")
+var ErrAlreadyInitialized = errors.New("already initialized")
 
 // Options sets the sizes of an [Engine]. They may differ from one start to the next.
 type Options struct {
@@ -98,7 +98,7 @@ func (engine *Engine) ImportGroups(votersByGroup map[uint32][]uint64, writeState
 	var batch Batch
 	for groupID, voters := range votersByGroup {
 		if Group(groupID).ReadCheckpoint(engine.disk).Position.Index != 0 {
-			return fmt.Errorf("group %d: %w", groupID, ErrAlreadyInitialized)
+			return fmt.Errorf("group %d is %w", groupID, ErrAlreadyInitialized)
 		}
 		Group(groupID).SetCheckpoint(&batch, Checkpoint{
 			Position:   wire.Position{Index: 1, Term: 1},

@@ -65,11 +65,11 @@ type Config struct {
 	LedgerAddresses []string
 	// Proxy is an HTTP proxy for every connection. If it is nil, HTTPS_PROXY applies.
 	Proxy *url.URL
-	// ReceiptDirectory is where a Ledger keeps its receipts of withdrawals and prior spend, which a restore of the
-	// ledger replays. The default is pomona/receipts/DEPLOYMENT_ID in [os.UserConfigDir].
+	// ReceiptDirectory is where a Ledger keeps its receipts of enrollments, withdrawals, merges and stops, which a restore
+	// of the ledger replays. The default is pomona/receipts/DEPLOYMENT_ID in [os.UserConfigDir].
 	ReceiptDirectory string
 	// DiscardReceipts writes none, so that a restore can undo the calls. It is for synthetic patients, for whom it saves
-	// about 45 bytes of disk each; see journal/backup-and-restore.md.
+	// about 30 bytes of disk each; see journal/backup-and-restore.md.
 	DiscardReceipts bool
 
 	// The remaining fields are optional and, except for Logger, apply only to an Agent.

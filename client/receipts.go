@@ -12,7 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // WithdrawConsent denies the patient in all later reservations. It succeeds only once a receipt is durable in
@@ -20,43 +20,49 @@ import (
 func (ledger *Ledger) WithdrawConsent(
 	ctx context.Context, request *pomonav1.WithdrawConsentRequest,
 ) (*pomonav1.WithdrawConsentResponse, error) {
+	pending := ledger.receipts.startReceipt(receipt.NewWithdrawal(request.GetToken()))
 	response, err := ledger.LedgerServiceClient.WithdrawConsent(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	withdrawal := receipt.Receipt{IsWithdrawal: true, Digests: appendDigest(nil, request.GetToken())}
-	return response, ledger.receipts.writeReceipt(withdrawal)
+	return response, pending.finishCall(err)
 }
 
-// EnrollPatients enrolls one batch of patients; see [Ledger.EnrollTokens]. If any has a prior spend, it succeeds only
-// once a receipt is durable in [Config.ReceiptDirectory]. SharesPriorSpend defaults to false, for the operator too.
+// EnrollPatients enrolls one batch of patients; see [Ledger.EnrollTokens]. It succeeds only once a receipt is durable in
+// [Config.ReceiptDirectory]. SharesPriorSpend defaults to false, for the operator too.
 func (ledger *Ledger) EnrollPatients(
 	ctx context.Context, request *pomonav1.EnrollPatientsRequest,
 ) (*pomonav1.EnrollPatientsResponse, error) {
 	request = proto.CloneOf(request)
 	request.SharesPriorSpend = new(request.GetSharesPriorSpend())
-	response, err := ledger.LedgerServiceClient.EnrollPatients(ctx, request)
+	if ledger.receipts.isDisabled {
+		return ledger.LedgerServiceClient.EnrollPatients(ctx, request)
+	}
+	listing, err := ledger.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
 	if err != nil {
 		return nil, err
 	}
 	hospital := cmp.Or(request.GetHospital(), ledger.receipts.caller.GetPrincipal().Hospital)
-	declaration := receipt.Receipt{Hospital: hospital, Policy: request.GetPolicy(), IsShared: request.GetSharesPriorSpend()}
-	for position, units := range request.GetPriorSpendUnits() {
-		if units > 0 {
-			declaration.Digests = appendDigest(declaration.Digests, request.Tokens[position*patient.TokenSize:])
-			declaration.PriorSpendUnits = append(declaration.PriorSpendUnits, units)
-		}
+	pending := ledger.receipts.startReceipt(receipt.NewEnrollment(request, hospital, listing.Policies))
+	if err := pending.checkStored(); err != nil {
+		return nil, err
 	}
-	if len(declaration.Digests) == 0 {
-		return response, nil
+	response, err := ledger.LedgerServiceClient.EnrollPatients(ctx, request)
+	if err == nil {
+		pending.content.Details.Enrollment.AddResponse(request, response)
+		pending.isStored = false
 	}
-	return response, ledger.receipts.writeReceipt(declaration)
+	return response, pending.finishCall(err)
 }
 
-// appendDigest appends the digest of the first of tokens, which the ledger has validated.
-func appendDigest(digests, tokens []byte) []byte {
-	digest := Token(tokens).GetDigest()
-	return append(digests, digest[:]...)
+// SetStudyState pauses, resumes or stops a study. A stop succeeds only once a receipt is durable in
+// [Config.ReceiptDirectory].
+func (ledger *Ledger) SetStudyState(
+	ctx context.Context, request *pomonav1.SetStudyStateRequest,
+) (*pomonav1.SetStudyStateResponse, error) {
+	if request.GetState() != pomonav1.StudyState_STUDY_STATE_STOPPED {
+		return ledger.LedgerServiceClient.SetStudyState(ctx, request)
+	}
+	pending := ledger.receipts.startReceipt(receipt.Receipt{Details: receipt.Details{StoppedStudy: request.GetStudy()}})
+	response, err := ledger.LedgerServiceClient.SetStudyState(ctx, request)
+	return response, pending.finishCall(err)
 }
 
 type receiptWriter struct {
@@ -66,22 +72,70 @@ type receiptWriter struct {
 	caller     *identity.Identity
 }
 
-func (writer receiptWriter) writeReceipt(acknowledged receipt.Receipt) (err error) {
-	if writer.isDisabled {
+// pendingReceipt is the receipt of a call in progress. It is written before the call, because an interrupted call may
+// have taken effect.
+type pendingReceipt struct {
+	writer  receiptWriter
+	content receipt.Receipt
+	// path is empty until the directory is known.
+	path     string
+	isStored bool
+	writeErr error
+}
+
+func (writer receiptWriter) startReceipt(content receipt.Receipt) *pendingReceipt {
+	content.DeploymentID = writer.caller.GetManifest().DeploymentID.String()
+	pending := &pendingReceipt{writer: writer, content: content}
+	pending.storeContent()
+	return pending
+}
+
+func (pending *pendingReceipt) storeContent() {
+	if pending.writer.isDisabled {
+		return
+	}
+	if pending.path == "" {
+		directory := pending.writer.directory
+		if directory == "" {
+			if directory, pending.writeErr = os.UserConfigDir(); pending.writeErr != nil {
+				return
+			}
+			directory = filepath.Join(directory, "pomona", "receipts", pending.content.DeploymentID)
+		}
+		pending.path = receipt.MakePath(directory, pending.writer.caller.GetPrincipal().Hospital)
+	}
+	pending.writeErr = receipt.WriteReceipt(pending.path, pending.content)
+	pending.isStored = pending.writeErr == nil
+}
+
+// checkStored precedes a call that can wait for a writable directory. A withdrawal or a stop cannot.
+func (pending *pendingReceipt) checkStored() error {
+	if pending.writeErr == nil {
 		return nil
 	}
-	acknowledged.DeploymentID = writer.caller.GetManifest().DeploymentID.String()
-	directory := writer.directory
-	if directory == "" {
-		directory, err = os.UserConfigDir()
-		directory = filepath.Join(directory, "pomona", "receipts", acknowledged.DeploymentID)
+	return fmt.Errorf("the call was not sent, because its receipt was not stored: "+
+		"set receipt_directory to a writable directory: %w", pending.writeErr)
+}
+
+// finishCall deletes the receipt if callErr shows that the call had no effect, and stores it if the call succeeded.
+func (pending *pendingReceipt) finishCall(callErr error) error {
+	switch apierror.GetReason(callErr) {
+	case apierror.InvalidArgument, apierror.NotFound, apierror.UnknownPatient, apierror.Conflict, apierror.PermissionDenied:
+		if pending.isStored {
+			if err := receipt.DeleteReceipt(pending.path); err != nil {
+				return fmt.Errorf("%w; delete its receipt, which a restore would replay: %w", callErr, err)
+			}
+		}
 	}
-	if err == nil {
-		err = receipt.WriteReceipt(directory, writer.caller.GetPrincipal().Hospital, acknowledged)
+	if callErr != nil {
+		return callErr
 	}
-	if err != nil {
+	if !pending.isStored {
+		pending.storeContent()
+	}
+	if pending.writeErr != nil {
 		return fmt.Errorf("the ledger applied the call, but its receipt was not stored: "+
-			"set receipt_directory to a writable directory, and repeat the call: %w", err)
+			"set receipt_directory to a writable directory, and repeat the call: %w", pending.writeErr)
 	}
 	return nil
 }

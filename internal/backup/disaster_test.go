@@ -135,13 +135,13 @@ func TestRestoreAfterLossUnderLoad(t *testing.T) {
 	t.Logf("the idle cluster used %v of CPU during a backup", cluster.GetUsage().CPUTime-usageBefore.CPUTime)
 	testutil.Must(cluster.runOnRepository("admin", "backup", "verify"))
 
-	// The hospital imports again, in another order and without the prior spend. The policy's ID has changed.
+	// The hospital imports again, in another order and without the prior spend.
 	cluster.createPolicy("other")
 	cluster.createPolicy("late")
-	newIndexes := slices.Concat(cluster.enrollTokens("late", latePolicy),
-		cluster.enrollTokens("standard", slices.Concat(lateDeclared, lateWithdrawn, late)))
-	if slices.ContainsFunc(newIndexes, func(index uint32) bool { return slices.Contains(lostIndexes, index) }) {
-		t.Errorf("new indexes %v reuse one of the lost indexes %v", newIndexes, lostIndexes)
+	cluster.enrollTokens("standard", slices.Concat(lateDeclared, lateWithdrawn))
+	latePolicyIndexes := cluster.enrollTokens("late", latePolicy)
+	if indexes := append(cluster.enrollTokens("standard", late), latePolicyIndexes...); !slices.Equal(indexes, lostIndexes) {
+		t.Errorf("the gap's patients have indexes %v, expected the lost ledger's %v", indexes, lostIndexes)
 	}
 	for position, token := range tokens {
 		restored, truth := cluster.getBudget(token), trueBudgets[position]
@@ -180,10 +180,11 @@ func (cluster *fixture) checkColumns(trueColumns [][]uint64, expectedPatientCoun
 			}
 		}
 		request := &pomonav1.GetAllowanceHistogramRequest{Shard: uint32(shard)}
-		histogram := testutil.Must(cluster.operator.GetAllowanceHistogram(t.Context(), request)).Histograms[0]
-		histogramCount += histogram.WithdrawnCount
-		for _, count := range histogram.PatientCounts {
-			histogramCount += count
+		for _, histogram := range testutil.Must(cluster.operator.GetAllowanceHistogram(t.Context(), request)).Histograms {
+			histogramCount += histogram.WithdrawnCount
+			for _, count := range histogram.PatientCounts {
+				histogramCount += count
+			}
 		}
 	}
 	for _, group := range cluster.waitForRecovery().Groups {

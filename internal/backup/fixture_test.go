@@ -214,6 +214,10 @@ func (cluster *fixture) commitTransaction(key string) {
 	testutil.Must(cluster.hospital.CommitBudget(cluster.t.Context(), &pomonav1.CommitBudgetRequest{Key: key}))
 }
 
+func (cluster *fixture) releaseTransaction(key string) {
+	testutil.Must(cluster.hospital.ReleaseBudget(cluster.t.Context(), &pomonav1.ReleaseBudgetRequest{Key: key}))
+}
+
 func (cluster *fixture) chargeLargeCost(key string, tokens []client.Token) {
 	testutil.Must(cluster.reserveLargeCost(key, tokens))
 	cluster.commitTransaction(key)

@@ -26,7 +26,7 @@ type WorstCase struct {
 	LossTime time.Time
 	// AllowanceShare bounds what direct transactions, and studies that the backup lacks, charged to any one patient.
 	AllowanceShare float64
-	// NewPatientCount bounds the patients who were new to the ledger.
+	// NewPatientCount bounds the patients who were new to the ledger, and whom neither a receipt nor the access log has.
 	NewPatientCount uint32
 	// RoundCount, if set, bounds the rounds of each study that has no period.
 	RoundCount *uint64
@@ -72,7 +72,9 @@ func (worstCase WorstCase) boundRoundCount(spec *studyspec.Spec, currentRound ui
 // gapCharges accumulates an upper bound of what the gap charged. Every list is by policy ID, except unitsByOrder. The
 // decision groups add to it concurrently, under mutex. The shards read it after all of those have finished.
 type gapCharges struct {
-	policies []*pomonav1.Policy
+	// policies starts with the backup's. The others were created in the gap, and may have had other IDs.
+	policies          []*pomonav1.Policy
+	backupPolicyCount int
 
 	mutex sync.Mutex
 	// recordedUnits is the sum of the recorded commits whose patients are unknown. attributedByShard has the others.
@@ -96,11 +98,15 @@ type GapCounts struct {
 func (charges *gapCharges) addCommit(outcome *pomonav1.Outcome, charged *patient.Set) {
 	charges.mutex.Lock()
 	defer charges.mutex.Unlock()
+	costUnits := accounting.AddUnitLists(outcome.CostUnits, make([]uint64, len(charges.policies)))
+	for id := charges.backupPolicyCount; id < len(charges.policies); id++ {
+		costUnits[id] = slices.Max(costUnits[charges.backupPolicyCount:])
+	}
 	switch {
 	case charged != nil:
 		charges.counts.AttributedTransactionCount++
 		for shard, patients := range patient.PackSet(charged).SplitByShard() {
-			charge := budget.AttributedCharge{Patients: patients, CostUnits: outcome.CostUnits}
+			charge := budget.AttributedCharge{Patients: patients, CostUnits: costUnits}
 			charges.attributedByShard[shard] = append(charges.attributedByShard[shard], charge)
 		}
 		return
@@ -109,7 +115,7 @@ func (charges *gapCharges) addCommit(outcome *pomonav1.Outcome, charged *patient
 	default:
 		charges.counts.UnattributedTransactionCount++
 	}
-	charges.recordedUnits = accounting.AddUnitLists(charges.recordedUnits, outcome.CostUnits)
+	charges.recordedUnits = accounting.AddUnitLists(charges.recordedUnits, costUnits)
 }
 
 // addSkippedRounds adds roundCount rounds at the reserved cost, and returns their total.
@@ -125,7 +131,7 @@ func (charges *gapCharges) addSkippedRounds(
 		unitsByOrder[order] = accounting.MultiplyUnits(roundUnits, roundCount)
 	}
 	costUnits := make([]uint64, len(charges.policies))
-	spentUnits = accounting.AddUnitLists(spentUnits, costUnits)
+	spentUnits = accounting.AddUnitLists(spentUnits[:min(len(spentUnits), charges.backupPolicyCount)], costUnits)
 	for id, policy := range charges.policies {
 		costUnits[id] = unitsByOrder[policy.Order]
 		// The policy's ceiling may have been raised in the gap, but the study's own share is immutable.
@@ -142,7 +148,7 @@ func (charges *gapCharges) addSkippedRounds(
 	return costUnits, nil
 }
 
-// sumCommonUnits returns what every patient is charged, for the backup's policies.
+// sumCommonUnits returns what every patient is charged, for the restored policies.
 func (charges *gapCharges) sumCommonUnits(shareBillionths uint64) []uint64 {
 	units := make([]uint64, len(charges.policies))
 	for id, policy := range charges.policies {
@@ -152,33 +158,41 @@ func (charges *gapCharges) sumCommonUnits(shareBillionths uint64) []uint64 {
 	return units[:len(charges.policies)]
 }
 
-// buildRecord returns the charge of later enrollments on a shard whose backup has slotCount slots. Such a patient may
-// have had any later index, and so bears the highest attributed charge among those.
-func (charges *gapCharges) buildRecord(shard uint32, slotCount int, shareBillionths uint64) *statev1.GapRecord {
-	unitsByLostIndex := map[patient.Index][]uint64{}
+// sumLostCharges returns the attributed charges of each slot that a shard's backup, of slotCount slots, lacks.
+func (charges *gapCharges) sumLostCharges(shard uint32, slotCount int) map[uint32][]uint64 {
+	unitsBySlot := map[uint32][]uint64{}
 	var buffer []patient.Index
 	for _, charge := range charges.attributedByShard[shard] {
 		for batch := range charge.Patients.IterateBatches(&buffer) {
 			for _, index := range batch {
-				if int(patient.GetSlot(index)) >= slotCount {
-					unitsByLostIndex[index] = accounting.AddUnitLists(unitsByLostIndex[index], charge.CostUnits)
+				if slot := patient.GetSlot(index); int(slot) >= slotCount {
+					unitsBySlot[slot] = accounting.AddUnitLists(unitsBySlot[slot], charge.CostUnits)
 				}
 			}
 		}
 	}
-	highestUnits := make([]uint64, budget.MaxPolicyCount)
-	for _, unitsByPolicy := range unitsByLostIndex {
-		for id, units := range unitsByPolicy {
-			highestUnits[id] = max(highestUnits[id], units)
-		}
-	}
-	// A record does not name the policies that the backup lacks, so each of those bears the highest cost of any.
+	return unitsBySlot
+}
+
+// buildRecord returns the charge of later enrollments. highestUnits bounds the attributed charges of a patient whom no
+// receipt names. If there may be such a patient, it may have had any policy, and so bears the highest charge of any.
+func (charges *gapCharges) buildRecord(highestUnits []uint64, shareBillionths uint64, hasUnnamedPatients bool) *statev1.GapRecord {
+	// A record does not name the policies that the restore lacks, so each of those bears the highest cost of any.
 	recordedUnits := slices.Max(accounting.AddUnitLists(highestUnits, charges.recordedUnits))
 	recordedByOrder := slices.Repeat([]uint64{recordedUnits}, accounting.MaxOrder+1)
 	commonUnits := charges.sumCommonUnits(shareBillionths)
-	return &statev1.GapRecord{
+	record := &statev1.GapRecord{
 		UnitsByPolicy:   accounting.AddUnitLists(commonUnits, highestUnits[:len(commonUnits)]),
 		UnitsByOrder:    accounting.AddUnitLists(recordedByOrder, charges.unitsByOrder),
 		ShareBillionths: shareBillionths,
 	}
+	if hasUnnamedPatients {
+		minUnits := max(recordedUnits, slices.Max(record.UnitsByPolicy))
+		for _, list := range [][]uint64{record.UnitsByPolicy, record.UnitsByOrder} {
+			for position, units := range list {
+				list[position] = max(units, minUnits)
+			}
+		}
+	}
+	return record
 }

@@ -1,65 +1,148 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// replayedToken is one token of a merged person.
-type replayedToken struct {
+// mergedToken is one token of a merged person.
+type mergedToken struct {
 	suspension *statev1.UpdateMerge
-	// isOutdated is set for a kept token whose duplicates may have prior spend that it was not charged in the backup.
-	isOutdated bool
+	kept       *mergedToken
+	// backupState is the token's state in its shard's backup, or nil.
+	backupState *statev1.MergeState
 }
 
-// loadMerges adds the receipts' merges to the catalog, and lists every merged token for its shard, because the groups
-// of a backup may each have captured another step of a merge. A duplicate's withdrawal is copied to its kept token.
-func (state *preparation) loadMerges(restored *catalog.Catalog, receipts []receipt.Receipt) {
-	for _, acknowledged := range receipts {
-		if digests := acknowledged.Digests; acknowledged.IsMerge {
-			restored.JoinPersons(&statev1.RecordMerge{
-				KeptDigest: digests[:patient.DigestSize], DuplicateDigest: digests[patient.DigestSize:],
-			})
+func (token *mergedToken) getDigest() patient.Digest {
+	return patient.Digest(token.suspension.TokenDigest)
+}
+
+// joinPersons adds the merges of the receipts and of the access log to the catalog. It fails if the log shows one that
+// nothing names.
+func (state *preparation) joinPersons(restored *catalog.Catalog) error {
+	slices.SortStableFunc(state.mergeReceipts, func(first, second receipt.Receipt) int { return first.Time.Compare(second.Time) })
+	missingCounts, isCounted := make([]int, len(state.shards)), map[patient.Digest]bool{}
+	for _, stored := range state.mergeReceipts {
+		kept, duplicate := stored.GetDigest(0), stored.GetDigest(1)
+		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
+		for _, digest := range []patient.Digest{kept, duplicate} {
+			if !isCounted[digest] && !state.hasKnownIndex(digest) {
+				isCounted[digest] = true
+				missingCounts[digest.GetShard(len(state.shards))]--
+			}
 		}
 	}
-	state.mergedByShard = map[uint32][]*replayedToken{}
-	keptByDuplicate := map[patient.Digest]*replayedToken{}
+	unnamed := patient.NewSet()
+	for _, logged := range state.access.merges {
+		var persons []*statev1.PersonRecord
+		for _, index := range logged.indexes {
+			if digest, found := state.findDigest(index); found {
+				persons = append(persons, restored.ReadPerson(digest[:]))
+			} else if state.isInGap(index) && unnamed.CheckedAdd(index) {
+				if missingCounts[patient.GetShard(index)]++; missingCounts[patient.GetShard(index)] > 0 {
+					return fmt.Errorf("a merge could be undone, because the access log shows one at %s without a receipt by %s: "+
+						"run its 'pomona patients merge' again, which fails but writes the receipt",
+						logged.time.UTC().Format(time.RFC3339), receipt.OperatorParty)
+				}
+			}
+		}
+		// The log does not show which token was kept. Spend at a higher order bounds that at a lower one.
+		slices.SortStableFunc(persons, func(first, second *statev1.PersonRecord) int {
+			return cmp.Or(
+				cmp.Compare(state.findOrder(patient.Digest(first.TokenDigests[0])), state.findOrder(patient.Digest(second.TokenDigests[0]))),
+				cmp.Compare(len(second.TokenDigests), len(first.TokenDigests)))
+		})
+		for _, person := range persons {
+			restored.JoinPersons(&statev1.RecordMerge{KeptDigest: persons[0].TokenDigests[0], DuplicateDigest: person.TokenDigests[0]})
+		}
+	}
+	return nil
+}
+
+// loadPersons lists every merged token for its shard, because the groups of a backup may each have captured another step
+// of a merge. It copies a duplicate's withdrawal and prior spend to the token that bears them.
+func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Catalog) error {
+	tokensByDigest := map[patient.Digest]*mergedToken{}
 	for _, person := range restored.ListPersons() {
-		var kept *replayedToken
+		var kept *mergedToken
 		for _, suspension := range budget.ListMergeSuspensions(person) {
-			token, digest := &replayedToken{suspension: suspension}, patient.Digest(suspension.TokenDigest)
-			shard := digest.GetShard(int(state.backup.index.ShardCount))
-			state.mergedByShard[shard] = append(state.mergedByShard[shard], token)
-			if kept == nil {
-				kept = token
-			} else {
-				keptByDuplicate[digest] = kept
+			token := &mergedToken{suspension: suspension}
+			kept = cmp.Or(kept, token)
+			shard := state.getShardEvidence(token.getDigest())
+			token.kept, tokensByDigest[token.getDigest()], shard.merged = kept, token, append(shard.merged, token)
+			if shard.withdrawn[token.getDigest()] {
+				state.addWithdrawal(kept.getDigest())
 			}
 		}
 	}
-	for _, acknowledged := range receipts {
-		for position := range acknowledged.GetPatientCount() {
-			switch kept := keptByDuplicate[acknowledged.GetDigest(position)]; {
-			case kept == nil || acknowledged.IsMerge:
-			case acknowledged.IsWithdrawal:
-				state.addReceipt(receipt.Receipt{IsWithdrawal: true, Digests: bytes.Clone(kept.suspension.TokenDigest)})
-			default:
-				kept.isOutdated = true
-			}
+	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
+	for _, declared := range declarations {
+		token := tokensByDigest[declared.Digest]
+		if backupState := token.kept.backupState; backupState.GetFinished() && backupState.TokenCount == token.suspension.State.TokenCount {
+			// No repeated merge will read the duplicate, whose shard may have been captured before the merge.
+			token = token.kept
+		}
+		for len(token.backupState.GetKeptDigest()) > 0 {
+			token = tokensByDigest[patient.Digest(token.backupState.KeptDigest)]
+		}
+		if token.getDigest() != declared.Digest {
+			shard := state.getShardEvidence(token.getDigest())
+			declared.Digest = token.getDigest()
+			shard.declarations = append(shard.declarations, declared)
 		}
 	}
+	return err
+}
+
+// inspectMergedTokens sets each token's backupState. It returns their declarations, except those that a duplicate had
+// before its merge.
+func (state *preparation) inspectMergedTokens(
+	ctx context.Context, tokensByDigest map[patient.Digest]*mergedToken,
+) (declarations []budget.Declaration, err error) {
+	var mutex sync.Mutex // guards declarations
+	inspect := func(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+		evidence := state.shards[id.GetIndex()]
+		if len(evidence.merged) == 0 {
+			return nil
+		}
+		// The changes to this copy are discarded.
+		shard, err := openShard(id, space)
+		if err != nil {
+			return err
+		}
+		for _, token := range evidence.merged {
+			token.backupState = shard.ReadMergeState(token.getDigest())
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, declared := range evidence.declarations {
+			token := tokensByDigest[declared.Digest]
+			if token != nil && (len(token.backupState.GetKeptDigest()) == 0 || shard.ReplayDeclaration(declared) != nil) {
+				declarations = append(declarations, declared)
+			}
+		}
+		return nil
+	}
+	err = state.backup.visitGroups(ctx, kindShard, inspect)
+	return declarations, err
 }
 
 // replayMerges returns the number of the shard's kept tokens that are denied until their merge is repeated.
 func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfinishedCount int) {
-	for _, token := range state.mergedByShard[number] {
-		isFinished := shard.ReplayMerge(token.suspension, token.isOutdated, state.caller)
-		if !isFinished && token.suspension.State.KeptDigest == nil {
+	for _, token := range state.shards[number].merged {
+		if isFinished := shard.ReplayMerge(token.suspension, state.caller); !isFinished && token.kept == token {
 			unfinishedCount++
 		}
 	}

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"slices"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -36,15 +37,19 @@ func TestRestoreKeepsMerges(t *testing.T) {
 	cluster.killProcesses(cluster.LedgerNodes...)
 	cluster.eraseDisks(cluster.LedgerNodes...)
 	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
-	if report.UnfinishedMergeCount != 3 {
-		t.Errorf("unfinished_merge_count is %d, expected 3", report.UnfinishedMergeCount)
+	if report.UnfinishedMergeCount != 2 {
+		t.Errorf("unfinished_merge_count is %d, expected 2", report.UnfinishedMergeCount)
 	}
 	cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
+	if budget := cluster.getBudget(tokens[declaredInGap]); budget.CommittedUnits != 5 || budget.Merge.Pending {
+		t.Errorf("budget is %v, expected a finished merge that bears the duplicate's prior spend of 5", budget)
+	}
 	cluster.enrollTokens("standard", tokens)
 	denied := testutil.Must(cluster.reserveLargeCost("all", tokens)).DeniedPositions
-	if len(denied) != len(tokens)-1 || denied[0] == beforeBackup {
-		t.Errorf("denied_positions is %v, expected all but the first", denied)
+	if len(denied) != len(tokens)-2 || slices.Contains(denied, beforeBackup) || slices.Contains(denied, declaredInGap) {
+		t.Errorf("denied_positions is %v, expected all but the kept tokens of the backup's merges without a withdrawal", denied)
 	}
+	cluster.releaseTransaction("all")
 	for _, kept := range []int{declaredInGap, mergedInGap, enrolledInGap} {
 		if budget := mergePair(kept); budget.CommittedUnits != 5 {
 			t.Errorf("token %d has budget %v after its repeated merge, expected committed_units 5", kept, budget)

@@ -21,6 +21,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -37,13 +39,19 @@ type Report struct {
 	PatientCount uint64 `json:"patient_count"`
 	// ChargedHoldCount counts the backup's holds, on each shard.
 	ChargedHoldCount int `json:"charged_hold_count"`
-	// ReplayedWithdrawalCount counts the receipts and tokens whose withdrawal the backup lacks.
+	// ReplayedEnrollmentCount counts the receipts' patients whom the backup lacks, and RestoredPolicies names their
+	// policies that it lacks.
+	ReplayedEnrollmentCount int      `json:"replayed_enrollment_count"`
+	RestoredPolicies        []string `json:"restored_policies,omitempty"`
+	// ReplayedWithdrawalCount counts the tokens whose withdrawal the backup lacks.
 	ReplayedWithdrawalCount int `json:"replayed_withdrawal_count"`
 	// UnfinishedMergeCount counts the persons who are denied until the operator repeats their merges.
 	UnfinishedMergeCount int `json:"unfinished_merge_count"`
 	GapCounts
 	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
 	ChargedShares map[string]float64 `json:"charged_shares"`
+	// LaterChargedShares is the highest such share for a patient who is enrolled after the restore.
+	LaterChargedShares map[string]float64 `json:"later_charged_shares"`
 }
 
 // preparation is the state of [Prepare]. Its steps run in order, each concurrently for the groups of one kind. A step
@@ -54,13 +62,16 @@ type preparation struct {
 	writer    *repository.Writer
 	// caller is the actor of the replayed withdrawals in the access log.
 	caller  *statev1.Caller
-	access  accessLog
+	access  *accessLog
 	charges gapCharges
 
-	tailsByGroup        [][]auditTail
-	withdrawalsByShard  map[uint32][]patient.Digest
-	declarationsByShard map[uint32][]budget.Declaration
-	mergedByShard       map[uint32][]*replayedToken
+	tailsByGroup [][]auditTail
+	shards       []*shardEvidence
+	// The next fields are from the receipts. recentWithdrawals is by party.
+	receiptPolicies   []*pomonav1.Policy
+	mergeReceipts     []receipt.Receipt
+	stoppedStudies    []string
+	recentWithdrawals map[string][]patient.Digest
 
 	reportMutex sync.Mutex // guards report
 	report      Report
@@ -102,11 +113,20 @@ func writeRestore(
 	state := &preparation{
 		backup: backup, worstCase: worstCase, writer: source.NewWriter(prepared, index),
 		caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
-		report: Report{RestoreID: prepared.Id, BackupID: index.Id, ChargedShares: map[string]float64{}},
+		report: Report{
+			RestoreID: prepared.Id, BackupID: index.Id,
+			ChargedShares: map[string]float64{}, LaterChargedShares: map[string]float64{},
+		},
+		shards: make([]*shardEvidence, index.ShardCount), recentWithdrawals: map[string][]patient.Digest{},
 	}
 	for _, runStep := range []func() error{
-		func() error { return state.prepareCatalog(ctx, configuration, evidence) },
 		func() error { return state.loadAuditLogs(ctx, evidence.AuditLogPaths, manifest) },
+		func() (err error) {
+			state.access, err = readAccessLogs(evidence.AccessLogPaths, state.getBackupTime())
+			return err
+		},
+		func() error { return state.backup.visitGroups(ctx, kindShard, state.loadDirectory) },
+		func() error { return state.prepareCatalog(ctx, configuration, evidence) },
 		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
 		func() error { return state.backup.visitGroups(ctx, kindShard, state.prepareShard) },
 	} {
@@ -115,12 +135,38 @@ func writeRestore(
 		}
 	}
 	for id, units := range state.charges.sumCommonUnits(worstCase.getShareBillionths()) {
-		policy := state.charges.policies[id]
-		state.report.ChargedShares[policy.Name] = min(1, float64(units)/float64(policy.CapacityUnits))
+		state.report.ChargedShares[state.charges.policies[id].Name] = state.computeShare(id, units)
 	}
 	state.report.GapCounts = state.charges.counts
 	_, err = state.writer.Commit(ctx)
 	return &state.report, err
+}
+
+func (state *preparation) getBackupTime() time.Time {
+	return time.UnixMilli(state.backup.index.StartTimeUnixMs)
+}
+
+func (state *preparation) computeShare(policyID int, units uint64) float64 {
+	return min(1, float64(units)/float64(max(1, state.charges.policies[policyID].CapacityUnits)))
+}
+
+// openShard enters version 3, in whose format prior spend is replayed. A restored cluster starts at a version no lower.
+func openShard(id sharding.GroupID, space *repository.KeySpace) (*budget.Shard, error) {
+	if !versioned.HasEntered(space, clusterversion.Third) {
+		versioned.WriteVersion(space, clusterversion.Third)
+	}
+	return budget.Open(id.GetIndex(), space)
+}
+
+func (state *preparation) loadDirectory(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
+	shard, err := openShard(id, space)
+	if err == nil {
+		state.shards[id.GetIndex()] = &shardEvidence{
+			backup: shard.GetDirectory(), enrollments: map[patient.Digest]*lostEnrollment{},
+			digestsBySlot: map[uint32]patient.Digest{}, withdrawn: map[patient.Digest]bool{},
+		}
+	}
+	return err
 }
 
 func (state *preparation) prepareCatalog(ctx context.Context, configuration *config.Config, evidence Evidence) error {
@@ -130,14 +176,11 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 			return err
 		}
 		policies, lostNodes := opened.PrepareRestore()
-		if len(policies) == 0 {
-			return fmt.Errorf("backup %s has no policy, and so no patient or study to restore", state.backup.index.Id)
-		}
-		state.charges.policies = policies
+		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
 		if err := checkNodesStopped(ctx, configuration, lostNodes); err != nil {
 			return err
 		}
-		if err := state.loadPatientRecords(opened, evidence, configuration.Identity.GetManifest()); err != nil {
+		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
 			return err
 		}
 		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
@@ -170,45 +213,25 @@ func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes 
 }
 
 func (state *preparation) loadPatientRecords(
-	restored *catalog.Catalog, evidence Evidence, manifest *identity.Manifest,
+	ctx context.Context, restored *catalog.Catalog, evidence Evidence, manifest *identity.Manifest,
 ) error {
-	receipts, err := evidence.readReceipts(manifest)
-	if err != nil {
+	if err := state.loadReceipts(evidence, manifest); err != nil {
 		return err
 	}
-	state.withdrawalsByShard, state.declarationsByShard = map[uint32][]patient.Digest{}, map[uint32][]budget.Declaration{}
-	for _, digest := range evidence.WithdrawnDigests {
-		receipts = append(receipts, receipt.Receipt{IsWithdrawal: true, Digests: digest[:]})
+	if err := state.restorePolicies(restored); err != nil {
+		return err
 	}
-	for _, acknowledged := range receipts {
-		if !acknowledged.IsMerge {
-			state.addReceipt(acknowledged)
-		}
+	if len(state.charges.policies) == 0 {
+		return fmt.Errorf("backup %s has no policy, and so no patient or study to restore", state.backup.index.Id)
 	}
-	state.loadMerges(restored, receipts)
-	state.access, err = readAccessLogs(evidence.AccessLogPaths, time.UnixMilli(state.backup.index.StartTimeUnixMs))
-	return err
-}
-
-func (state *preparation) addReceipt(acknowledged receipt.Receipt) {
-	var order uint32
-	for _, policy := range state.charges.policies {
-		if policy.Name == acknowledged.Policy {
-			order = policy.Order
-		}
+	state.resolveEnrollments()
+	if err := state.joinPersons(restored); err != nil {
+		return err
 	}
-	for position := range acknowledged.GetPatientCount() {
-		digest := acknowledged.GetDigest(position)
-		shard := digest.GetShard(int(state.backup.index.ShardCount))
-		if acknowledged.IsWithdrawal {
-			state.withdrawalsByShard[shard] = append(state.withdrawalsByShard[shard], digest)
-			continue
-		}
-		state.declarationsByShard[shard] = append(state.declarationsByShard[shard], budget.Declaration{
-			Digest: digest, Hospital: acknowledged.Hospital, Units: acknowledged.PriorSpendUnits[position], Order: order,
-			IsShared: acknowledged.IsShared,
-		})
+	if err := state.loadWithdrawals(restored, evidence.WithdrawnDigests); err != nil {
+		return err
 	}
+	return state.loadPersons(ctx, restored)
 }
 
 func (state *preparation) loadAuditLogs(ctx context.Context, paths []string, manifest *identity.Manifest) error {
@@ -268,6 +291,9 @@ func (state *preparation) prepareDecisionGroup(
 	if err != nil {
 		return err
 	}
+	for _, name := range state.stoppedStudies {
+		restorer.StopStudy(name)
+	}
 	group.Flush()
 	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
 }
@@ -287,7 +313,7 @@ func (state *preparation) appendTail(restorer *decision.Restorer, tail auditTail
 
 func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
 	number := id.GetIndex()
-	shard, err := budget.Open(number, space)
+	shard, err := openShard(id, space)
 	if err != nil {
 		return err
 	}
@@ -295,42 +321,33 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 	if err != nil {
 		return err
 	}
+	// The charges precede the prior spend, so that what exceeds the allowance is recorded as an excess of the latter.
+	gap := state.planGap(number)
+	if err := shard.CoverGap(gap); err != nil {
+		return err
+	}
 	withdrawalCount := 0
-	for _, digest := range state.withdrawalsByShard[number] {
+	for digest := range state.shards[number].withdrawn {
 		if shard.ReplayWithdrawal(digest, state.caller) {
 			withdrawalCount++
 		}
 	}
-	shard.ReplayDeclarations(state.declarationsByShard[number])
-	unfinishedMergeCount := state.replayMerges(number, shard)
-	shareBillionths := state.worstCase.getShareBillionths()
-	if err := shard.CoverGap(budget.Gap{
-		FirstPolicy:         state.charges.policies[0],
-		UnitsByPolicy:       state.charges.sumCommonUnits(shareBillionths),
-		Charges:             state.charges.attributedByShard[number],
-		Withdrawn:           state.access.withdrawn,
-		Record:              state.charges.buildRecord(number, shard.CountSlots(), shareBillionths),
-		RecordedSlotCount:   countRecordedSlots(state.access.enrolled, number),
-		UnrecordedSlotCount: state.worstCase.boundSlotCount(state.backup.index.ShardCount),
-	}); err != nil {
-		return err
+	// A value that precedes a merge is added to the other tokens' values, which is the worse case.
+	for _, declared := range state.shards[number].declarations {
+		shard.ReplayDeclaration(declared)
 	}
+	unfinishedMergeCount := state.replayMerges(number, shard)
 	shard.Flush()
 	state.reportMutex.Lock()
 	state.report.PatientCount += shard.CountPatients()
+	state.report.ReplayedEnrollmentCount += len(gap.LostPatients)
+	for id, units := range gap.Record.UnitsByPolicy {
+		name := state.charges.policies[id].Name
+		state.report.LaterChargedShares[name] = max(state.report.LaterChargedShares[name], state.computeShare(id, units))
+	}
 	state.report.ChargedHoldCount += holdCount
 	state.report.ReplayedWithdrawalCount += withdrawalCount
 	state.report.UnfinishedMergeCount += unfinishedMergeCount
 	state.reportMutex.Unlock()
 	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
-}
-
-// countRecordedSlots returns one more than the shard's highest slot in enrolled, or zero if it has none.
-func countRecordedSlots(enrolled *patient.Set, shard uint32) int {
-	rank := enrolled.Rank(patient.MakeIndex(shard, patient.MaxSlotCount-1))
-	highest, err := enrolled.Select(uint32(rank - 1))
-	if err != nil || patient.GetShard(highest) != shard {
-		return 0
-	}
-	return int(patient.GetSlot(highest)) + 1
 }

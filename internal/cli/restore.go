@@ -57,7 +57,7 @@ everything else in that time. Nothing can check them: values that are too low un
 	flags.Float64Var(&worstCase.AllowanceShare, "unrecorded-share", 0,
 		"highest `SHARE` of one patient's allowance that unrecorded direct transactions and new studies spent, 0 to 1")
 	flags.Uint32Var(&worstCase.NewPatientCount, "unrecorded-patients", 0,
-		"highest `COUNT` of patients who were enrolled after the backup and are not in --access-log")
+		"highest `COUNT` of patients who were enrolled after the backup and are in no receipt or --access-log")
 	roundCount := flags.Uint64("unrecorded-rounds", 0,
 		"highest `COUNT` of unrecorded rounds of a study that has no period (default all of its remaining rounds)")
 	requireFlags(command, "unrecorded-share", "unrecorded-patients")
@@ -107,6 +107,10 @@ func appendTokenDigests(
 func printRestoreReport(writer io.Writer, report *backup.Report) {
 	fmt.Fprintf(writer, "Backup:\t%s\nPatients:\t%d\nWithdrawals replayed:\t%d\nHolds charged in full:\t%d\n",
 		report.BackupID, report.PatientCount, report.ReplayedWithdrawalCount, report.ChargedHoldCount)
+	fmt.Fprintf(writer, "Enrollments replayed:\t%d\n", report.ReplayedEnrollmentCount)
+	if len(report.RestoredPolicies) > 0 {
+		fmt.Fprintf(writer, "Policies from receipts:\t%s\n", strings.Join(report.RestoredPolicies, ", "))
+	}
 	if report.UnfinishedMergeCount > 0 {
 		fmt.Fprintf(writer, "Merges:\t%s denied until 'pomona patients merge' is repeated\n",
 			formatCount(report.UnfinishedMergeCount, "person"))
@@ -115,8 +119,8 @@ func printRestoreReport(writer io.Writer, report *backup.Report) {
 	fmt.Fprintf(writer, "Direct transactions:\t%d charged to their own patients, %d to every patient\n",
 		report.AttributedTransactionCount, report.UnattributedTransactionCount)
 	for _, name := range slices.Sorted(maps.Keys(report.ChargedShares)) {
-		fmt.Fprintf(writer, "Policy %s:\tevery patient, also one enrolled later, is charged %s%% of the allowance\n",
-			name, formatUpperBound(100*report.ChargedShares[name]))
+		fmt.Fprintf(writer, "Policy %s:\tevery patient is charged %s%% of the allowance, and one enrolled later up to %s%%\n",
+			name, formatUpperBound(100*report.ChargedShares[name]), formatUpperBound(100*report.LaterChargedShares[name]))
 	}
 	fmt.Fprintf(writer, "\nTo accept this, add the next line to [ledger] on every node, "+
 		"and run 'pomona restore apply' on each.\nrestore_id = %q\n", report.RestoreID)

@@ -1,14 +1,16 @@
-// Package receipt keeps a caller's own copy of each withdrawal of consent, merge and declaration of prior spend that
-// the ledger has acknowledged. No worst case can replace these, so a restore replays them.
+// Package receipt keeps a caller's own copy of each enrollment, withdrawal of consent, merge and stop of a study that
+// the ledger may have applied. No worst case can replace these, so a restore replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
 // name or [OperatorParty].
 package receipt
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -26,10 +28,10 @@ const OperatorParty = "_operator"
 const (
 	formatVersion = 2
 	// maxFileBytes exceeds the receipt of the largest enrollment request.
-	maxFileBytes = 64 << 20
+	maxFileBytes = 128 << 20
 )
 
-// Receipt records one acknowledged call. It contains token digests, and never a token.
+// Receipt records one call. It contains token digests, and never a token.
 type Receipt struct {
 	FormatVersion int       `json:"format_version"`
 	DeploymentID  string    `json:"deployment_id"`
@@ -44,9 +46,31 @@ type Receipt struct {
 	Policy          string   `json:"policy,omitempty"`
 	PriorSpendUnits []uint64 `json:"prior_spend_units,omitempty"`
 	IsShared        bool     `json:"shared,omitempty"`
-	// Checksum is the CRC-32 of the receipt's encoding with a Checksum of zero. Without it, a damaged digest would
-	// pass for a patient who is not in the backup.
+	// Checksum is the CRC-32 of the encoding of the fields above and a Checksum of zero. Without it, a damaged digest
+	// would pass for a patient who is not in the backup.
 	Checksum uint32 `json:"crc32"`
+	// Details is ignored by the previous release, which therefore still reads every receipt.
+	Details Details `json:"details,omitzero"`
+}
+
+// Details completes a [Receipt].
+type Details struct {
+	StoppedStudy string      `json:"stopped_study,omitempty"`
+	Enrollment   *Enrollment `json:"enrollment,omitempty"`
+	// Checksum is the CRC-32 of the whole receipt's encoding, with this Checksum zero.
+	Checksum uint32 `json:"crc32"`
+}
+
+// Enrollment describes every token of an enrollment, with or without prior spend.
+type Enrollment struct {
+	// Policy is a marshalled pomona.v1.Policy.
+	Policy  []byte `json:"policy"`
+	Digests []byte `json:"token_digests"`
+	// Indexes has one element for each digest. It is empty if no response arrived.
+	Indexes []patient.Index `json:"patient_indexes,omitempty"`
+	// The tokens at ConflictPositions may have another policy, and those at OtherPolicyPositions do.
+	ConflictPositions    []uint32 `json:"conflict_positions,omitempty"`
+	OtherPolicyPositions []uint32 `json:"other_policy_positions,omitempty"`
 }
 
 // GetPatientCount returns the number of digests.
@@ -57,51 +81,73 @@ func (receipt Receipt) GetDigest(position int) patient.Digest {
 	return patient.Digest(receipt.Digests[position*patient.DigestSize:])
 }
 
-func (receipt Receipt) computeChecksum() (uint32, error) {
-	receipt.Checksum = 0
-	encoded, err := json.Marshal(receipt)
-	return crc32.ChecksumIEEE(encoded), err
+func (receipt Receipt) computeChecksum() uint32 {
+	// The encoding fails only for a year after 9999, which WriteReceipt reports.
+	encoded, _ := json.Marshal(receipt)
+	return crc32.ChecksumIEEE(encoded)
 }
 
-// WriteReceipt adds the version, time and checksum to receipt, and stores it durably. callerHospital is empty for the
-// operator.
-func WriteReceipt(directory, callerHospital string, receipt Receipt) (err error) {
+// setChecksums sets that of Details only if it has any.
+func (receipt *Receipt) setChecksums() {
+	details := receipt.Details
+	receipt.Checksum, receipt.Details, details.Checksum = 0, Details{}, 0
+	receipt.Checksum, receipt.Details = receipt.computeChecksum(), details
+	if details != (Details{}) {
+		receipt.Details.Checksum = receipt.computeChecksum()
+	}
+}
+
+// MakePath returns the path of a new receipt. callerHospital is empty for the operator.
+func MakePath(directory, callerHospital string) string {
+	name := time.Now().UTC().Format("20060102-150405-") + rand.Text() + ".json"
+	return filepath.Join(directory, cmp.Or(callerHospital, OperatorParty), name)
+}
+
+// WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.
+func WriteReceipt(path string, receipt Receipt) error {
 	receipt.FormatVersion, receipt.Time = formatVersion, time.Now().UTC()
-	if receipt.Checksum, err = receipt.computeChecksum(); err != nil {
-		return err
-	}
+	receipt.setChecksums()
 	encoded, err := json.Marshal(receipt)
-	directory = filepath.Join(directory, cmp.Or(callerHospital, OperatorParty))
-	if err := cmp.Or(err, config.CreatePrivateDirectory(directory)); err != nil {
+	if err := cmp.Or(err, config.CreatePrivateDirectory(filepath.Dir(path))); err != nil {
 		return err
 	}
-	name := receipt.Time.Format("20060102-150405-") + rand.Text() + ".json"
-	return config.WriteSyncedFile(filepath.Join(directory, name), append(encoded, '\n'), 0o600)
+	return config.WriteSyncedFile(path, append(encoded, '\n'), 0o600)
 }
 
-// ReadDirectory returns the parties that have a subdirectory, even an empty one, and all of their receipts.
-func ReadDirectory(directory, deploymentID string) (parties []string, receipts []Receipt, err error) {
-	if parties, err = listVisibleNames(directory); err != nil {
-		return nil, nil, err
+// DeleteReceipt durably removes the receipt of a call that the ledger has rejected.
+func DeleteReceipt(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return config.SyncDirectory(filepath.Dir(path))
+}
+
+// ReadDirectory passes each receipt to visit, and returns the parties that have a subdirectory, even an empty one.
+func ReadDirectory(directory, deploymentID string, visit func(party string, receipt Receipt) error) ([]string, error) {
+	parties, err := listVisibleNames(directory)
+	if err != nil {
+		return nil, err
 	}
 	for _, party := range parties {
 		names, err := listVisibleNames(filepath.Join(directory, party))
 		if err != nil {
-			return nil, nil, fmt.Errorf("expected one subdirectory for each hospital: %w", err)
+			return nil, fmt.Errorf("expected one subdirectory for each hospital: %w", err)
 		}
 		for _, name := range names {
 			path := filepath.Join(directory, party, name)
 			receipt, err := config.ParseFile(path, maxFileBytes, parseReceipt)
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			if receipt.DeploymentID != deploymentID {
-				return nil, nil, fmt.Errorf("%s: deployment_id is %.80q, expected %q", path, receipt.DeploymentID, deploymentID)
+				return nil, fmt.Errorf("%s: deployment_id is %.80q, expected %q", path, receipt.DeploymentID, deploymentID)
 			}
-			receipts = append(receipts, receipt)
+			if err := visit(party, receipt); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
 		}
 	}
-	return parties, receipts, nil
+	return parties, nil
 }
 
 // listVisibleNames omits the temporary files of interrupted writes, whose names start with a period.
@@ -122,8 +168,21 @@ func parseReceipt(encoded []byte) (receipt Receipt, err error) {
 	if receipt.FormatVersion != formatVersion {
 		return receipt, fmt.Errorf("format_version is %d, and this release reads %d", receipt.FormatVersion, formatVersion)
 	}
-	if checksum, err := receipt.computeChecksum(); err != nil || checksum != receipt.Checksum {
-		return receipt, fmt.Errorf("the receipt is damaged: crc32 is %d, expected %d", receipt.Checksum, checksum)
+	expected := receipt
+	if expected.setChecksums(); expected.Checksum != receipt.Checksum || expected.Details != receipt.Details {
+		return receipt, errors.New("the receipt is damaged: its crc32 does not match")
+	}
+	if enrollment := receipt.Details.Enrollment; enrollment != nil {
+		byteCount, indexCount := len(enrollment.Digests), len(enrollment.Indexes)
+		if byteCount%patient.DigestSize != 0 || indexCount > 0 && indexCount*patient.DigestSize != byteCount {
+			return receipt, fmt.Errorf("the enrollment has %d bytes of token_digests and %d patient_indexes", byteCount, indexCount)
+		}
+	}
+	// A damaged key would hide the details, and their checksum with them.
+	if decoder := json.NewDecoder(bytes.NewReader(encoded)); receipt.Details == (Details{}) {
+		if decoder.DisallowUnknownFields(); decoder.Decode(new(Receipt)) != nil {
+			return receipt, errors.New("the receipt is damaged: it has an unknown key")
+		}
 	}
 	expectedCount := len(receipt.PriorSpendUnits)
 	if receipt.IsWithdrawal {

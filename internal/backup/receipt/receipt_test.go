@@ -2,6 +2,8 @@ package receipt
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,27 +15,47 @@ import (
 
 func writeDeclaration(t testing.TB) (directory, path string) {
 	directory = t.TempDir()
-	testutil.RequireNoError(t, WriteReceipt(directory, "north", Receipt{
+	path = MakePath(directory, "north")
+	testutil.RequireNoError(t, WriteReceipt(path, Receipt{
 		DeploymentID: "deployment", Digests: make([]byte, patient.DigestSize), PriorSpendUnits: []uint64{1<<63 + 1},
+		Details: Details{Enrollment: &Enrollment{Digests: make([]byte, patient.DigestSize), Indexes: []patient.Index{7}}},
 	}))
-	return directory, testutil.Must(filepath.Glob(filepath.Join(directory, "north", "*.json")))[0]
+	return directory, path
 }
 
 func TestReadDirectoryReturnsOnlyIntactReceipts(t *testing.T) {
 	directory, path := writeDeclaration(t)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "north", ".interrupted"), nil, 0o600))
-	parties, receipts, err := ReadDirectory(directory, "deployment")
+	var receipts []Receipt
+	addReceipt := func(_ string, receipt Receipt) error {
+		receipts = append(receipts, receipt)
+		return nil
+	}
+	parties, err := ReadDirectory(directory, "deployment", addReceipt)
 	if !slices.Equal(parties, []string{"north"}) || len(receipts) != 1 || receipts[0].PriorSpendUnits[0] != 1<<63+1 {
 		t.Fatalf("result is %v, %v, %v; expected the one receipt of north", parties, receipts, err)
 	}
-	_, _, err = ReadDirectory(directory, "other")
+	_, err = ReadDirectory(directory, "other", addReceipt)
 	testutil.RequireErrorText(t, err, "deployment_id")
-	_, _, err = ReadDirectory(filepath.Dir(path), "deployment")
+	_, err = ReadDirectory(filepath.Dir(path), "deployment", addReceipt)
 	testutil.RequireErrorText(t, err, "one subdirectory for each hospital")
-	damaged := bytes.Replace(testutil.Must(os.ReadFile(path)), []byte("AAAA"), []byte("AABA"), 1)
-	testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
-	_, _, err = ReadDirectory(directory, "deployment")
-	testutil.RequireErrorText(t, err, "damaged")
+	intact := testutil.Must(os.ReadFile(path))
+	for original, damaged := range map[string]string{"AAAA": "AABA", "[7]": "[8]", "details": "detaimx"} {
+		testutil.RequireNoError(t, os.WriteFile(path, bytes.Replace(intact, []byte(original), []byte(damaged), 1), 0o600))
+		_, err = ReadDirectory(directory, "deployment", addReceipt)
+		testutil.RequireErrorText(t, err, "damaged")
+	}
+}
+
+// The previous release computes crc32 from the keys that it knows, which are those before details.
+func TestDetailsAreOutsideTheFirstChecksum(t *testing.T) {
+	_, path := writeDeclaration(t)
+	known, _, _ := bytes.Cut(testutil.Must(os.ReadFile(path)), []byte(`,"details"`))
+	prefix, checksum, _ := bytes.Cut(known, []byte(`"crc32":`))
+	if expected := fmt.Sprint(crc32.ChecksumIEEE(slices.Concat(prefix, []byte(`"crc32":0}`)))); string(checksum) != expected {
+		t.Errorf("crc32 is %s, expected %s", checksum, expected)
+	}
+	testutil.Must(parseReceipt(append(known, '}')))
 }
 
 func FuzzParseReceipt(f *testing.F) {
@@ -41,7 +63,7 @@ func FuzzParseReceipt(f *testing.F) {
 	f.Add(testutil.Must(os.ReadFile(path)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		receipt, err := parseReceipt(encoded)
-		if err == nil && !receipt.IsWithdrawal && receipt.GetPatientCount() != len(receipt.PriorSpendUnits) {
+		if err == nil && !receipt.IsWithdrawal && !receipt.IsMerge && receipt.GetPatientCount() != len(receipt.PriorSpendUnits) {
 			t.Errorf("accepted %d patients with %d values", receipt.GetPatientCount(), len(receipt.PriorSpendUnits))
 		}
 	})

@@ -355,7 +355,8 @@ func (x *ChunkReference) GetFirstKey() []byte {
 	return nil
 }
 
-// GapHistoryRecord has one element for each restore of a shard, oldest first.
+// GapHistoryRecord has the records of a shard's restores, oldest first. Each adds
+// one with a charge, after one without units_by_policy for each retired range.
 type GapHistoryRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gaps          []*GapRecord           `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`

@@ -12,7 +12,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // To a shard, a merge is prior spend. That of a duplicate is unbounded for good, and that of a kept token is unbounded
@@ -186,26 +185,4 @@ func (shard *Shard) readKeptDigest(index patient.Index) []byte {
 		return nil
 	}
 	return shard.readPriorSpend(index).Merge.GetKeptDigest()
-}
-
-// ReplayMerge applies one of [ListMergeSuspensions] to a backup, at once or when the patient is enrolled. It reports
-// whether the token's merge is finished, which it no longer is if isOutdated is set.
-func (shard *Shard) ReplayMerge(suspension *statev1.UpdateMerge, isOutdated bool, caller *statev1.Caller) bool {
-	digest := patient.Digest(suspension.TokenDigest)
-	index, found := shard.findPatient(digest, "")
-	if !found {
-		record := shard.readLostPatient(digest)
-		record.Merge = joinMergeStates(record.Merge, suspension.State)
-		shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
-		return false
-	}
-	shard.updateMerge(&statev1.UpdateMerge{
-		TokenDigest: digest[:], State: suspension.State, Caller: caller, PatientIndexes: []patient.Index{index},
-	})
-	record := shard.readPriorSpend(index)
-	if isOutdated {
-		record.Merge = suspension.State
-		shard.writePriorSpend(index, record)
-	}
-	return record.Merge.Finished
 }

@@ -163,7 +163,7 @@ func TestReplayedDeclarationsAreAddedUnlessShared(t *testing.T) {
 	shard, command := newTestShard(t, 0), makeDeclaration("north", testPolicy, 0, 10)
 	shard.mustApply(command)
 	digest := patient.Digest(command.GetEnroll().TokenDigests)
-	shard.ReplayDeclarations([]Declaration{
+	shard.replayDeclarations([]Declaration{
 		{Digest: digest, Hospital: "north", Units: 10, Order: testPolicy.Order},
 		{Digest: digest, Hospital: "south", Units: 10, Order: testPolicy.Order, IsShared: true},
 		{Digest: digest, Hospital: "west", Units: 10, Order: testPolicy.Order},

@@ -9,9 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -31,15 +29,15 @@ const (
 type Gap struct {
 	// FirstPolicy has ID 0. It is the nominal policy of retired slots.
 	FirstPolicy *pomonav1.Policy
-	// UnitsByPolicy is charged to every patient of the backup, and each of Charges to its own patients.
+	// UnitsByPolicy is charged to the backup's patients and LostPatients, and each of Charges to its own patients.
 	UnitsByPolicy []uint64
 	Charges       []AttributedCharge
-	// Withdrawn may have indexes that the shard lacks.
-	Withdrawn *patient.Set
+	// LostPatients are distinct, absent from the backup, and in ascending order of slots that it lacks.
+	LostPatients []LostPatient
+	// EndSlot exceeds every slot that the lost ledger may have assigned, and those of LostPatients.
+	EndSlot int
 	// Record applies to later enrollments. Its retired slots are not set.
 	Record *statev1.GapRecord
-	// The lost ledger assigned at most UnrecordedSlotCount slots after the backup's and the first RecordedSlotCount.
-	RecordedSlotCount, UnrecordedSlotCount int
 }
 
 // AttributedCharge is a commit's part on one shard. Its patients may include slots that the backup lacks.
@@ -92,53 +90,62 @@ type Declaration struct {
 	Order uint32
 }
 
-// ReplayDeclarations applies declarations, and enters version 3. A duplicate keeps its values, for a repeated merge.
-func (shard *Shard) ReplayDeclarations(declarations []Declaration) {
-	versioned.WriteVersion(shard.store, clusterversion.Third)
-	for _, declared := range declarations {
-		if shard.ReplayDeclaration(declared) == nil {
-			continue
-		}
-		if index, found := shard.findPatient(declared.Digest, ""); found {
-			shard.storeInRecord(index, shard.readConvertedPriorSpend(index), declared.makeValue())
-		} else {
-			record := shard.readLostPatient(declared.Digest)
-			record.PriorSpendValues = addPriorValue(record.PriorSpendValues, declared.makeValue())
-			shard.store.Set(makeLostPatientKey(declared.Digest), statestore.Marshal(record))
-		}
+// ReadMergeState returns nil unless the token is merged.
+func (shard *Shard) ReadMergeState(digest patient.Digest) *statev1.MergeState {
+	if index, found := shard.findPatient(digest, ""); found {
+		return shard.readPriorSpend(index).Merge
 	}
+	return shard.readLostPatient(digest).Merge
 }
 
-// CoverGap charges gap to the backup's patients, and stores what applies to later ones. It must be the last change.
+// ReplayMerge applies one of [ListMergeSuspensions], at once or when the patient is enrolled. It reports whether the
+// token's merge is finished.
+func (shard *Shard) ReplayMerge(suspension *statev1.UpdateMerge, caller *statev1.Caller) (isFinished bool) {
+	digest := patient.Digest(suspension.TokenDigest)
+	if _, found := shard.findPatient(digest, ""); found {
+		shard.updateMerge(&statev1.UpdateMerge{TokenDigest: digest[:], State: suspension.State, Caller: caller})
+	} else {
+		record := shard.readLostPatient(digest)
+		record.Merge = joinMergeStates(record.Merge, suspension.State)
+		shard.store.Set(makeLostPatientKey(digest), statestore.Marshal(record))
+	}
+	return shard.ReadMergeState(digest).Finished
+}
+
+// CoverGap enrolls and charges the patients of gap, and stores what applies to later ones. The shard must be at version
+// 3. It follows [Shard.ChargeHolds], and precedes the replays.
 func (shard *Shard) CoverGap(gap Gap) error {
-	slotCount := len(shard.remainingUnits)
-	endSlot := max(slotCount, gap.RecordedSlotCount) + gap.UnrecordedSlotCount
-	if endSlot > patient.MaxSlotCount {
-		return fmt.Errorf("the lost ledger may have used %d slots, and the limit is %d", endSlot, patient.MaxSlotCount)
+	shard.policies[0] = OmitCeiling(gap.FirstPolicy)
+	backupSlotCount := shard.CountSlots()
+	retired, err := shard.fillLostSlots(gap.LostPatients, gap.EndSlot)
+	if err != nil {
+		return err
+	}
+	record := proto.CloneOf(gap.Record)
+	record.FirstRetiredSlot = uint32(shard.CountSlots())
+	history := &statev1.GapHistoryRecord{Gaps: append(append(shard.readGaps(), retired...), record)}
+	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(history))
+
+	chargeCost := func(slot uint32, costUnits []uint64) {
+		// A duplicate in the backup was denied throughout the gap, and its earlier holds are charged.
+		wasDenied := int(slot) < backupSlotCount && shard.readKeptDigest(patient.MakeIndex(shard.id, slot)) != nil
+		if !wasDenied && int(slot) < shard.CountSlots() && int(shard.policyIDs[slot]) < len(costUnits) {
+			shard.chargeGap(slot, costUnits[shard.policyIDs[slot]])
+		}
 	}
 	for slot := range shard.iteratePatientSlots {
-		shard.chargeGap(slot, gap.UnitsByPolicy[shard.policyIDs[slot]])
-		if index := patient.MakeIndex(shard.id, slot); gap.Withdrawn.Contains(index) {
-			shard.withdrawn.Add(index)
-		}
+		chargeCost(slot, gap.UnitsByPolicy)
 	}
 	for _, charge := range gap.Charges {
 		for batch := range charge.Patients.IterateBatches(&shard.batchBuffer) {
 			for _, index := range batch {
-				if slot := patient.GetSlot(index); int(slot) < slotCount && int(shard.policyIDs[slot]) < len(charge.CostUnits) {
-					shard.chargeGap(slot, charge.CostUnits[shard.policyIDs[slot]])
-				}
+				chargeCost(patient.GetSlot(index), charge.CostUnits)
 			}
 		}
 	}
-	shard.policies[0] = OmitCeiling(gap.FirstPolicy)
-	for range endSlot - slotCount {
-		shard.retireNextSlot()
+	for _, lost := range gap.LostPatients {
+		shard.chargeGap(lost.Slot, lost.ExtraUnits)
 	}
-	record := proto.CloneOf(gap.Record)
-	record.FirstRetiredSlot, record.RetiredSlotCount = uint32(slotCount), uint32(endSlot-slotCount)
-	history := &statev1.GapHistoryRecord{Gaps: append(shard.readGaps(), record)}
-	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(history))
 	return nil
 }
 
@@ -172,6 +179,10 @@ func (shard *Shard) chargeGap(slot uint32, units uint64) {
 func (shard *Shard) computeGapUnits(policy *pomonav1.Policy) (units uint64, isRestored bool) {
 	gaps := shard.readGaps()
 	for _, gap := range gaps {
+		if len(gap.UnitsByPolicy) == 0 {
+			// The record has only a range of retired slots.
+			continue
+		}
 		if int(policy.Id) < len(gap.UnitsByPolicy) {
 			units = accounting.AddUnits(units, gap.UnitsByPolicy[policy.Id])
 		} else if int(policy.Order) < len(gap.UnitsByOrder) {

@@ -112,11 +112,11 @@ func (catalog *Catalog) createPolicy(command *statev1.CreatePolicy) []byte {
 		if existing.Policy.GetName() != policy.Name {
 			continue
 		}
-		if !proto.Equal(existing.Request, command.Request) {
+		if !proto.Equal(existing.Request, command.Request) && !matchesRestoredPolicy(existing, policy) {
 			return reject(apierror.Conflict,
 				"policy %q already exists, with epsilon %v, delta %v and order %d, and was created with max_allowance_share %v",
 				policy.Name, existing.Policy.Epsilon, existing.Policy.Delta, existing.Policy.Order,
-				cmp.Or(existing.Request.GetMaxAllowanceShare(), accounting.DefaultCeilingShare))
+				cmp.Or(existing.Request.GetMaxAllowanceShare(), existing.Policy.InitialMaxAllowanceShare, accounting.DefaultCeilingShare))
 		}
 		return catalog.listPolicies()
 	}

@@ -152,7 +152,7 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 		if err := restorer.skipRounds(study, boundRounds); err != nil {
 			return fmt.Errorf("study %q: %w", study.Definition.Name, err)
 		}
-		// No record shows whether the study was paused or stopped after the backup.
+		// No record shows whether the study was paused after the backup.
 		if study.State == studyRunning {
 			group.changeStudyState(study, studyPaused, restorerecord.MarkerReason)
 		}
@@ -165,6 +165,14 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 	}
 	group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewMarker(restoreID)})
 	return nil
+}
+
+// StopStudy repeats a stop, if the group has the study. It follows [Restorer.Finish], because the study may have run
+// until then.
+func (restorer *Restorer) StopStudy(name string) {
+	if study := restorer.group.studies.Get(name); study != nil && study.State == studyPaused {
+		restorer.group.changeStudyState(study, studyStopped, "")
+	}
 }
 
 // skipRounds keeps a version number from naming two models, and the study within the approved number of rounds.

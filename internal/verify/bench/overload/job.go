@@ -52,6 +52,7 @@ func openLedger(configPath string) (*client.Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.DiscardReceipts = true
 	return client.NewLedger(config)
 }
 

@@ -1,0 +1,77 @@
+package receipt
+
+import (
+	"slices"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// These functions take requests that the ledger has not validated yet. The receipt of a malformed one is empty.
+
+// computeDigests returns the concatenated digests of concatenated tokens, or nil if those are malformed.
+func computeDigests(tokens []byte) (digests []byte) {
+	parsed, _ := patient.SplitTokens(tokens)
+	for _, token := range parsed {
+		digest := token.GetDigest()
+		digests = append(digests, digest[:]...)
+	}
+	return digests
+}
+
+// NewWithdrawal returns the receipt of a withdrawal of concatenated tokens.
+func NewWithdrawal(tokens []byte) Receipt {
+	return Receipt{IsWithdrawal: true, Digests: computeDigests(tokens)}
+}
+
+// NewMerge returns the receipt of request.
+func NewMerge(request *pomonav1.MergePatientsRequest) Receipt {
+	kept, duplicate := computeDigests(request.GetKeptToken()), computeDigests(request.GetDuplicateToken())
+	if len(kept) != patient.DigestSize || len(duplicate) != patient.DigestSize {
+		return Receipt{}
+	}
+	return Receipt{IsMerge: true, Digests: slices.Concat(kept, duplicate)}
+}
+
+// NewEnrollment returns the receipt of request, for hospital. It has only the name of a policy that policies lacks.
+func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, policies []*pomonav1.Policy) Receipt {
+	policy := &pomonav1.Policy{Name: request.GetPolicy()}
+	for _, listed := range policies {
+		if listed.Name == policy.Name {
+			policy = listed
+		}
+	}
+	digests, priorSpendUnits := computeDigests(request.GetTokens()), request.GetPriorSpendUnits()
+	if len(priorSpendUnits) > 0 && len(priorSpendUnits)*patient.DigestSize != len(digests) {
+		digests, priorSpendUnits = nil, nil
+	}
+	receipt := Receipt{
+		Hospital: hospital, Policy: policy.Name, IsShared: request.GetSharesPriorSpend(),
+		Details: Details{Enrollment: &Enrollment{Policy: statestore.Marshal(policy), Digests: digests}},
+	}
+	for position, units := range priorSpendUnits {
+		if units > 0 {
+			receipt.Digests = append(receipt.Digests, digests[position*patient.DigestSize:][:patient.DigestSize]...)
+			receipt.PriorSpendUnits = append(receipt.PriorSpendUnits, units)
+		}
+	}
+	return receipt
+}
+
+// AddResponse records the indexes and the conflicts. A conflict of a token without prior spend is one of policy.
+func (enrollment *Enrollment) AddResponse(
+	request *pomonav1.EnrollPatientsRequest, response *pomonav1.EnrollPatientsResponse,
+) {
+	if len(response.GetPatientIndexes())*patient.DigestSize != len(enrollment.Digests) {
+		return
+	}
+	enrollment.Indexes = response.GetPatientIndexes()
+	for _, position := range response.GetConflictPositions() {
+		if units := request.GetPriorSpendUnits(); int(position) < len(units) && units[position] > 0 {
+			enrollment.ConflictPositions = append(enrollment.ConflictPositions, position)
+		} else {
+			enrollment.OtherPolicyPositions = append(enrollment.OtherPolicyPositions, position)
+		}
+	}
+}

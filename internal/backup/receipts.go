@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+)
+
+// listParties returns everyone who may have called the lost ledger after its backup. It follows the reading of the logs.
+func (state *preparation) listParties(manifest *identity.Manifest) []string {
+	isParty := maps.Clone(state.access.parties)
+	isParty[receipt.OperatorParty] = true
+	_ = manifest.VerifyInPeriod(state.getBackupTime(), time.Now(), func(candidate *identity.Manifest) error {
+		for _, hospital := range candidate.Hospitals {
+			isParty[hospital.Name] = true
+		}
+		return errors.New("continue with the predecessor")
+	})
+	for _, tail := range slices.Concat(state.tailsByGroup...) {
+		for _, record := range tail.records {
+			isParty[cmp.Or(record.Outcome.GetTransaction().GetHospital(), receipt.OperatorParty)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isParty))
+}
+
+// loadReceipts fails if a party is not accounted for.
+func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Manifest) error {
+	coveredParties := slices.Clone(evidence.PartiesWithoutReceipts)
+	for _, directory := range evidence.ReceiptDirectories {
+		parties, err := receipt.ReadDirectory(directory, manifest.DeploymentID.String(), state.addReceipt)
+		if err != nil {
+			return fmt.Errorf("read receipts: %w", err)
+		}
+		coveredParties = append(coveredParties, parties...)
+	}
+	missingParties := slices.DeleteFunc(state.listParties(manifest), func(party string) bool {
+		return slices.Contains(coveredParties, party)
+	})
+	if len(missingParties) > 0 {
+		return fmt.Errorf("withdrawals could be undone, because the receipts of %s are missing: "+
+			"add them with --receipts, or name the parties that confirm they have none with --no-receipts-from",
+			strings.Join(missingParties, ","))
+	}
+	return nil
+}
+
+func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {
+	switch {
+	case stored.IsWithdrawal:
+		state.addWithdrawalReceipt(party, stored)
+	case !stored.IsMerge && stored.Details.StoppedStudy == "":
+		return state.addDeclarations(stored)
+	case party != receipt.OperatorParty:
+		// The ledger denies these calls to a hospital.
+	case stored.IsMerge:
+		state.mergeReceipts = append(state.mergeReceipts, stored)
+	default:
+		state.stoppedStudies = append(state.stoppedStudies, stored.Details.StoppedStudy)
+	}
+	return nil
+}
+
+// addDeclarations adds the receipt of an enrollment. One from the previous release has only the prior spend.
+func (state *preparation) addDeclarations(stored receipt.Receipt) error {
+	order := state.findPolicy(stored.Policy).GetOrder()
+	if enrollment := stored.Details.Enrollment; enrollment != nil {
+		policy, err := state.addEnrollment(enrollment)
+		if err != nil {
+			return err
+		}
+		order = cmp.Or(policy.Order, order)
+		// The ledger rejects these calls, and the caller deletes the receipt unless it is interrupted.
+		isRejected := order == 0 || policy.Order > 0 && slices.Max(append(stored.PriorSpendUnits, 0)) > policy.CapacityUnits
+		if isRejected && len(enrollment.Indexes) == 0 {
+			return nil
+		}
+	}
+	for position, units := range stored.PriorSpendUnits {
+		shard := state.getShardEvidence(stored.GetDigest(position))
+		shard.declarations = append(shard.declarations, budget.Declaration{
+			Digest: stored.GetDigest(position), Hospital: stored.Hospital, Units: units, Order: order, IsShared: stored.IsShared,
+		})
+	}
+	return nil
+}
+
+// restorePolicies adds the policies that were created in the gap, and that receipts define.
+func (state *preparation) restorePolicies(restored *catalog.Catalog) error {
+	policies := slices.SortedFunc(slices.Values(state.receiptPolicies), func(first, second *pomonav1.Policy) int {
+		return cmp.Compare(first.Id, second.Id)
+	})
+	for _, policy := range policies {
+		if policy.Order == 0 || state.findPolicy(policy.Name) != nil {
+			continue
+		}
+		if err := restored.RestorePolicy(policy); err != nil {
+			return fmt.Errorf("a receipt's policy %.80q: %w", policy.Name, err)
+		}
+		state.charges.policies = append(state.charges.policies, policy)
+		state.report.RestoredPolicies = append(state.report.RestoredPolicies, policy.Name)
+	}
+	return nil
+}

@@ -37,6 +37,7 @@ var scenarios = []scenario{
 	{"python-clients", false, (*injector).injectPythonFaults},
 	{"revoke-approval", false, (*injector).revokeApproval},
 	{"renew-certificates", true, (*injector).renewCertificates},
+	{"replace-trustees", false, (*injector).replaceTrustees},
 	{"add-node", false, (*injector).addNode},
 	{"drain-node", false, (*injector).drainNode},
 	{"replace-node", true, (*injector).replaceNode},

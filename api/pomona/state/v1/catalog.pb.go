@@ -839,7 +839,8 @@ func (x *CatalogRecord) GetRecentPolicyRequestIds() []uint64 {
 type RecordManifest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Digests [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
-	// The chain's file, which the proposer has verified. Empty before version 3.
+	// The chain's file in gzip, which the proposer has verified. Empty before
+	// version 3.
 	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The chain may replace unconfirmed digests, because every node has answered
 	// that it lacks their manifests.

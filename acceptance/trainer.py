@@ -1,4 +1,4 @@
-"""A hospital's training program for the acceptance check. It uses only the documented package.
+"""A hospital's training program for the acceptance check. It trains only through the documented package.
 
 Arguments: INTERFACE (loop, torch or vectorized), STUDY, COORDINATE, TOKEN_FILE, EVENT_FILE.
 
@@ -9,10 +9,12 @@ patient's line index in TOKEN_FILE. An empty line separates two attempts.
 
 import hashlib
 import logging
+import multiprocessing
 import os
 import sys
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
@@ -23,16 +25,16 @@ interface, study_name, coordinate_text, token_path, event_path = sys.argv[1:]
 coordinate = int(coordinate_text)
 tokens = Path(token_path).read_text().split()
 event_descriptor = os.open(event_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-has_trained = False
+# train_model restores the variables that a model changes, but not shared memory.
+has_trained = multiprocessing.RawValue("b")
 # True while train_model checks and times the model, before it joins. Its first log message ends that.
 is_checking = False
 
 
 def record_patient(weights, patient_index):
-    global has_trained
     if is_checking:
         return
-    has_trained = True
+    has_trained.value = True
     digest = hashlib.sha256(weights.astype("<f4").tobytes()).hexdigest()
     os.write(event_descriptor, f"{time.monotonic_ns()} {digest} {patient_index}\n".encode())
 
@@ -57,7 +59,19 @@ def train_with_loop():
 def train_with_torch():
     import torch
 
+    from pomona._vectorized import BatchRunner
     from pomona.torch import train_model
+
+    vectorize, run_batch = interface == "vectorized", BatchRunner.run_batch
+
+    def record_rows(weights, row_values):
+        for index in np.unique(row_values.tolist()):
+            record_patient(np.array(weights.tolist()), int(index))
+
+    def run_recorded_batch(runner, batch_format, weights, rows, *arguments):
+        """A batch runs a trace of forward, which therefore cannot record. A patient in two batches counts twice."""
+        record_rows(weights["weights"], rows.columns[0])
+        return run_batch(runner, batch_format, weights, rows, *arguments)
 
     class Model(torch.nn.Module):
         def __init__(self):
@@ -65,16 +79,14 @@ def train_with_torch():
             self.weights = torch.nn.Parameter(torch.ones(PARAMETER_COUNT))
 
         def forward(self, inputs):
-            weights = np.array(torch.func.debug_unwrap(self.weights).tolist()).reshape(-1, PARAMETER_COUNT)[0]
-            # A vectorized batch is padded with copies of one of its patients. A patient in two batches counts twice.
-            for index in np.unique(torch.func.debug_unwrap(inputs).tolist()):
-                record_patient(weights, int(index))
+            if not vectorize:
+                record_rows(self.weights, inputs)
             return 5 * self.weights[coordinate].expand(len(inputs))
 
     indexes = torch.arange(len(tokens)).repeat(2)
     dataset = torch.utils.data.TensorDataset(indexes, indexes)
-    vectorize = interface == "vectorized"
-    train_model(study_name, Model(), dataset, tokens * 2, lambda outputs, _: outputs.mean(), vectorize=vectorize)
+    with patch.object(BatchRunner, "run_batch", run_recorded_batch):
+        train_model(study_name, Model(), dataset, tokens * 2, lambda outputs, _: outputs.mean(), vectorize=vectorize)
 
 
 class SeparatorHandler(logging.Handler):
@@ -90,7 +102,7 @@ logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(mess
 if interface != "loop":
     logging.getLogger("pomona").addHandler(SeparatorHandler())
 while True:
-    has_trained, is_checking = False, interface != "loop"
+    has_trained.value, is_checking = False, interface != "loop"
     record_separator()
     try:
         (train_with_loop if interface == "loop" else train_with_torch)()
@@ -98,7 +110,7 @@ while True:
     except pomona.NotApprovedError as error:
         logging.warning("%s", error)
     except pomona.AgentUnavailableError as error:
-        if has_trained:
+        if has_trained.value:
             raise  # The package must reconnect by itself during a study.
         logging.warning("%s", error)
     time.sleep(0.5)

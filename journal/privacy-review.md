@@ -20,10 +20,10 @@ The first four were each confirmed by a test that failed before the fix.
 | | Fault | Fix | Test |
 | --- | --- | --- | --- |
 | 1 | The agent recycled a vector once the server said that it had added it. A server can answer before reading, and the transport may then still be reading while the next `Seal` writes an update without noise or masks into that memory. The test shows the stale access with a mock transport; the race was not reproduced on a socket. | A request's body loses its access to the vector when the request ends, whatever the answer. | `TestRequestBodyCannotReadRecycledVector` |
-| 2 | In Python, one huge or non-finite gradient switched its whole batch to float64 norms, and a sample of 26,215 switched everyone. The error bound assumed that the others' norms stay the same. At `clip_norm` 1e-20, one patient moved a sum of 64 by 57 clip norms. At ordinary clip norms the difference is rounding. | A norm's precision depends only on that patient's gradient. | `test_extreme_gradient_does_not_change_how_others_are_clipped`, `test_sample_size_does_not_change_how_patients_are_clipped` |
-| 3 | One label out of range ended `train_model`. The operator saw the client vanish, in the round in which that patient was sampled. | That patient counts as zero. The exception is raised only if the cohort's first 100 patients all cause one. | `test_patient_whose_rows_raise_counts_as_zero`, `test_error_for_every_patient_is_raised` |
-| 4 | Without `vmap`, a model that writes to its weights, as `nn.Embedding` does with `max_norm`, passed state from one patient to the next. | Each call gets copies of the trained weights, as it did of the buffers. | `test_weights_changed_in_place_do_not_pass_between_patients` |
-| 5 | The default, `vectorize=True`, had a documented effect outside the accounting. Confirmed by the measurement below, not by a test. | A batch's size and a patient's position do not depend on other patients. | `test_gradient_is_bit_identical_whatever_the_other_patients` |
+| 2 | In Python, one huge or non-finite gradient switched its whole batch to float64 norms, and a sample of 26,215 switched everyone. The error bound assumed that the others' norms stay the same. At `clip_norm` 1e-20, one patient moved a sum of 64 by 57 clip norms. At ordinary clip norms the difference is rounding. | A norm's precision depends only on that patient's gradient. | `test_extreme_patient_moves_sum_by_at_most_clip_norm`, `test_removing_one_of_many_patients_moves_sum_by_target_norm` |
+| 3 | One label out of range ended `train_model`. The operator saw the client vanish, in the round in which that patient was sampled. | That patient counts as zero. | `test_patient_whose_rows_raise_counts_as_zero` |
+| 4 | Without `vmap`, a model that writes to its weights, as `nn.Embedding` does with `max_norm`, passed state from one patient to the next. | Each call gets copies of the trained weights, as it did of the buffers. | `test_state_reaches_neither_the_next_patient_nor_the_caller` |
+| 5 | The default, `vectorize=True`, had a documented effect outside the accounting. Confirmed by the measurement below, not by a test. | A batch's size and a patient's position do not depend on other patients. | `test_sum_matches_plain_loop_and_bounds_each_patient` |
 | 6 | Through the API, `max_dropout` and Adam's betas could not be 0, and study files stored 0 as the smallest float64. | The fields are `optional`. | `TestExplicitZeroIsNotReplacedByDefault` |
 
 ### Batched gradients

@@ -1,5 +1,7 @@
 # Deciding before joining, without reading one patient
 
+The test of uniformity and the bisection below have since been [removed](python-traced-batches.md).
+
 ## Problem
 
 At commit 47448c2, `train_model` learned that a model failed only inside a round, when patients were already charged. It then

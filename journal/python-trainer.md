@@ -4,6 +4,8 @@ This replaces the designs in [python-clipping.md](python-clipping.md), [python-l
 and [python-convolutions-and-padding.md](python-convolutions-and-padding.md). Times are CPU time on one thread of a machine with
 a load average of 40 to 260 on 32 cores. Differences below about 20% mean little.
 
+Which models are batched is now decided [from a trace](python-traced-batches.md), not by comparing results.
+
 ## Problem
 
 For a dense model of 985,089 parameters and 1,500 patients with a mean of 3 rows, commit 47448c2 took 3.9 to 4.2 s. A plain

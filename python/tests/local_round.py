@@ -1,5 +1,6 @@
 """Runs train_model's rounds without an agent, and the plain loop that they must match."""
 
+import multiprocessing
 from dataclasses import fields
 from types import SimpleNamespace
 
@@ -12,6 +13,24 @@ from pomona._engine import Options
 from pomona._study import _Cohort
 from pomona._weights import split_tensors
 from pomona.torch import _Trainer, train_model
+
+
+class Clock:
+    """A simulated time, in memory that the trainer does not restore after each patient."""
+
+    def __init__(self):
+        self._value = multiprocessing.RawValue("d")
+
+    @property
+    def seconds(self):
+        return self._value.value
+
+    @seconds.setter
+    def seconds(self, seconds):
+        self._value.value = seconds
+
+    def monotonic(self):
+        return self.seconds
 
 
 class LocalTrainer:

@@ -92,6 +92,15 @@ def test_cancelling_rows_stay_within_clip_norm():
         assert np.linalg.norm(sum_products("factored", left[:, order], right[:, order], 1)) <= 1
 
 
+@pytest.mark.parametrize("clip_norm", [1, 1000])
+def test_rows_that_nearly_cancel_are_not_clipped_further(clip_norm):
+    left, right = 1000 * draw_factors(3)
+    left[1, 1], right[1, 1] = -left[1, 0], right[1, 0] * (1 + 1e-5)
+    rows = compute_products("factored", left, right).flatten(1).numpy()
+    expected = np.minimum(CLIP_FRACTION * clip_norm / np.linalg.norm(rows, axis=1), 1) @ rows
+    np.testing.assert_allclose(sum_products("factored", left, right, clip_norm), expected, rtol=1e-9)
+
+
 def test_reduced_precision_modes_do_not_affect_sum():
     factors = draw_factors(500)
     expected = sum_products("factored", *factors, 1)

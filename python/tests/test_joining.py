@@ -1,18 +1,16 @@
 """Whether a hospital joins does not depend on its patients' records."""
 
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import TensorDataset
+from torch.utils.data import Subset, TensorDataset
 
-from local_round import LocalTrainer
+from local_round import Clock, LocalTrainer
 from model_cases import Composite
 from pomona import _engine, _rows, _time_limit
-from pomona._preflight import MAX_PROBE_COUNT, compute_threshold_weights
 
 SECRET_SAMPLE = {"sampling_rate": 0.5, "window_seconds": 20, "min_window_seconds": 10, "vectorize": False}
 EXAMPLE_ITEM = torch.zeros(4), torch.zeros(1)
@@ -20,7 +18,7 @@ EXAMPLE_ITEM = torch.zeros(4), torch.zeros(1)
 
 @pytest.fixture
 def clock(monkeypatch):
-    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    clock = Clock()
     for module in _engine, _rows, _time_limit:
         monkeypatch.setattr(module, "time", clock)
     return clock
@@ -97,54 +95,50 @@ def test_invalid_declaration_is_refused(name, value):
         LocalTrainer(nn.Linear(4, 1), [EXAMPLE_ITEM] * 20, range(20), nn.MSELoss(), **SECRET_SAMPLE, **{name: value})
 
 
-def test_slow_dataset_is_refused_and_a_declared_one_is_not_read(clock):
-    with pytest.raises(ValueError, match="load_seconds_per_patient"):
-        LocalTrainer(nn.Linear(4, 1), SlowDataset(clock, 1), range(20), nn.MSELoss(), **SECRET_SAMPLE)
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ({}, "pass a fictitious item with the largest shapes as example_item, and vectorize"),
+        ({"sampling_rate": 0.5}, "example_item and .* load_seconds_per_patient"),
+        ({"sampling_rate": 0.5, "example_item": EXAMPLE_ITEM}, "pass the mean time .* load_seconds_per_patient"),
+        ({"sampling_rate": 0.5, "load_seconds_per_patient": 0}, "example_item, and vectorize"),
+    ],
+)
+def test_missing_declaration_is_refused_without_reading_an_item(clock, options, expected_message):
+    dataset = SlowDataset(clock, 0)
+    with pytest.raises(ValueError, match=expected_message):
+        LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), **options)
+    assert dataset.read_count == 0
+
+
+def test_declared_dataset_is_timed_and_not_read(clock):
     dataset, declarations = SlowDataset(clock, 1), {"example_item": EXAMPLE_ITEM, "load_seconds_per_patient": 1}
     trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), **SECRET_SAMPLE, **declarations)
     assert trainer.prepare_rounds().required_seconds > 20
     assert dataset.read_count == 0
 
 
-@pytest.mark.parametrize("sampling_rate", [1, 0.5])
-@pytest.mark.parametrize("patient_count", [3, 4, 20])
-def test_one_patient_cannot_change_the_inferred_layout(patient_count, sampling_rate):
-    for index in range(patient_count):
-        dataset = [EXAMPLE_ITEM] * patient_count
-        dataset[index] = (torch.zeros(9), torch.zeros(1)) if index % 2 else None
-        arguments = nn.Linear(4, 1), dataset, range(patient_count), nn.MSELoss()
-        trainer = LocalTrainer(*arguments, vectorize=False, sampling_rate=sampling_rate)
-        assert trainer.engine.patient_limit.typical_layout.shapes == ((4,), (1,))
+def test_subset_of_a_table_needs_no_declaration():
+    model, table, indexes = nn.Linear(4, 1), TensorDataset(torch.randn(20, 4), torch.randn(20, 1)), [7, 2, -1]
+    actual = LocalTrainer(model, Subset(table, indexes), range(3), nn.MSELoss(), sampling_rate=0.5).run_round()
+    expected = LocalTrainer(model, TensorDataset(*table[indexes]), range(3), nn.MSELoss()).run_round()
+    assert actual.tolist() == expected.tolist()
 
 
-def test_dataset_without_a_common_layout_requires_an_example():
+def test_table_is_checked_with_its_own_shapes():
+    dataset = TensorDataset(torch.randn(20, 3, 4), torch.ones(20, 3, 1))
+    example_item = torch.zeros(8, 4), torch.zeros(8, 1)
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), example_item=example_item)
+    assert trainer.engine.patient_limit.typical_layout.shapes == ((3, 4), (3, 1))
+
+
+def test_items_of_varying_shapes_train_with_an_example():
     dataset = [(torch.ones(length, 4), torch.ones(length, 1)) for length in range(1, 21)]
-    arguments = nn.Linear(4, 1), dataset, range(20), nn.MSELoss()
-    with pytest.raises(ValueError, match=r"no common shapes: .* example_item"):
-        LocalTrainer(*arguments)
-    example_item = torch.zeros(20, 4), torch.zeros(20, 1)
-    # Batches would be timed, although almost no patient fits one.
-    with pytest.raises(ValueError, match="vectorize=False"):
-        LocalTrainer(*arguments, example_item=example_item, sampling_rate=0.5)
-    assert LocalTrainer(*arguments, example_item=example_item, **SECRET_SAMPLE).run_round().any()
+    declarations = {"example_item": dataset[-1], "load_seconds_per_patient": 0}
+    assert (
+        LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), **SECRET_SAMPLE, **declarations)
+        .run_round()
+        .any()
+    )
     with pytest.raises(TypeError, match="must be a pair"):
-        LocalTrainer(nn.Linear(4, 1), [("text", 1)] * 20, range(20), nn.MSELoss())
-
-
-@pytest.mark.parametrize("patient_count", [100, 101, 102, 255, 256, 257, 600, 1500])
-def test_layout_inference_has_the_stated_privacy(patient_count):
-    probe_count = min(patient_count, MAX_PROBE_COUNT)
-    weights = compute_threshold_weights(probe_count)
-    cumulative = np.cumsum([weights.get(count, 0) for count in range(probe_count + 1)]) / sum(weights.values())
-    log_factorials = np.array([math.lgamma(count + 1) for count in range(patient_count + 1)])
-
-    def compute_log_binomial(total, part):
-        values = log_factorials[total] - log_factorials[part] - log_factorials[abs(total - part)]
-        return np.where(part <= total, values, -np.inf)
-
-    # By the number of patients who have the layout, in the dataset and in the subset.
-    totals, parts = np.ogrid[: patient_count + 1, : probe_count + 1]
-    log_counts = compute_log_binomial(totals, parts) + compute_log_binomial(patient_count - totals, probe_count - parts)
-    accepted = np.exp(log_counts - compute_log_binomial(patient_count, probe_count)) @ cumulative
-    for probabilities in accepted, 1 - accepted[::-1]:
-        assert (probabilities[1:] <= math.exp(100 / patient_count) * probabilities[:-1] + 0.5e-8).all()
+        LocalTrainer(nn.Linear(4, 1), [("text", 1)] * 20, range(20), nn.MSELoss(), example_item=("text", 1))

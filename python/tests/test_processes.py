@@ -41,7 +41,7 @@ def test_processes_give_the_result_of_one_process(vectorize, dataset_class, task
     model = nn.Sequential(nn.Linear(200, 200), nn.Dropout(0.5), nn.GELU(), nn.Linear(200, 3))
     dataset = dataset_class(torch.randn(300, 200), torch.randint(3, (300,)))
     dataset.tensors[1][7] = 3
-    options = {"vectorize": vectorize, "task": task, "max_batch_row_count": 32}
+    options = {"vectorize": vectorize, "task": task, "max_batch_row_count": 32, "example_item": dataset[0]}
     local = LocalTrainer(model, dataset, np.arange(300) % 170, nn.CrossEntropyLoss(), **options)
     expected = local.run_round()
     with closing(local.trainer):

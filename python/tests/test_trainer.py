@@ -3,7 +3,10 @@
 import copy
 import itertools
 import random
+import signal
+import threading
 import timeit
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -14,12 +17,15 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import Dataset, TensorDataset
 
-from local_round import LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
+from local_round import Clock, LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from pomona import _layers, _time_limit
 from pomona._clipping import CLIP_FRACTION
+from pomona._sequential import SequentialRunner
 from pomona._vectorized import BatchRunner
 from pomona.torch import measure_round
+
+EXAMPLE_ITEM = torch.zeros(8), torch.zeros(1)
 
 
 @pytest.fixture(autouse=True)
@@ -74,7 +80,7 @@ class AugmentedDataset(Dataset):
 def test_augmentation_does_not_couple_patients_or_change_global_generators():
     model = nn.Linear(8, 1)
     states = torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist()
-    trainer = LocalTrainer(model, AugmentedDataset(), range(300), nn.MSELoss())
+    trainer = LocalTrainer(model, AugmentedDataset(), range(300), nn.MSELoss(), example_item=EXAMPLE_ITEM)
     assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
     assert states == (torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist())
 
@@ -108,7 +114,7 @@ def test_generator_in_a_global_or_closure_does_not_couple_patients(add_noise, ow
     loss_function = (
         (lambda outputs, targets: 1e4 * outputs * add_noise(0 * targets)) if owner == "loss" else nn.MSELoss()
     )
-    trainer = LocalTrainer(model, dataset, range(300), loss_function)
+    trainer = LocalTrainer(model, dataset, range(300), loss_function, example_item=EXAMPLE_ITEM)
     assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
 
 
@@ -116,13 +122,15 @@ def test_state_outside_the_model_is_refused():
     model, counter = nn.Linear(8, 1), itertools.count()
     model.register_forward_pre_hook(lambda _, inputs: inputs[0] + next(counter))
     with pytest.raises(ValueError, match="attribute of a module"):
-        LocalTrainer(model, TransformedDataset(torch.ones_like), range(20), nn.MSELoss())
+        LocalTrainer(model, TransformedDataset(torch.ones_like), range(20), nn.MSELoss(), example_item=EXAMPLE_ITEM)
 
 
 def test_empty_sample_does_not_shift_the_masks_of_later_rounds():
     model, sums = nn.Sequential(nn.Dropout(0.5), nn.Linear(8, 1)), []
     for sample_size in 0, 1:
-        local = LocalTrainer(model, TransformedDataset(torch.ones_like), range(300), nn.MSELoss())
+        local = LocalTrainer(
+            model, TransformedDataset(torch.ones_like), range(300), nn.MSELoss(), example_item=EXAMPLE_ITEM
+        )
         patients = local.cohort.find_patients(local.cohort.ledger_indexes[:sample_size])
         weights = {name: value.numpy() for name, value in local.weights.items()}
         first_round = SimpleNamespace(weights=weights, patients=patients, is_expired=True, is_evaluation=False)
@@ -185,8 +193,12 @@ def test_loss_that_references_the_model_uses_the_weights_of_the_round():
     assert compute_relative_error(actual, expected) < 1e-5
 
     external = SimpleNamespace(weight=model.weight)
+    check_against_loop(model, dataset, range(20), lambda outputs, _: outputs + external.weight.square().sum())
+
+    # The trainer does not search a dataset for references.
+    dataset.weight = model.weight
     with pytest.raises(ValueError, match="'weight' is used through a reference from outside the model"):
-        LocalTrainer(model, dataset, range(20), lambda outputs, _: outputs + external.weight.sum())
+        LocalTrainer(model, dataset, range(20), lambda outputs, _: outputs + dataset.weight.sum())
 
 
 LOSS_FUNCTIONS = {
@@ -203,7 +215,7 @@ LOSS_FUNCTIONS = {
 def test_loss_function_receives_all_rows_of_one_patient(name):
     dataset = TensorDataset(torch.randn(150, 6) / 3, torch.randint(3, (150,)))
     trainer = check_against_loop(nn.Linear(6, 3), dataset, torch.randint(50, (150,)).numpy(), LOSS_FUNCTIONS[name])
-    assert trainer.get_strategy() == "rows"
+    assert trainer.get_strategy() == ("sequential" if name == "boolean mask" else "rows")
 
 
 class KeywordModel(nn.Module):
@@ -227,12 +239,13 @@ def test_dictionary_and_tuple_inputs(vectorize):
     def compute_loss(outputs, targets):
         return functional.cross_entropy(outputs["logits"], targets["labels"])
 
-    expected = check_against_loop(dictionary_model, dataset, ledger_indexes, compute_loss, vectorize=vectorize)
+    options = {"vectorize": vectorize, "example_item": dataset[0]}
+    expected = check_against_loop(dictionary_model, dataset, ledger_indexes, compute_loss, **options)
     for items in dataset, tuple_dataset:
-        trainer = LocalTrainer(model, items, ledger_indexes, compute_loss, vectorize=vectorize)
+        trainer = LocalTrainer(model, items, ledger_indexes, compute_loss, vectorize=vectorize, example_item=items[0])
         assert trainer.get_strategy() == ("rows" if vectorize else "sequential")
         assert compute_relative_error(trainer.run_round(), expected.run_round()) < 1e-6
-    trainer = LocalTrainer(model, dataset, ledger_indexes, compute_loss, task="multiclass", vectorize=vectorize)
+    trainer = LocalTrainer(model, dataset, ledger_indexes, compute_loss, task="multiclass", **options)
     outputs = [model(**{key: value[None] for key, value in inputs[row].items()}) for row in (3, 28)]
     assert trainer.run_round([3])["prediction"].tolist() == [item["logits"].argmax() for item in outputs]
 
@@ -241,7 +254,7 @@ def test_rows_of_unequal_length_are_trained_on():
     model = Composite(lambda layer, rows: layer(rows).tanh().mean(dim=1), nn.Linear(6, 1))
     dataset = [(torch.randn(length, 6), torch.rand(1)) for length in [3] * 16 + [5] * 4 + [3] * 2 + [4] * 18]
     loss_function = nn.BCEWithLogitsLoss(reduction="sum")
-    actual = LocalTrainer(model, dataset, [*range(20)] * 2, loss_function).run_round()
+    actual = LocalTrainer(model, dataset, [*range(20)] * 2, loss_function, example_item=dataset[0]).run_round()
     losses = (
         sum(loss_function(model(row[None]), target[None]) for row, target in dataset[patient::20])
         for patient in range(20)
@@ -281,32 +294,64 @@ def test_outputs_that_do_not_fit_the_evaluation_task_are_refused():
         LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), task="binary")
 
 
-@pytest.mark.parametrize(("column", "max_batch_count"), [(1, 4), (0, 4 + 2 * 8)], ids=["label", "embedding index"])
-def test_invalid_patient_counts_as_zero_and_adds_bounded_work(column, max_batch_count, caplog):
+@pytest.mark.parametrize("column", [1, 0], ids=["label", "embedding index"])
+def test_invalid_patients_count_as_zero_and_add_no_work(column, caplog):
     model = nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 3))
     dataset = TensorDataset(torch.randint(3, (1024,)), torch.randint(3, (1024,)))
     trainer = LocalTrainer(model, dataset, range(1024), nn.CrossEntropyLoss(), max_batch_row_count=256)
-    expected = trainer.run_round([index for index in range(1024) if index != 200])
-    dataset.tensors[column][200] = 987654
-    with patch.object(BatchRunner, "run_batch", autospec=True, side_effect=BatchRunner.run_batch) as run_batch:
+    expected = trainer.run_round([index for index in range(1024) if index % 16])
+    dataset.tensors[column][::16] = 987654
+    with (
+        patch.object(BatchRunner, "run_batch", autospec=True, side_effect=BatchRunner.run_batch) as run_batch,
+        patch.object(SequentialRunner, "run_patient") as run_patient,
+    ):
         assert compute_relative_error(trainer.run_round(), expected) < 1e-12
-    assert 4 <= run_batch.call_count <= max_batch_count
-    assert "1 patients count as zero {'IndexError': 1}" in caplog.text
+    assert (run_batch.call_count, run_patient.call_count) == (4, 0)
+    assert "64 patients count as zero {'IndexError': 64}" in caplog.text
     assert "987654" not in caplog.text
+
+
+class BlockingDataset(Dataset):
+    """Item 3 waits for an event that is never set, and retries after any exception."""
+
+    def __getitem__(self, index):
+        while index == 3:
+            with suppress(Exception):
+                threading.Event().wait()
+        return torch.full((8,), float(index)), torch.ones(1)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_patient_whose_item_blocks_costs_no_other_patient(vectorize, caplog):
+    options = {"example_item": EXAMPLE_ITEM, "window_seconds": 30, "vectorize": vectorize}
+    trainer = LocalTrainer(nn.Linear(8, 1), BlockingDataset(), range(6), nn.MSELoss(), **options)
+    assert trainer.run_round().tolist() == trainer.run_round([0, 1, 2, 4, 5]).tolist()
+    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
+    assert (signal.getsignal(signal.SIGALRM), signal.getitimer(signal.ITIMER_REAL)) == (signal.SIG_DFL, (0, 0))
+
+
+def test_patient_whose_call_blocks_costs_no_other_patient(caplog):
+    model = Composite(lambda layer, rows: threading.Event().wait() if rows.max() == 3 else layer(rows), nn.Linear(1, 1))
+    dataset = TensorDataset(torch.arange(6.0)[:, None], torch.ones(6, 1))
+    trainer = LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=15)
+    assert trainer.run_round().tolist() == trainer.run_round([0, 1, 2, 4, 5]).tolist()
+    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
 
 
 def test_embedding_index_out_of_range_does_not_reach_other_patients():
     # The product gives each slot a separate table.
     model = Composite(lambda table, codes: functional.embedding(codes, 2 * table.weight).sum(dim=1), nn.Embedding(4, 1))
     rows = [torch.arange(1, 400, 4)] + 20 * [torch.zeros(100, dtype=torch.int64)]
-    trainer = LocalTrainer(model, [(row, torch.tensor([-1000.0])) for row in rows], range(21), nn.MSELoss())
+    dataset = [(row, torch.tensor([-1000.0])) for row in rows]
+    trainer = LocalTrainer(model, dataset, range(21), nn.MSELoss(), example_item=dataset[1])
     assert trainer.get_strategy() == "rows"
     assert measure_first_patient_effect(trainer) < 1e-12
 
 
 def test_one_patient_does_not_promote_the_dtype_of_others():
     rows = [torch.ones(2, dtype=torch.float64)] + 20 * [torch.ones(2)]
-    trainer = LocalTrainer(nn.Linear(2, 1), [(row, torch.tensor([-1000.0])) for row in rows], range(21), nn.MSELoss())
+    dataset = [(row, torch.tensor([-1000.0])) for row in rows]
+    trainer = LocalTrainer(nn.Linear(2, 1), dataset, range(21), nn.MSELoss(), example_item=dataset[1])
     assert measure_first_patient_effect(trainer) < 1e-12
 
 
@@ -373,7 +418,7 @@ def test_batch_size_whose_rounding_differs_is_not_used(monkeypatch):
     ],
 )
 def test_large_patient_uses_a_tenth_of_the_window_at_most(lengths, expected_message, monkeypatch, caplog):
-    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    clock = Clock()
 
     def advance_clock(layer, rows):
         """A row of length 4 takes 10 ms, and the time is quadratic in the length."""
@@ -384,7 +429,8 @@ def test_large_patient_uses_a_tenth_of_the_window_at_most(lengths, expected_mess
     ledger_indexes = [0] * len(lengths) + [*range(1, 11)]
     model = Composite(advance_clock, nn.Linear(16, 1))
     monkeypatch.setattr(timeit, "repeat", lambda *_, **__: [0.03])
-    trainer = LocalTrainer(model, dataset, ledger_indexes, nn.MSELoss(), vectorize=False, window_seconds=100)
+    options = {"vectorize": False, "window_seconds": 100, "example_item": dataset[-1]}
+    trainer = LocalTrainer(model, dataset, ledger_indexes, nn.MSELoss(), **options)
     monkeypatch.setattr(_time_limit, "time", clock)
     clock.seconds = 0
     assert trainer.run_round([0]).any() == ("TimeoutError" not in expected_message)

@@ -22,7 +22,7 @@ from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, run_pomona,
 from local_round import compute_losses, sum_clipped_gradients
 from model_cases import DETERMINISTIC_CASES
 from pomona._clipping import CLIP_FRACTION
-from pomona.torch import _Trainer, get_trainable_parameters, load_weights, train_model
+from pomona.torch import get_trainable_parameters, load_weights, train_model
 
 # With these, a round subtracts its noised sum from the weights, and waits for all four hospitals.
 SETTINGS = {
@@ -94,9 +94,7 @@ def download_step(cluster: DevCluster, study: str, initial_model: nn.Module) -> 
     return torch.cat([(value - released[name]).flatten() for name, value in initial_model.state_dict().items()])
 
 
-def test_released_update_matches_single_process_computation(
-    cluster: DevCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_released_update_matches_single_process_computation(cluster: DevCluster) -> None:
     torch.manual_seed(0)
     generator, loss_function, clip_norm = np.random.default_rng(0), nn.BCEWithLogitsLoss(), 1.3
     model = nn.Sequential(nn.Linear(128, 256), nn.ReLU(), nn.Linear(256, 256), nn.ReLU(), nn.Linear(256, 1))
@@ -109,18 +107,12 @@ def test_released_update_matches_single_process_computation(
         cluster.enroll_patients(hospital, drawn, "large")
         datasets.append(RecordingDataset(torch.randn(800, 128), (torch.rand(800, 1) < 0.9).float()))
         datasets[-1].inputs[:5, 0] = torch.nan
-    train_round = _Trainer.train_round
-
-    def train_recorded_round(trainer: _Trainer, current: pomona.Round, dataset: RecordingDataset) -> None:
-        dataset.read_indexes.clear()  # The checks before joining also read rows.
-        train_round(trainer, current, dataset)
-
-    monkeypatch.setattr(_Trainer, "train_round", train_recorded_round)
 
     def train_hospital(hospital: int) -> pomona.StudyResult:
         arguments = copy.deepcopy(model), datasets[hospital], tokens[hospital], loss_function
         socket_path = cluster.get_socket_path(hospital)
-        return train_model("large-model", *arguments, socket_path=socket_path, vectorize=hospital % 2 == 0)
+        options = {"vectorize": hospital % 2 == 0, "example_item": (torch.zeros(128), torch.zeros(1))}
+        return train_model("large-model", *arguments, **options, socket_path=socket_path)
 
     assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 1)] * HOSPITAL_COUNT
 
@@ -395,7 +387,7 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         ({"model": nn.Sequential(nn.Linear(3, 1))}, ValueError, "prefix '0': unwrap the model"),
         ({"model": nn.Bilinear(3, 3, 1, bias=False)}, ValueError, "'bias' is missing"),
         ({"dataset": TensorDataset(torch.ones(2, 5), torch.ones(2, 1))}, ValueError, "shapes cannot be multiplied"),
-        ({"dataset": list(dataset)}, ValueError, "from 2 patients: .* example_item"),
+        ({"dataset": list(dataset)}, ValueError, "not a TensorDataset, .* example_item"),
         ({"study_name": "other"}, pomona.NotApprovedError, "pomona agent approve"),
         ({"tokens": tokens[:1]}, ValueError, "tokens has 1 values"),
         ({"tokens": set(tokens)}, TypeError, "tokens is a set, expected a sequence"),

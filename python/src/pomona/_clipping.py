@@ -14,7 +14,8 @@ that is formed in float32, that follows from the parameter count.
 
 The rounding errors of a FactoredGradient are instead relative to S, the sum of its rows' norms, and rows can cancel.
 With w features and r rows, the error of its squared norm is at most (w + 2 r) u S^2. So its norm counts as at least
-S / k, where k = min(2^7, sqrt(2^24 / (w + 2 r))). That gives the second term, and the factor 2^7 of the third.
+S / k, where k = min(2^7, sqrt(2^24 / (w + 2 r))). That gives the second term, and the factor 2^7 of the third. If that
+floor would change a patient's scale, their product is instead formed alone, and taken as given.
 """
 
 import math
@@ -34,6 +35,8 @@ _MAX_CANCELLATION_RATIO = 1 << 7
 # These keep S / k below the norm of a patient whose rows are orthogonal, which is at least S / sqrt(r).
 _MAX_FACTORED_ROW_COUNT = 1 << 10
 _MAX_FACTORED_VALUE_COUNT = 1 << 22
+# The share of a patient's squared norm that the floor S / k may add.
+_MAX_FLOOR_SHARE = 1e-6
 
 # Stored gradients are converted to float64 in blocks of about this many values, which fit in the L2 cache.
 _BLOCK_VALUE_COUNT = 1 << 16
@@ -150,13 +153,15 @@ class _FactoredTerm:
             for buffer, factor in zip(buffers, gradient, strict=True)
         ]
         self._total, self._owners, self._segments = total, owners, segments
+        self._formed_patients: list[int] = []
 
-    def compute_squared_norms(self) -> torch.Tensor:
-        parts = []
+    def estimate_squared_norms(self) -> torch.Tensor:
+        parts, floors = [], []
         for segment in self._segments:
             left, right = (segment.select_slots(factor).flatten(1, 2) for factor in self._factors)
             if left.shape[1] == 1:
                 parts.append(_compute_row_norms(left, right)[:, 0].square())
+                floors.append(torch.zeros_like(parts[-1]))
                 continue
             row_count, width = left.shape[1], left.shape[2] + right.shape[2]
             if row_count * width <= left.shape[2] * right.shape[2]:
@@ -166,10 +171,30 @@ class _FactoredTerm:
                 squares = torch.linalg.vector_norm(left.mT @ right, dim=(1, 2)).square()
                 row_norms = _compute_row_norms(left, right)
             squared_ratio = min(_MAX_CANCELLATION_RATIO**2, _MAX_NORM_ERROR_FACTOR / (width + 2 * row_count))
-            parts.append(squares.maximum(row_norms.sum(dim=1).square() / squared_ratio))
-        return torch.cat(parts)
+            parts.append(squares)
+            floors.append(row_norms.sum(dim=1).square() / squared_ratio)
+        self._estimates, self._floors = torch.cat(parts).clamp(min=0), torch.cat(floors)
+        return self._estimates
+
+    def bound_squared_norms(self, max_errors: torch.Tensor) -> torch.Tensor:
+        """Apply the floor S / k to the estimates, or form the product where the floor adds more than `max_errors`."""
+        squares = self._estimates.maximum(self._floors)
+        self._formed_patients = (squares - self._estimates > max_errors).nonzero()[:, 0].tolist()
+        for patient in self._formed_patients:
+            squares[patient] = self._form_product(patient).square().sum()
+        return squares
+
+    def _form_product(self, patient: int) -> torch.Tensor:
+        """The factors are copied, so the bits are the same in each call and for any position in the batch."""
+        left, right = (factor[self._owners == patient].flatten(0, 1) for factor in self._factors)
+        return left.T @ right
 
     def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
+        if self._formed_patients:
+            for patient in self._formed_patients:
+                if scales[patient] > 0:
+                    _add_product(self._total, self._form_product(patient).mul_(scales[patient]))
+            scales = scales.index_fill(0, torch.tensor(self._formed_patients), 0)
         left, right = (factor.nan_to_num_(0, 0, 0) if has_non_finite else factor for factor in self._factors)
         (left if left.shape[2] < right.shape[2] else right).mul_(scales[self._owners, None, None])
         _add_product(self._total, left.flatten(0, 1).T @ right.flatten(0, 1))
@@ -242,7 +267,7 @@ class ClippedSum:
                 small_gradients.append(gradient)
         if small_totals:
             terms.append(_StoredTerm(small_totals, small_gradients, owners, patient_count))
-        squares = sum((term.compute_squared_norms() for term in terms), self.vector.new_zeros(patient_count))
+        squares = self._compute_squared_norms(terms, patient_count)
         squares[~is_included] = math.nan
         if deferred:
             squares = squares.new_tensor(self._add_deferred(deferred, slot_counts.tolist(), squares.tolist()))
@@ -254,6 +279,19 @@ class ClippedSum:
         for term in terms:
             term.add_scaled(scales, has_non_finite)
         return int((is_included & ~is_finite).sum())
+
+    def _compute_squared_norms(
+        self, terms: Sequence[_StoredTerm | _FactoredTerm | _SparseTerm], patient_count: int
+    ) -> torch.Tensor:
+        squares, factored_terms = self.vector.new_zeros(patient_count), []
+        for term in terms:
+            if isinstance(term, _FactoredTerm):
+                factored_terms.append(term)
+            else:
+                squares += term.compute_squared_norms()
+        estimates = sum((term.estimate_squared_norms() for term in factored_terms), squares)
+        max_errors = _MAX_FLOOR_SHARE * estimates.clamp(min=self._target_norm**2)
+        return sum((term.bound_squared_norms(max_errors) for term in factored_terms), squares)
 
     def _add_deferred(
         self, deferred: Sequence[tuple[torch.Tensor, DeferredGradient]], slot_counts: list[int], squares: list[float]

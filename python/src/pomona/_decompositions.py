@@ -1,4 +1,4 @@
-"""Fused PyTorch operators that vmap does not support, expressed in the functions that LayerInterceptor handles.
+"""Fused PyTorch operators that vmap does not support, expressed in operations of the allowlist.
 
 Each has the signature of the operator, and returns NotImplemented for arguments that it does not cover.
 """
@@ -35,7 +35,7 @@ def _compute_attention(
     if attn_mask is None:
         weights = scores.softmax(dim=-1)
     else:
-        scores = scores.masked_fill(~attn_mask, -math.inf) if attn_mask.dtype == torch.bool else scores + attn_mask
+        scores = scores + (torch.where(attn_mask, 0.0, -math.inf) if attn_mask.dtype == torch.bool else attn_mask)
         # A query whose keys are all masked has the output zero.
         is_masked = scores.detach().amax(dim=-1, keepdim=True) == -math.inf
         weights = scores.masked_fill(is_masked, 0).softmax(dim=-1) * ~is_masked
@@ -72,12 +72,11 @@ def _compute_embedding_bag(input: torch.Tensor, weight: torch.Tensor, **options:
     values = functional.embedding(
         input, weight, padding_index, options["max_norm"], scale_grad_by_freq=options["scale_grad_by_freq"]
     )
+    is_counted = (input != (-1 if padding_index is None else padding_index % len(weight)))[..., None]
     if options["per_sample_weights"] is not None:
-        values = values * options["per_sample_weights"][..., None]
-    if padding_index is None:
-        return values.sum(dim=1) if options["mode"] == "sum" else values.mean(dim=1)
-    is_counted = (input != padding_index % len(weight))[..., None]
-    total = (values * is_counted).sum(dim=1)
+        # A weight at a padded position may be NaN, which a product with zero would keep.
+        values = values * torch.where(is_counted, options["per_sample_weights"][..., None], 0.0)
+    total = torch.where(is_counted, values, 0.0).sum(dim=1)
     return total if options["mode"] == "sum" else total / is_counted.sum(dim=1).clamp(min=1)
 
 
@@ -132,13 +131,14 @@ _DECOMPOSITIONS: dict[Any, Callable[..., Any]] = {
 }
 
 
+def is_fused(function: Any) -> bool:
+    return function in _DECOMPOSITIONS
+
+
 def call_decomposed(mode: TorchFunctionMode, function: Any, types: Any, arguments: Any, keywords: Any) -> Any:
-    """Call `function` from `mode`. If it is a fused operator, `mode` receives the calls that it consists of."""
-    result = NotImplemented
-    if function in _DECOMPOSITIONS:
-        with mode:
-            result = _DECOMPOSITIONS[function](*arguments, **keywords)
-    if result is NotImplemented and function is functional.multi_head_attention_forward:
-        with mode:
-            result = redispatch_function(function, types, arguments, keywords)  # type: ignore[no-untyped-call]
-    return function(*arguments, **keywords) if result is NotImplemented else result
+    """Pass to `mode` the calls that a fused operator consists of. Return NotImplemented if they are not known."""
+    with mode:
+        result = _DECOMPOSITIONS[function](*arguments, **keywords)
+        if result is NotImplemented and function is functional.multi_head_attention_forward:
+            return redispatch_function(function, types, arguments, keywords)  # type: ignore[no-untyped-call]
+    return result

@@ -5,10 +5,9 @@ import sys
 import time
 import timeit
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
-from itertools import cycle, takewhile
+from itertools import cycle, starmap, takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,14 +15,13 @@ import torch
 from numpy.typing import NDArray
 from torch.utils.data import Dataset
 
-from pomona._planning import BatchPlan, BatchPlanner, VectorizationError
+from pomona._allowlist import VectorizationError
+from pomona._planning import MAX_BATCHED_ROW_COUNT, BatchPlan, BatchPlanner
 from pomona._preflight import (
     DEFAULT_ROW_COUNTS,
-    MIN_PROBE_COUNT,
     check_repeatability,
     find_synthetic_rows,
     generate_weights,
-    infer_layout,
     measure_activation_bytes,
 )
 from pomona._processes import WorkerPool, use_one_thread
@@ -31,12 +29,13 @@ from pomona._randomness import (
     derive_seed,
     preserve_global_generators,
 )
-from pomona._replica import LossFunction
+from pomona._replica import LossFunction, Replica
 from pomona._rows import Layout, Rows, RowSource, collate_items, concatenate_rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient, _logger
 from pomona._time_limit import PatientLimit
 from pomona._totals import Total
+from pomona._tracing import CallTracer
 from pomona._vectorized import BatchRunner
 from pomona._weights import Tensors
 from pomona._worker import Outcome, RoundWorker, TableRows
@@ -47,10 +46,6 @@ _Task = Callable[[RoundWorker], Outcome]
 _DURATION_MARGIN = 1.25
 # With a secret sample, a round is planned for this share of the shortest window. The rest is for the admission.
 _PLANNED_WINDOW_SHARE = 0.8
-# A dataset that is not a table is then assumed to load within this share of that window, and to have this share of
-# patients whose rows do not fit a batch.
-_LOAD_WINDOW_SHARE = 0.25
-_SEQUENTIAL_PATIENT_SHARE = 1 / 3
 # Above this row count, a patient's time is extrapolated linearly.
 _MAX_TIMED_ROW_COUNT = 16
 # One patient may use these shares of the training window and this much memory, or _MIN_PATIENT_SCALE times what a
@@ -105,7 +100,7 @@ class Engine:
     """Computes the training rounds or the evaluation rounds of one dataset.
 
     Only the calling process reads a dataset that is not a table in memory, because forked processes would share its
-    file offsets and connections. Batches always run with one intra-op thread, as they did when the plan was checked.
+    file offsets and connections.
 
     The constructor raises ValueError if the model cannot run on the dataset. `patients` must not be empty.
     """
@@ -121,9 +116,9 @@ class Engine:
         options: Options,
     ) -> None:
         self._source, self._create_total, self._options = RowSource(dataset), create_total, options
-        self._sequential = SequentialRunner(model, loss_function, is_training)
-        self._synthetic_weights = generate_weights(self._sequential.replica.parameters)
-        self._sequential.set_weights(self._synthetic_weights)
+        self._sequential = SequentialRunner(replica := Replica(model, loss_function, is_training))
+        self._synthetic_weights = generate_weights(replica.parameters)
+        self._load_seconds = options.load_seconds_per_patient or 0.0
         self.plan, vectorized = BatchPlan({}), None
         mean_count = len(patients) * options.sampling_rate
         # The size of the largest likely sample.
@@ -134,18 +129,20 @@ class Engine:
         # Why the plan is empty.
         self.sequential_reason: str | None = None
         with preserve_global_generators(), use_one_thread():
-            self._run_preflight(patients)
+            replica.set_weights(self._synthetic_weights)
+            self._run_preflight()
             try:
                 self._check_vectorization()
-                vectorized = BatchRunner(model, loss_function, is_training)
+                vectorized = BatchRunner({}, is_training)
                 self.plan = self._create_plan(vectorized)
             except Exception as error:
                 self.sequential_reason = str(error).partition("\n")[0] or type(error).__name__
+            replica.release_weights()
         self._synthetic_source = RowSource(self._synthetic.generate(self.patient_limit.typical_row_count))
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
         self.pool = WorkerPool(RoundWorker(self._sequential, vectorized, self.patient_limit, create_total, tables))
 
-    def _run_preflight(self, patients: Sequence[Patient]) -> None:
+    def _run_preflight(self) -> None:
         options, total = self._options, self._create_total()
 
         def run_synthetic_patient(rows: Rows) -> PatientResult:
@@ -153,16 +150,15 @@ class Engine:
             total.add_patient(0, result)
             return result
 
-        layout = self._describe_dataset(patients)
+        layout = self._get_declared_layout()
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         self._synthetic = find_synthetic_rows(run_synthetic_patient, layout, options.example_item, row_counts)
         rows = self._synthetic.generate(row_counts[-1])
         check_repeatability(self._sequential, rows)
         seconds = min(timeit.repeat(lambda: run_synthetic_patient(rows), repeat=2, number=1))
         self._bytes_per_row = measure_activation_bytes(self._sequential, rows) / rows.row_count
-        declared_seconds = options.load_seconds_per_patient or 0
         self.patient_limit = PatientLimit(
-            load_seconds=max(_PATIENT_LOAD_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * declared_seconds),
+            load_seconds=max(_PATIENT_LOAD_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * self._load_seconds),
             compute_seconds=max(_PATIENT_COMPUTE_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * seconds),
             max_size=max(_MAX_PATIENT_BYTES / self._bytes_per_row, _MIN_PATIENT_SCALE * rows.row_count),
             typical_layout=layout,
@@ -170,54 +166,28 @@ class Engine:
             typical_seconds=seconds,
         )
 
-    def _describe_dataset(self, patients: Sequence[Patient]) -> Layout:
-        """Return the layout of the synthetic rows, and set what the timing assumes about the real ones."""
-        options, table = self._options, self._source.table
-        declared = None if options.example_item is None else collate_items([options.example_item]).layout
+    def _get_declared_layout(self) -> Layout:
+        """Return the layout of the synthetic rows. Reading an item instead would let it decide whether to join."""
+        options, declarations = self._options, []
+        if self._source.table is not None:
+            return self._source.table.layout
+        if options.example_item is None:
+            declarations.append("a fictitious item with the largest shapes as example_item")
         # Without a secret sample a late round charges nobody, so the timing need not be an upper bound.
-        needs_bound = options.sampling_rate < 1 and table is None
-        assumes_load_time = needs_bound and options.load_seconds_per_patient is None
-        self._load_seconds, self._sequential_share = options.load_seconds_per_patient or 0.0, 0.0
-        if assumes_load_time:
-            self._load_seconds = _LOAD_WINDOW_SHARE * options.min_window_seconds / self.sample_size
-        if table is not None:
-            return declared or table.layout
-        if declared and (not assumes_load_time or len(patients) < MIN_PROBE_COUNT):
-            return declared
-        if not needs_bound:
-            return infer_layout(patients, lambda patient: self._source.load_rows(patient.row_indexes[:1], 0)[0].layout)
-
-        def read_layout(patient: Patient) -> Layout:
-            start_time = time.monotonic()
-            parts = self._source.load_rows(patient.row_indexes, 0, self._load_seconds)
-            if assumes_load_time and time.monotonic() - start_time > self._load_seconds:
-                raise ValueError(
-                    f"patients take more than {self._load_seconds:.2g} s each to load, so a round could be late: pass "
-                    "the mean time as load_seconds_per_patient, or ask for a study with a longer upload_timeout"
-                )
-            if declared and not options.vectorize:
-                return declared
-            if len(parts) > 1 or declared not in (None, parts[0].layout):
-                raise ValueError("the items' shapes vary: pass vectorize=False, and example_item with the largest ones")
-            return parts[0].layout
-
-        self._sequential_share = _SEQUENTIAL_PATIENT_SHARE
-        return infer_layout(patients, read_layout)
+        if options.sampling_rate < 1 and options.load_seconds_per_patient is None:
+            declarations.append("the mean time to read one patient's items as load_seconds_per_patient")
+        if declarations:
+            raise ValueError(
+                "the dataset is not a TensorDataset, and no item may be read before a round: pass "
+                f"{' and '.join(declarations)}, and vectorize=False if the items' shapes vary"
+            )
+        return collate_items([options.example_item]).layout
 
     def _check_vectorization(self) -> None:
-        options, sequential = self._options, self._sequential
         for is_unsupported, reason in (
-            (not options.vectorize, "vectorize is False"),
-            (torch.is_autocast_enabled("cpu"), "autocast is enabled"),
-            (sequential.device.type != "cpu", "the model is not on the CPU"),
+            (not self._options.vectorize, "vectorize is False"),
+            (self._sequential.device.type != "cpu", "the model is not on the CPU"),
             (not self._synthetic.is_varied, "the model gives no finite result for random rows"),
-            (sequential.has_modified_parameters, "the model modifies its parameters"),
-            (sequential.replica.loss_references_model, "loss_function references the model"),
-            (bool(sequential.generators), "the model has its own random generator"),
-            (
-                any(isinstance(module, torch.jit.ScriptModule) for module in sequential.replica.modules),
-                "the model has a TorchScript module",
-            ),
         ):
             if is_unsupported:
                 raise VectorizationError(reason)
@@ -225,7 +195,7 @@ class Engine:
     def _create_plan(self, vectorized: BatchRunner) -> BatchPlan:
         options = self._options
         planner = BatchPlanner(
-            self._sequential,
+            CallTracer(self._sequential.replica),
             vectorized,
             self._synthetic_weights,
             self._synthetic.generate,
@@ -238,9 +208,6 @@ class Engine:
     def prepare_rounds(self, row_counts: NDArray[np.intp]) -> RoundDuration:
         """Start the processes that a round can use, and set `max_row_count`. `row_counts` has each patient's."""
         options = self._options
-        with use_one_thread():
-            batch_row_counts = [min(self.plan.formats, default=1)]
-            self._batch_seconds = min(self._time_synthetic_round(self.plan, 1, batch_row_counts) for _ in range(2))
         planned_seconds = seconds = self._scale_and_time_round(options.row_counts or [1])
         if not options.row_counts:
             if options.sampling_rate < 1:
@@ -253,7 +220,7 @@ class Engine:
 
     def _add_margins(self, compute_seconds: float) -> float:
         seconds = compute_seconds + self.sample_size * self._load_seconds
-        return _DURATION_MARGIN * seconds + self._estimate_worst_patient_seconds()
+        return _DURATION_MARGIN * seconds + self.patient_limit.max_seconds
 
     def _get_max_timed_row_count(self) -> int:
         return max(min(_MAX_TIMED_ROW_COUNT, int(self._options.max_batch_bytes / self._bytes_per_row)), 2)
@@ -263,7 +230,7 @@ class Engine:
         window_seconds = _PLANNED_WINDOW_SHARE * self._options.min_window_seconds
         max_seconds, row_count = (window_seconds - self._add_margins(0)) / _DURATION_MARGIN, 1
         # Batches of single rows take a time proportional to the rows. Further timing would only delay the first join.
-        is_linear = 2 in self.plan.formats and self.plan.formats[2].rows_per_slot == 1 and not self._sequential_share
+        is_linear = MAX_BATCHED_ROW_COUNT in self.plan.formats
         while not is_linear and seconds < max_seconds and 2 * row_count <= self._get_max_timed_row_count():
             if (doubled_seconds := self._estimate_compute_seconds([2 * row_count])) > max_seconds:
                 return row_count, seconds
@@ -272,11 +239,12 @@ class Engine:
             return row_count, seconds
         seconds_per_row = seconds / row_count
         # A patient with many rows has separate calls, which a timing of batches does not include.
-        call_count = self.sample_size / max(self.pool.process_count, 1) if is_linear else 0
+        call_count = self.sample_size / max(self.pool.process_count, 1) if row_count in self.plan.formats else 0
         call_seconds = call_count * self.patient_limit.typical_seconds
-        if (row_count := int((max_seconds - call_seconds) / seconds_per_row)) > _MAX_TIMED_ROW_COUNT:
+        max_timed_count = MAX_BATCHED_ROW_COUNT if is_linear else row_count
+        if (row_count := int((max_seconds - call_seconds) / seconds_per_row)) > max_timed_count:
             return row_count, row_count * seconds_per_row + call_seconds
-        row_count = min(int(max_seconds / seconds_per_row), _MAX_TIMED_ROW_COUNT)
+        row_count = min(int(max_seconds / seconds_per_row), max_timed_count)
         return row_count, row_count * seconds_per_row
 
     def _scale_and_time_round(self, row_counts: Sequence[int]) -> float:
@@ -291,21 +259,12 @@ class Engine:
             self.start_processes(usable_count)
         return self._estimate_compute_seconds(row_counts)
 
-    def _estimate_worst_patient_seconds(self) -> float:
-        """Return the most that one patient adds to a round, by size or by an exception."""
-        if not self.plan.formats:
-            return self.patient_limit.max_seconds
-        batch_size = min(max(item.batch_size for item in self.plan.formats.values()), self.sample_size)
-        # At each level of the bisection, one half succeeds and the other fails in the forward pass.
-        bisection_seconds = 1.5 * math.log2(batch_size) * self._batch_seconds
-        return max(bisection_seconds, self.patient_limit.max_seconds)
-
     def start_processes(self, count: int) -> None:
         """Continue in this process if a forked one cannot compute, as when it inherits a lock from another thread."""
         patient, source = self._create_synthetic_patients(1, self._options.row_counts or [1])[0], self._synthetic_source
         tasks: list[Callable[[RoundWorker], object]] = [
             self._create_start_task(self._synthetic_weights, b""),
-            *self._create_batch_tasks(source, self.plan, [patient], b"", []),
+            *self._create_batch_tasks(source, [patient], b"", Outcome()),
             *self._create_patient_tasks(source, [patient], b"", Outcome()),
         ]
         try:
@@ -322,27 +281,22 @@ class Engine:
             self._can_fork = False
             _logger.warning("training in one process: %s", error)
 
-    def _estimate_compute_seconds(self, row_counts: Sequence[int]) -> float:
-        sequential_count = round(self.sample_size * self._sequential_share) if self.plan.formats else 0
-        seconds = self._time_synthetic_round(self.plan, self.sample_size - sequential_count, row_counts)
-        return seconds + self._time_synthetic_round(BatchPlan({}), sequential_count, row_counts)
-
     def _create_synthetic_patients(self, count: int, row_counts: Sequence[int]) -> list[Patient]:
         table_size = self.patient_limit.typical_row_count
         row_indexes = cycle([np.arange(row_count) % table_size for row_count in row_counts])
         return [Patient(next(row_indexes), ledger_index) for ledger_index in range(count)]
 
-    def _time_synthetic_round(self, plan: BatchPlan, patient_count: int, row_counts: Sequence[int]) -> float:
+    def _estimate_compute_seconds(self, row_counts: Sequence[int]) -> float:
+        patient_count = self.sample_size
+
         def measure_seconds(count: int) -> float:
             start_time, patients = time.monotonic(), self._create_synthetic_patients(count, row_counts)
-            self._run_round(self._synthetic_source, plan, self._synthetic_weights, patients, b"", lambda: False)
+            self._run_round(self._synthetic_source, self._synthetic_weights, patients, b"", lambda: False)
             return time.monotonic() - start_time
 
-        if patient_count == 0:
-            return 0
         # Fewer patients would leave slots or processes idle.
         timed_count = 2 * max(self.pool.process_count, 1)
-        if batch_format := plan.formats.get(row_counts[0]):
+        if batch_format := self.plan.formats.get(row_counts[0]):
             batch_row_count = batch_format.batch_size * batch_format.rows_per_slot
             timed_count *= max(int(batch_row_count / np.mean(row_counts)), 1)
         fixed_seconds = min(measure_seconds(0), measure_seconds(0))
@@ -363,34 +317,34 @@ class Engine:
         limit = self.max_row_count
         if truncated_count := sum(len(patient.row_indexes) > limit for patient in patients):
             patients = [Patient(patient.row_indexes[:limit], patient._ledger_index) for patient in patients]
-        result = self._run_round(self._source, self.plan, weights, patients, key, is_expired)
+        result = self._run_round(self._source, weights, patients, key, is_expired)
         result.outcome.truncated_count += truncated_count
         return result
 
     def _run_round(
         self,
         source: RowSource,
-        plan: BatchPlan,
         weights: Tensors,
         patients: Sequence[Patient],
         key: bytes,
         is_expired: Callable[[], bool],
     ) -> RoundResult:
         outcome = Outcome()
-        remaining: list[Patient] = []
 
         def run_tasks(tasks: Iterator[_Task]) -> None:
             for task_outcome in self.pool.run_tasks(takewhile(lambda _: not is_expired(), tasks)):
                 outcome.add_outcome(task_outcome)
 
         with preserve_global_generators():
-            with use_one_thread():
-                list(self.pool.broadcast_task(self._create_start_task(weights, key)))
-                run_tasks(self._create_batch_tasks(source, plan, patients, key, remaining))
-            if retry_indexes := set(outcome.retry_indexes):
-                remaining += [patient for patient in patients if patient._ledger_index in retry_indexes]
-            with use_one_thread() if self.pool.process_count else nullcontext():
-                run_tasks(self._create_patient_tasks(source, remaining, key, outcome))
+            list(self.pool.broadcast_task(self._create_start_task(weights, key)))
+            run_tasks(self._create_batch_tasks(source, patients, key, outcome))
+            retry_indexes = set(outcome.retry_indexes)
+            remaining = [
+                patient
+                for patient in patients
+                if len(patient.row_indexes) not in self.plan.formats or patient._ledger_index in retry_indexes
+            ]
+            run_tasks(self._create_patient_tasks(source, remaining, key, outcome))
         return RoundResult(list(self.pool.broadcast_task(RoundWorker.finish_round)), outcome)
 
     def _create_start_task(self, weights: Tensors, key: bytes) -> Callable[[RoundWorker], None]:
@@ -398,22 +352,26 @@ class Engine:
         return partial(RoundWorker.start_round, weights=arrays, key=key)
 
     def _create_batch_tasks(
-        self, source: RowSource, plan: BatchPlan, patients: Sequence[Patient], key: bytes, rejected: list[Patient]
+        self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome
     ) -> Iterator[_Task]:
-        """Append to `rejected` the patients who do not fit `plan`."""
-        rejected += [patient for patient in patients if len(patient.row_indexes) not in plan.formats]
-        for batch_format, batch in plan.pack_batches(
-            [item for item in patients if len(item.row_indexes) in plan.formats]
+        """Yield the tasks for the patients whose row counts are in the plan."""
+        for batch_format, batch in self.plan.pack_batches(
+            [item for item in patients if len(item.row_indexes) in self.plan.formats]
         ):
             rows: Rows | TableRows
             if source.table is not None:
                 rows = TableRows(id(source.table), np.concatenate([patient.row_indexes for patient in batch]))
             else:
-                loaded = {item: part for item in batch if (part := self._load_typical_rows(source, item, key))}
-                rejected += [patient for patient in batch if patient not in loaded]
-                if not loaded:
+                typical: dict[Patient, Rows] = {}
+                for patient, parts in self._load_patients(source, batch, key, outcome):
+                    is_complete = parts[0].row_count == len(patient.row_indexes)
+                    if is_complete and parts[0].layout == self.patient_limit.typical_layout:
+                        typical[patient] = parts[0]
+                    else:
+                        yield _create_patient_task(patient, parts)
+                if not typical:
                     continue
-                batch, rows = list(loaded), concatenate_rows(list(loaded.values()))
+                batch, rows = list(typical), concatenate_rows(list(typical.values()))
             yield partial(
                 RoundWorker.add_batch,
                 batch_format=batch_format,
@@ -425,33 +383,25 @@ class Engine:
     def _create_patient_tasks(
         self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome
     ) -> Iterator[_Task]:
+        if source.table is None:
+            return starmap(_create_patient_task, self._load_patients(source, patients, key, outcome))
+        select_indexes = self.patient_limit.select_row_indexes
+        return (_create_patient_task(item, [TableRows(id(source.table), select_indexes(item))]) for item in patients)
+
+    def _load_patients(
+        self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome
+    ) -> Iterator[tuple[Patient, list[Rows]]]:
         """Count in `outcome` the patients whose rows fail to load."""
         for patient in patients:
-            parts: Sequence[Rows | TableRows] = [
-                TableRows(id(source.table), self.patient_limit.select_row_indexes(patient))
-            ]
-            if source.table is None:
-                try:
-                    parts = self._load_rows(source, patient, key)
-                except Exception as error:
-                    outcome.zeroed_counts[type(error).__name__] += 1
-                    continue
-            yield partial(
-                RoundWorker.add_patient,
-                ledger_index=patient._ledger_index,
-                row_count=len(patient.row_indexes),
-                parts=parts,
-            )
+            limit, seed = self.patient_limit, derive_seed(key, patient._ledger_index)
+            try:
+                parts = source.load_rows(limit.select_row_indexes(patient), seed, limit.load_seconds)
+            except Exception as error:
+                outcome.zeroed_counts[type(error).__name__] += 1
+            else:
+                yield patient, parts
 
-    def _load_rows(self, source: RowSource, patient: Patient, key: bytes) -> list[Rows]:
-        limit, seed = self.patient_limit, derive_seed(key, patient._ledger_index)
-        return source.load_rows(limit.select_row_indexes(patient), seed, limit.load_seconds)
 
-    def _load_typical_rows(self, source: RowSource, patient: Patient, key: bytes) -> Rows | None:
-        """Return None unless all of the patient's rows load, and have the plan's layout."""
-        try:
-            rows = self._load_rows(source, patient, key)[0]
-        except Exception:
-            return None
-        is_typical = rows.row_count == len(patient.row_indexes) and rows.layout == self.patient_limit.typical_layout
-        return rows if is_typical else None
+def _create_patient_task(patient: Patient, parts: Sequence[Rows | TableRows]) -> _Task:
+    row_count = len(patient.row_indexes)
+    return partial(RoundWorker.add_patient, ledger_index=patient._ledger_index, row_count=row_count, parts=parts)

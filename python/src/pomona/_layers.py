@@ -1,4 +1,4 @@
-"""Replacements for PyTorch functions while a model runs under vmap, with one slot of a batch as its input.
+"""Runs a traced program under vmap, with one slot of a batch as its input.
 
 Each trainable parameter is expanded over the slots, so autograd alone would give its gradient for each slot. That is
 correct for any use of a parameter, but slow for a large one. So linear layers, convolutions and embeddings instead run
@@ -8,7 +8,6 @@ output gradients.
 
 import math
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import Any, NamedTuple
 
 import torch
@@ -16,11 +15,11 @@ from torch._C._functorch import _add_batch_dim, _remove_batch_dim, is_batchedten
 from torch._functorch.pyfunctorch import temporarily_pop_interpreter_stack
 from torch.autograd.graph import GradientEdge, get_gradient_edge
 from torch.nn import functional
-from torch.overrides import TorchFunctionMode
 
+from pomona._allowlist import VectorizationError
 from pomona._clipping import DeferredGradient, Gradient, SparseGradient
-from pomona._decompositions import call_decomposed
 from pomona._randomness import BatchStreams
+from pomona._tracing import Program, Value, map_arguments
 
 # Below this many multiplications, oneDNN's call overhead exceeds its gain.
 _MIN_ONEDNN_MULTIPLICATION_COUNT = 1 << 21
@@ -39,6 +38,12 @@ class LayerCall(NamedTuple):
     name: str
     output: GradientEdge
     compute_gradient: Callable[[torch.Tensor], Gradient]
+
+
+class Failure(NamedTuple):
+    # The type of the exception that a plain call raises, and whether it does so, for each slot.
+    cause: str
+    has_failed: torch.Tensor
 
 
 def _multiply_transposed(inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
@@ -76,27 +81,46 @@ def _extract_patches(inputs: torch.Tensor, kernel_shape: Sequence[int], *options
     return inputs.movedim(1, -1)
 
 
-class LayerInterceptor(TorchFunctionMode):
-    """Enter it inside vmap. A handler returns NotImplemented to leave a call to vmap.
+class ProgramInterpreter:
+    """Create it inside vmap. A handler returns NotImplemented to leave a call to vmap.
 
     `parameters` is keyed by the id of each expanded parameter. Without `streams`, dropout keeps every value.
     """
 
     def __init__(self, parameters: dict[int, SharedParameter], batch_size: int, streams: BatchStreams | None) -> None:
-        super().__init__()
         self._parameters, self._batch_size, self._streams = parameters, batch_size, streams
         self._level: Any = maybe_current_level()
         self.calls: list[LayerCall] = []
+        self.failures: list[Failure] = []
 
-    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        keywords, result = keywords or {}, NotImplemented
-        if function in _UNSUPPORTED_FUNCTIONS or maybe_current_level() != self._level:
-            raise NotImplementedError("the model computes a derivative or uses a torch.func transform")
-        if function in _HANDLERS:
-            if torch.is_autocast_enabled("cpu"):
-                raise NotImplementedError("the model uses autocast")
-            result = _HANDLERS[function](self, *arguments, **keywords)
-        return call_decomposed(self, function, types, arguments, keywords) if result is NotImplemented else result
+    def run_program(self, program: Program, inputs: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+        tensors = {value.index: tensor for value, tensor in zip(program.inputs, inputs, strict=True)}
+        tensors |= {value.index: tensor for value, tensor in program.constants.items()}
+
+        def resolve_argument(argument: Any) -> Any:
+            return tensors[argument.index] if type(argument) is Value else argument
+
+        for (call, values, is_grad_enabled), expired in zip(program.operations, program.expired_indexes, strict=True):
+            arguments, keywords = map_arguments(resolve_argument, (call.arguments, call.keywords))
+            with torch.set_grad_enabled(is_grad_enabled):
+                handler = _HANDLERS.get(call.function)
+                result = handler(self, *arguments, **keywords) if handler else NotImplemented
+                if result is NotImplemented:
+                    result = call.function(*arguments, **keywords)
+            for value, tensor in zip(values, [result] if isinstance(result, torch.Tensor) else result, strict=True):
+                if tensor.shape != value.shape or tensor.dtype != value.dtype:
+                    raise VectorizationError(f"{call.function.__name__} gives another shape or dtype in a batch")
+                tensors[value.index] = tensor
+            for index in expired:
+                del tensors[index]
+        return [tensors[value.index] for value in program.outputs]
+
+    def _replace_invalid(self, values: torch.Tensor, is_valid: torch.Tensor, error: type[Exception]) -> torch.Tensor:
+        """Record the slots for which a plain call raises `error`, and give them valid values."""
+        self.failures.append(
+            Failure(error.__name__, ~self._unwrap_slots(is_valid).reshape(self._batch_size, -1).all(1))
+        )
+        return torch.where(is_valid, values, 0)
 
     def _unwrap_slots(self, tensor: torch.Tensor) -> torch.Tensor:
         """Return all slots' values of `tensor`, with the slot as first dimension."""
@@ -117,7 +141,10 @@ class LayerInterceptor(TorchFunctionMode):
             self.calls.append(LayerCall(self._parameters[id(parameter)].name, get_gradient_edge(outputs), compute))
 
     def _run_linear(self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None = None) -> Any:
-        if weight.ndim != 2 or (shared := self._get_shared_values(weight, bias)) is None:
+        is_usual = (
+            weight.ndim == 2 and weight.dtype == torch.float32 and (bias is None or bias.shape == weight.shape[:1])
+        )
+        if not is_usual or (shared := self._get_shared_values(weight, bias)) is None:
             return NotImplemented
         (output_count, input_count), batch_size = weight.shape, self._batch_size
         rows = self._unwrap_slots(input).reshape(-1, input.shape[-1])
@@ -174,13 +201,14 @@ class LayerInterceptor(TorchFunctionMode):
         self._record_call(bias, outputs, lambda gradients: gradients.reshape(bias_shape).sum(dim=(1, 3)))
         return self._wrap_slots(outputs, (row_count, *outputs.shape[1:]))
 
-    def _run_embedding(
-        self, input: torch.Tensor, weight: torch.Tensor, padding_idx: int | None = None, **options: Any
-    ) -> Any:
-        if options.get("max_norm") is not None or options.get("scale_grad_by_freq"):
-            raise NotImplementedError("an embedding has max_norm or scale_grad_by_freq")
+    def _run_embedding(self, input: torch.Tensor, weight: torch.Tensor, padding_idx: int | None) -> torch.Tensor:
+        input = self._replace_invalid(input, (input >= 0) & (input < len(weight)), IndexError)
         if (shared := self._get_shared_values(weight)) is None:
-            return self._check_embedding_indexes(weight, input)
+            # vmap concatenates tables that differ by slot, and would apply padding_idx only to the first one.
+            values = functional.embedding(input, weight)
+            if padding_idx is None:
+                return values
+            return torch.where((input == padding_idx % len(weight))[..., None], values.detach(), values)
         indexes, table_length = self._unwrap_slots(input).reshape(self._batch_size, -1), len(weight)
         outputs = functional.embedding(indexes, shared[0])
 
@@ -192,43 +220,53 @@ class LayerInterceptor(TorchFunctionMode):
         self._record_call(weight, outputs, compute_gradient)
         return self._wrap_slots(outputs, (*input.shape, weight.shape[1]))
 
-    def _check_embedding_indexes(self, weight: torch.Tensor, indices: torch.Tensor, *_: Any, **__: Any) -> Any:
-        """vmap concatenates tables that differ by slot, so an index outside one would select another patient's row."""
-        functional.embedding(indices, torch.empty(len(weight), 1))
-        return NotImplemented
+    def _run_one_hot(self, tensor: torch.Tensor, class_count: int) -> torch.Tensor:
+        classes = self._replace_invalid(tensor, (tensor >= 0) & (tensor < class_count), RuntimeError)
+        return (classes[..., None] == torch.arange(class_count)).long()
 
-    def _run_view(self, input: torch.Tensor, *shape: Any, **keywords: Any) -> Any:
-        """A view that is valid in the layout that the model expects may need a copy in the channels-last layout."""
-        return NotImplemented if keywords or isinstance(shape[0], torch.dtype) else input.reshape(*shape)
+    def _run_gather(self, input: torch.Tensor, dimension: int, index: torch.Tensor) -> torch.Tensor:
+        is_valid = (index >= 0) & (index < input.shape[dimension])
+        return torch.gather(input, dimension, self._replace_invalid(index, is_valid, RuntimeError))
 
-    def _run_dropout(
-        self, input: torch.Tensor, p: float, training: bool, inplace: bool, spatial_rank: int = 0
-    ) -> torch.Tensor:
+    def _check_classes(self, input: torch.Tensor, target: torch.Tensor, ignore_index: int) -> torch.Tensor:
+        if target.is_floating_point():
+            return target
+        classes, class_count = target.long(), input.shape[min(input.ndim - 1, 1)]
+        is_valid = (classes >= 0) & (classes < class_count) | (classes == ignore_index)
+        return self._replace_invalid(classes, is_valid, IndexError)
+
+    def _run_cross_entropy(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        return functional.cross_entropy(input, self._check_classes(input, target, options["ignore_index"]), **options)
+
+    def _run_nll_loss(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        return functional.nll_loss(input, self._check_classes(input, target, options["ignore_index"]), **options)
+
+    def _run_binary_cross_entropy(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        input, target = (
+            self._replace_invalid(item, (item >= 0) & (item <= 1), RuntimeError) for item in (input, target)
+        )
+        return functional.binary_cross_entropy(input, target, **options)
+
+    def _run_dropout(self, input: torch.Tensor, p: float, spatial_rank: int) -> torch.Tensor:
         """The last `spatial_rank` dimensions share one mask value."""
-        if not training or p == 0:
-            return input
-        if spatial_rank and input.ndim != spatial_rank + 2:
-            raise NotImplementedError("channel dropout has an input without a batch dimension")
         shape = (*input.shape[: input.ndim - spatial_rank], *[1] * spatial_rank)
         if self._streams is None:
             mask = torch.ones(self._batch_size, math.prod(shape))
         else:
             mask = self._streams.draw_mask(self._batch_size, math.prod(shape), p)
-        mask = self._wrap_slots(mask.to(input.dtype), shape)
-        return input.mul_(mask) if inplace else input * mask
+        return input * self._wrap_slots(mask.to(input.dtype), shape)
 
 
-_UNSUPPORTED_FUNCTIONS = {torch.autograd.grad, torch.autograd.backward, torch.Tensor.backward, torch._make_dual}
 _HANDLERS: dict[Any, Callable[..., Any]] = {
-    functional.linear: LayerInterceptor._run_linear,
-    functional.conv1d: LayerInterceptor._run_convolution,
-    functional.conv2d: LayerInterceptor._run_convolution,
-    functional.conv3d: LayerInterceptor._run_convolution,
-    functional.embedding: LayerInterceptor._run_embedding,
-    torch.embedding: LayerInterceptor._check_embedding_indexes,
-    torch.Tensor.view: LayerInterceptor._run_view,
-    functional.dropout: LayerInterceptor._run_dropout,
-    functional.dropout1d: partial(LayerInterceptor._run_dropout, spatial_rank=1),
-    functional.dropout2d: partial(LayerInterceptor._run_dropout, spatial_rank=2),
-    functional.dropout3d: partial(LayerInterceptor._run_dropout, spatial_rank=3),
+    functional.linear: ProgramInterpreter._run_linear,
+    functional.conv1d: ProgramInterpreter._run_convolution,
+    functional.conv2d: ProgramInterpreter._run_convolution,
+    functional.conv3d: ProgramInterpreter._run_convolution,
+    functional.embedding: ProgramInterpreter._run_embedding,
+    functional.one_hot: ProgramInterpreter._run_one_hot,
+    torch.gather: ProgramInterpreter._run_gather,
+    functional.cross_entropy: ProgramInterpreter._run_cross_entropy,
+    functional.nll_loss: ProgramInterpreter._run_nll_loss,
+    functional.binary_cross_entropy: ProgramInterpreter._run_binary_cross_entropy,
+    functional.dropout: ProgramInterpreter._run_dropout,
 }

@@ -1,52 +1,35 @@
-"""Decides, from synthetic rows, whether and how a model is vectorized.
+"""Decides whether and how a model is vectorized.
 
-A batch format is used only if it passes two checks. Its results match those of the sequential runner. And they are bit
-for bit the same wherever a patient is in the batch: removing one patient moves the others to different slots, and a
-change of their rounding would have no bound, for example at a ReLU's threshold.
+A row count is batched only if its call has a trace, and its rows get separate slots only if that trace is row-wise.
+The results must also be bit for bit the same wherever a patient is in the batch: removing one patient moves the others
+to different slots, and a change of their rounding would have no bound, for example at a ReLU's threshold.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 from torch.nn import functional
-from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from pomona._clipping import MAX_PRODUCT_ROW_COUNT, ClippedSum, FactoredGradient, Segment, get_max_factored_row_count
-from pomona._randomness import hash_global_generators, seed_generators
+from pomona._allowlist import VectorizationError
+from pomona._clipping import MAX_PRODUCT_ROW_COUNT, FactoredGradient, Segment, get_max_factored_row_count
+from pomona._row_analysis import is_row_wise
 from pomona._rows import Rows
-from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient
+from pomona._tracing import CallTracer, Trace
 from pomona._vectorized import BatchFormat, BatchResult, BatchRunner
 from pomona._weights import Tensors
 
-# Each row count up to these has its own check. Above them, a patient has enough rows to amortize a separate call.
+# Each row count up to these has its own trace and check. Above them, a patient's rows amortize a separate call.
+MAX_BATCHED_ROW_COUNT = 16
 _MAX_ROWS_PER_SLOT = 8
-_MAX_GROUPED_LOSS_ROW_COUNT = 16
 # With a size that is a multiple of two SIMD vectors, no patient is in a kernel's scalar remainder loop. That loop
 # rounds differently for so few values that synthetic rows miss it, so no other size is used.
 _SIZE_ALIGNMENT = 32
 _PERMUTATION_COUNT = 3
 _REDUCED_SIZE_EIGHTHS = (1, 2, 4, 6)
-_RELATIVE_TOLERANCE = 2e-3
-
-_DROPOUT_FUNCTIONS = (
-    functional.dropout,
-    functional.dropout1d,
-    functional.dropout2d,
-    functional.dropout3d,
-    functional.multi_head_attention_forward,
-)
-_DROPOUT_ARGUMENT_INDEXES: dict[Any, int] = {
-    functional.scaled_dot_product_attention: 4,
-    **dict.fromkeys([torch.lstm, torch.gru, torch.rnn_tanh, torch.rnn_relu], 5),
-}
-
-
-class VectorizationError(Exception):
-    """The model must run one patient at a time."""
 
 
 class BatchPlan(NamedTuple):
@@ -69,31 +52,6 @@ class BatchPlan(NamedTuple):
                 yield batch_format, batch
 
 
-class _DropoutDisabler(TorchFunctionMode):
-    """Disables the kinds of dropout that LayerInterceptor implements."""
-
-    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        keywords = keywords or {}
-        if function in _DROPOUT_FUNCTIONS:
-            keywords = keywords | {"training": False}
-        elif (index := _DROPOUT_ARGUMENT_INDEXES.get(function)) is not None:
-            if len(arguments) > index:
-                arguments = (*arguments[:index], 0.0, *arguments[index + 1 :])
-            else:
-                keywords = keywords | {"dropout_p": 0.0}
-        return function(*arguments, **keywords)
-
-
-def _are_close(actual: Sequence[torch.Tensor], expected: Sequence[torch.Tensor]) -> bool:
-    """Compare each pair of tensors in norm. A tensor may also be zero up to the rounding errors of the largest."""
-    floor = max(float(tensor.double().norm()) for tensor in expected) / 1000
-    return all(
-        left.shape == right.shape
-        and (left.double() - right.double()).norm() <= _RELATIVE_TOLERANCE * (right.double().norm() + floor)
-        for left, right in zip(actual, expected, strict=True)
-    )
-
-
 class _InvarianceCheck:
     """`compute` maps the indexes of some of `item_count` items to tensors that have one entry for each index."""
 
@@ -114,7 +72,7 @@ class _InvarianceCheck:
 class BatchPlanner(NamedTuple):
     """Use it with one intra-op thread, because PyTorch's kernels and their rounding depend on the thread count."""
 
-    sequential: SequentialRunner
+    tracer: CallTracer
     vectorized: BatchRunner
     weights: Tensors
     generate_rows: Callable[[int], Rows]
@@ -123,57 +81,60 @@ class BatchPlanner(NamedTuple):
     max_batch_row_count: int
 
     def create_plan(self, row_counts: Sequence[int] | None) -> BatchPlan:
-        """Return a plan for `row_counts`, or for as many as possible if it is None. Any exception means no plan."""
-        self._check_generator_use(min(row_counts or [1]))
+        """Return a plan that includes the lowest of `row_counts`, and add its traces to `vectorized`, or else raise."""
+        traces, first_count = self.vectorized.traces, min(row_counts or [1])
+        if first_count > MAX_BATCHED_ROW_COUNT:
+            raise VectorizationError(f"row_counts has no value of at most {MAX_BATCHED_ROW_COUNT}")
         try:
-            return self._plan_row_slots()
+            traces[1] = self._trace_call(1)
+            batch_format, max_row_count = self._create_format(1, MAX_BATCHED_ROW_COUNT)
         except Exception:
-            counts = [count for count in range(1, _MAX_ROWS_PER_SLOT + 1) if not row_counts or count in row_counts]
-        formats: dict[int, BatchFormat] = {}
-        for row_count in counts:
+            if first_count == 1:
+                raise
+            return self._plan_patient_slots({}, first_count, row_counts)
+        for row_count in range(2, max_row_count + 1):
             try:
-                formats[row_count] = self._create_format(row_count, 1)[0]
+                trace = self._trace_call(row_count)
+            except Exception:
+                break
+            if not is_row_wise(traces[1], trace, row_count, len(self.weights)):
+                break
+            traces[row_count] = trace
+        pair = self._run_synthetic_batch(batch_format).pair
+        group_sizes = {count: self._choose_loss_group_size(pair, count) for count in traces}
+        formats = dict.fromkeys(traces, batch_format._replace(loss_group_sizes=group_sizes))
+        return self._plan_patient_slots(formats, max(first_count, len(formats) + 1), row_counts)
+
+    def _plan_patient_slots(
+        self, formats: dict[int, BatchFormat], first_count: int, row_counts: Sequence[int] | None
+    ) -> BatchPlan:
+        """Add to `formats` the row counts from `first_count`, with all of a patient's rows in one slot."""
+        for row_count in range(first_count, _MAX_ROWS_PER_SLOT + 1):
+            try:
+                if not row_counts or row_count in row_counts:
+                    self.vectorized.traces[row_count] = self._trace_call(row_count)
+                    formats[row_count] = self._create_format(row_count, 1)[0]
             except Exception:
                 if not formats:
                     raise
                 break
+        if not formats:
+            raise VectorizationError(f"row_counts has no value of at most {_MAX_ROWS_PER_SLOT}")
         return BatchPlan(formats)
 
-    def _check_generator_use(self, row_count: int) -> None:
-        with seed_generators(0):
-            initial_digest = hash_global_generators()
-            self._run_batch(BatchFormat(1, row_count, {}), self.generate_rows(row_count), [1])
-            if hash_global_generators() != initial_digest:
-                raise VectorizationError("the model or loss_function draws from a global random generator")
+    def _trace_call(self, row_count: int) -> Trace:
+        trace = self.tracer.trace_call(self.generate_rows(row_count))
+        if any(operation.call.function is functional.dropout for operation in trace.loss.operations):
+            raise VectorizationError("loss_function uses dropout")
+        return trace
 
-    def _plan_row_slots(self) -> BatchPlan:
-        batch_format, max_row_count = self._create_format(1, self.max_batch_row_count)
-        self._check_row_independence()
-        return BatchPlan(dict.fromkeys(range(1, max_row_count + 1), batch_format))
-
-    def _run_sequentially(self, rows: Rows) -> PatientResult:
-        return self.sequential.run_patient([rows], mode=_DropoutDisabler())
-
-    def _check_row_independence(self) -> None:
-        """Detect a dependence between rows that typical values do not show, such as a clamped maximum."""
-        rows = self.generate_rows(3)
-        input_count = rows.structure.child(0).num_leaves
-        expected = tree_leaves(self._run_sequentially(rows).pairs[0][0])
-        for factor in 0, 1e4, -1e4, torch.nan:
-            changed = rows.select_rows(torch.arange(3))
-            for column in changed.columns[:input_count]:
-                if column.is_floating_point():
-                    column[1] *= factor
-            try:
-                actual = tree_leaves(self._run_sequentially(changed).pairs[0][0])
-            except (IndexError, RuntimeError, ValueError):  # The model rejects such values.
-                continue
-            if not all(torch.equal(left[::2], right[::2]) for left, right in zip(actual, expected, strict=True)):
-                raise VectorizationError("a row's output depends on the other rows")
+    def _run_synthetic_batch(self, batch_format: BatchFormat) -> BatchResult:
+        rows = self.generate_rows(batch_format.batch_size * batch_format.rows_per_slot)
+        return self.vectorized.run_batch(batch_format, self.weights, rows, [1])
 
     def _create_format(self, rows_per_slot: int, max_slot_count: int) -> tuple[BatchFormat, int]:
         """Return a checked format, and the most slots that one patient may occupy in it."""
-        trial = self._run_batch(BatchFormat(1, rows_per_slot, {}), self.generate_rows(rows_per_slot), [1])
+        trial = self._run_synthetic_batch(BatchFormat(1, rows_per_slot, {1: 1}))
         gradient_bytes = sum(leaf.nbytes for leaf in tree_leaves(trial.gradients) if leaf is not None)
         slot_bytes = gradient_bytes + rows_per_slot * self.activation_bytes_per_row
         limit = min(int(self.max_batch_bytes / slot_bytes), self.max_batch_row_count // rows_per_slot)
@@ -185,21 +146,17 @@ class BatchPlanner(NamedTuple):
         if limit < _SIZE_ALIGNMENT:
             raise VectorizationError(f"max_batch_bytes and max_batch_row_count allow only {limit} slots")
         batch_size = 1 << limit.bit_length() - 1
-        max_slot_count = min(max_slot_count, batch_size)
-
-        batch_format, rows = BatchFormat(batch_size, rows_per_slot, {}), self.generate_rows(batch_size * rows_per_slot)
-        pair = self._run_batch(batch_format, rows, [1]).pair
-        slot_counts = range(1, min(max_slot_count, _MAX_GROUPED_LOSS_ROW_COUNT) + 1)
-        group_sizes = {count: self._choose_loss_group_size(pair, count) for count in slot_counts}
-        batch_format = batch_format._replace(loss_group_sizes=group_sizes)
-        self._check_results(batch_format, [count for count in (1, 1, 2) if count <= max_slot_count])
-        if max_slot_count > 2:
-            self._check_results(batch_format, [max_slot_count])
+        batch_format = BatchFormat(batch_size, rows_per_slot, {1: 1})
+        rows = self.generate_rows(batch_size * rows_per_slot)
+        group_size = self._choose_loss_group_size(self._run_synthetic_batch(batch_format).pair, 1)
+        batch_format = batch_format._replace(loss_group_sizes={1: group_size})
 
         def compute_slots(order: torch.Tensor) -> list[torch.Tensor]:
             row_indexes = (order[:, None] * rows_per_slot + torch.arange(rows_per_slot)).flatten()
             exact_format = batch_format._replace(batch_size=len(order))
-            result = self._run_batch(exact_format, rows.select_rows(row_indexes), [1] * len(order))
+            result = self.vectorized.run_batch(
+                exact_format, self.weights, rows.select_rows(row_indexes), [1] * len(order)
+            )
             return [leaf for leaf in tree_leaves((result.pair.columns, result.gradients)) if leaf is not None]
 
         check = _InvarianceCheck(compute_slots, batch_size)
@@ -209,16 +166,12 @@ class BatchPlanner(NamedTuple):
         reduced_sizes = [size for size in sizes if size and size % _SIZE_ALIGNMENT == 0 and check.is_invariant(size)]
         return batch_format._replace(reduced_sizes=tuple(reduced_sizes)), max_slot_count
 
-    def _run_batch(self, batch_format: BatchFormat, rows: Rows, slot_counts: list[int]) -> BatchResult:
-        result = self.vectorized.run_batch(batch_format, self.weights, rows, slot_counts)
-        if not result.is_included.all():
-            raise VectorizationError("loss_function fails for the vectorized outputs")
-        return result
-
     def _choose_loss_group_size(self, pair: Rows, slot_count: int) -> int:
-        """Return 1 if the loss function cannot be vectorized over patients with `slot_count` slots."""
+        """Return 1 if the losses of patients with `slot_count` slots must be computed separately."""
         group_size = pair.row_count // slot_count
         group_size += -group_size % _SIZE_ALIGNMENT
+        # This raises if vmap does not support the loss function's program.
+        self.vectorized.compute_group_losses(pair, Segment(0, 1, slot_count), 1)
         if 16 * group_size * slot_count * sum(column[0].nbytes for column in pair.columns) > self.max_batch_bytes:
             return 1
         segment = Segment(0, group_size, slot_count)
@@ -228,24 +181,4 @@ class BatchPlanner(NamedTuple):
             result = self.vectorized.compute_group_losses(pair.select_rows(slots), segment, group_size)
             return [result.losses, *result.gradients]
 
-        try:
-            return group_size if _InvarianceCheck(compute_group, group_size).is_invariant(group_size) else 1
-        except Exception:
-            return 1
-
-    def _check_results(self, batch_format: BatchFormat, slot_counts: list[int]) -> None:
-        row_counts = [count * batch_format.rows_per_slot for count in slot_counts]
-        rows = self.generate_rows(sum(row_counts))
-        actual = self._run_batch(batch_format, rows, slot_counts)
-        row_indexes = torch.split(torch.arange(rows.row_count), row_counts)
-        expected = [self._run_sequentially(rows.select_rows(indexes)) for indexes in row_indexes]
-        is_equal = _are_close([actual.losses], [torch.stack([result.loss for result in expected])])
-        if actual.gradients:
-            shapes = [weight.shape for weight in self.weights.values()]
-            actual_sum, expected_sum = (ClippedSum(shapes, clip_norm=1e100) for _ in range(2))
-            actual_sum.add_batch(actual.gradients, actual.segments, actual.is_included)
-            for result in expected:
-                expected_sum.add_gradient(result.gradients)
-            is_equal = is_equal and _are_close(actual_sum.tensors, expected_sum.tensors)
-        if not is_equal:
-            raise VectorizationError("the vectorized results differ from those of one patient at a time")
+        return group_size if _InvarianceCheck(compute_group, group_size).is_invariant(group_size) else 1

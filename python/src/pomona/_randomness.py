@@ -17,7 +17,7 @@ import numpy as np
 import torch
 
 # Held from seeding the process's global generators until the patient's last draw, because several trainers may run in
-# threads of one process.
+# threads of one process. It also protects the state of a model that those trainers share.
 global_generator_lock = threading.RLock()
 
 
@@ -25,10 +25,10 @@ def derive_seed(key: bytes, ledger_index: int) -> int:
     return int.from_bytes(hashlib.blake2b(key + ledger_index.to_bytes(8), digest_size=8).digest())
 
 
-def hash_global_generators() -> bytes:
-    """Return a digest of the global generators' states, which changes with each draw."""
-    with global_generator_lock:
-        states = torch.get_rng_state().numpy(), np.random.get_state(), random.getstate()
+def hash_generators(generators: Sequence[Any]) -> bytes:
+    """Return a digest that changes with each draw of NumPy or Python, and if PyTorch's generator is seeded."""
+    own_generators = [item for item in generators if not isinstance(item, torch.Generator)]
+    states = torch.initial_seed(), np.random.get_state(), random.getstate(), own_generators
     return hashlib.blake2b(pickle.dumps(states)).digest()
 
 

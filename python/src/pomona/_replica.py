@@ -1,105 +1,116 @@
-"""A private copy of the caller's model and loss function, which keeps no state between calls."""
+"""Calls the caller's model and loss function with a round's weights, and with the same state for every patient.
+
+The calls use a deep copy if that is equivalent. It is not if a closure or a global variable references the original,
+or if a tensor has hooks. The calls then use the caller's own objects, which are restored after each one.
+"""
 
 import copy
 import inspect
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from types import CellType, CodeType, FunctionType
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import torch
 from torch import nn
+from torch.overrides import TorchFunctionMode
 
-from pomona._weights import Tensors, split_tensors, unwrap_module, walk_modules
+from pomona._randomness import global_generator_lock, seed_generators
+from pomona._references import GENERATOR_TYPES, ObjectGraph
+from pomona._state import StateSnapshot
+from pomona._weights import Tensors, share_memory, split_tensors, unwrap_module, walk_modules
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 
 _HOOK_ATTRIBUTES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
-_INTERNAL_ATTRIBUTES = vars(nn.Module()).keys() - {"_parameters", "_buffers"}
 
 
-class StateSnapshot:
-    """A context manager that restores modules' attributes and buffers, so that no record reaches the next call."""
+class _CallDetector(TorchFunctionMode):
+    has_call = False
 
-    def __init__(self, modules: Sequence[nn.Module]) -> None:
-        containers: list[Any] = [vars(module) for module in modules]
-        containers += [
-            value
-            for module in modules
-            for name, value in vars(module).items()
-            if isinstance(value, list | dict | set) and name not in _INTERNAL_ATTRIBUTES
-        ]
-        self._snapshots = [(container, copy.copy(container)) for container in containers]
-        # Some kernels update a buffer without incrementing its version counter, so buffers are always restored.
-        buffers = {
-            id(value): value
-            for module in modules
-            for _, value in (*module._buffers.items(), *vars(module).items())
-            if isinstance(value, torch.Tensor) and not isinstance(value, nn.Parameter)
-        }
-        self._buffer_snapshots = [(buffer, buffer.detach().clone()) for buffer in buffers.values()]
-
-    def __enter__(self) -> None:
-        pass
-
-    def __exit__(self, *_: object) -> None:
-        for container, snapshot in self._snapshots:
-            container.clear()
-            (container.extend if isinstance(container, list) else container.update)(snapshot)
-        for buffer, value in self._buffer_snapshots:
-            buffer.data = value.clone()
+    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        self.has_call = True
+        return function(*arguments, **keywords or {})
 
 
 class Replica:
-    """A deep copy of a model and its loss function. Only one thread may use it at a time.
+    """Call `set_weights`, then use `isolate_call` for each patient, and then call `release_weights`."""
 
-    `substitutes` has tensors, by name, that the copy uses in place of copies of the model's own.
-    """
-
-    def __init__(
-        self, model: nn.Module, loss_function: LossFunction, is_training: bool, substitutes: Tensors | None = None
-    ) -> None:
-        originals = [module for _, module in walk_modules(model)]
-        trainable, frozen = split_tensors(model)
-        tensors = trainable | frozen
-        # deepcopy refuses a tensor with a gradient function, such as the weight that weight_norm caches.
-        copies: dict[int, Any] = {
-            id(value): value.detach().clone()
-            for module in originals
-            for value in vars(module).values()
-            if isinstance(value, torch.Tensor) and not value.is_leaf
-        }
-        copies |= {id(tensors[name]): value for name, value in (substitutes or {}).items()}
-        loss_copies: dict[int, Any] = {}
-        try:
-            with torch.no_grad():
-                self.model, loss_copy = copy.deepcopy((originals[0], loss_function), copies)
-                copy.deepcopy(loss_function, loss_copies)
-        except Exception as error:
-            raise ValueError(
-                f"copy.deepcopy fails for the model or loss_function: remove the attribute that causes {error!r}"
-            ) from error
-        self.loss_function: LossFunction = _rebind_function(loss_copy, copies)
-        self.loss_references_model = self.loss_function is not loss_copy or any(
-            id(value) in loss_copies for value in (*originals, *tensors.values())
-        )
-
-        modules = [module for _, module in walk_modules(self.model)]
-        for module in modules:
-            _detach_module(module, copies)
-        self.model.train(is_training)
-        for original, module in zip(originals, modules, strict=True):
-            module.training = module.training and original.training
-        loss_modules = list(loss_copy.modules()) if isinstance(loss_copy, nn.Module) else []
-        self.modules = [*self.model.modules(), *loss_modules]
-        self.model_state, self.loss_state = StateSnapshot(list(self.model.modules())), StateSnapshot(loss_modules)
-
-        own_tensors = {name: value for group in split_tensors(self.model) for name, value in group.items()}
-        self.parameters = {name: own_tensors[name].requires_grad_() for name in trainable}
-        self.frozen_tensors = {name: own_tensors[name] for name in frozen}
+    def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
+        self.is_training = is_training
+        # Another thread's trainer may be using the same model.
+        with global_generator_lock:
+            copies = _copy_objects(unwrap_module(model), loss_function)
+            self.model, self.loss_function = copies or (unwrap_module(model), loss_function)
+            self.parameters, self.frozen_tensors = split_tensors(self.model)
+            # The names of the parameters that do not get the round's weights, by id.
+            self.stale_names = {id(value): name for name, value in split_tensors(model)[0].items() if copies}
+        self._is_copy = copies is not None
+        self._snapshots: list[StateSnapshot] = []
+        # A caller of `isolate_call` clears it if the call cannot have written a tensor outside its version counter.
+        self.has_untracked_access = True
         self._signature = inspect.Signature()
         with suppress(ValueError):  # A TorchScript method has no signature.
             self._signature = inspect.signature(self.model.forward)
+
+    def set_weights(self, weights: Tensors) -> None:
+        self.release_weights()
+        with seed_generators(0):
+            initial_state = StateSnapshot(ObjectGraph([self.model, self.loss_function]))
+            try:
+                self._prepare_model(weights)
+                graph = ObjectGraph([self.model, self.loss_function])
+                self.tensors: list[torch.Tensor] = graph.select_instances(torch.Tensor)
+                generators = graph.select_instances(GENERATOR_TYPES)
+                self.generators = [item for item in generators if item is not torch.default_generator]
+                self._snapshots = [initial_state, StateSnapshot(graph, initial_state)]
+            finally:
+                if not self._is_copy:
+                    initial_state.restore_state(True)
+
+    def release_weights(self) -> None:
+        if self._snapshots and self._is_copy:
+            with global_generator_lock:
+                self._snapshots[0].restore_state(False)
+        self._snapshots = []
+
+    def _prepare_model(self, weights: Tensors) -> None:
+        modules = [module for _, module in walk_modules(self.model)]
+        evaluation_modules = [module for module in modules if not module.training]
+        for module in modules:
+            _remove_wrappers(module)
+        # A module may merge its weights in eval(), as a low-rank adapter does, and must first undo an earlier merge.
+        self.model.train()
+        for name, parameter in self.parameters.items():
+            parameter.data.copy_(weights[name])
+            parameter.grad = None
+        with _CallDetector() as detector:
+            self.model.train(self.is_training)
+        # Whether any other state may depend on the weights.
+        self.has_derived_state = detector.has_call
+        for module in evaluation_modules:
+            module.training = False
+
+    @contextmanager
+    def isolate_call(self, seed: int) -> Iterator[None]:
+        """Provide the round's weights and the random streams of `seed`, and undo every change on exit."""
+        initial_state, round_state = self._snapshots
+        with seed_generators(seed, self.generators), torch.set_grad_enabled(self.is_training):
+            self.has_untracked_access = True
+            try:
+                if not self._is_copy:
+                    round_state.restore_state(False)
+                yield
+            finally:
+                try:
+                    round_state.restore_state(self.has_untracked_access)
+                except Exception as error:
+                    raise RestorationError(
+                        f"the state of the model or loss_function cannot be restored ({type(error).__name__}): assign "
+                        "a new value to an attribute instead of resizing an array or writing to a view in place"
+                    ) from error
+                finally:
+                    if not self._is_copy:
+                        initial_state.restore_state(False)
 
     def call_model(self, inputs: Any) -> Any:
         """Pass a dictionary as keywords and a sequence as positional arguments, if `forward` accepts them."""
@@ -120,59 +131,45 @@ class Replica:
         return True
 
 
-def _detach_module(module: nn.Module, copies: dict[int, Any]) -> None:
-    """Remove a copied module's wrappers, Opacus's hooks, and its functions' references to the original model."""
+class RestorationError(ValueError):
+    """A call has left state that could reach the next patient, so training must stop."""
+
+
+def has_gradient_hooks(tensor: torch.Tensor) -> bool:
+    return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
+
+
+def _copy_objects(model: nn.Module, loss_function: LossFunction) -> tuple[nn.Module, LossFunction] | None:
+    """Return None unless a deep copy is equivalent to the originals."""
+    tensors, parameters = ObjectGraph([model, loss_function]).select_instances(torch.Tensor), split_tensors(model)[0]
+    parameter_ids = set(map(id, parameters.values()))
+    for tensor in tensors:
+        # deepcopy omits a tensor's hooks and a parameter's attributes, and separates a parameter from its aliases.
+        is_alias = id(tensor) not in parameter_ids and any(share_memory(tensor, item) for item in parameters.values())
+        if is_alias or has_gradient_hooks(tensor) or (isinstance(tensor, nn.Parameter) and vars(tensor)):
+            return None
+    # deepcopy refuses a tensor with a gradient function, such as the weight that weight_norm caches.
+    copies: dict[int, Any] = {id(tensor): tensor.detach().clone() for tensor in tensors if not tensor.is_leaf}
+    try:
+        with torch.no_grad():
+            result = copy.deepcopy((model, loss_function), copies)
+    except Exception:
+        return None
+    has_same_names = list(split_tensors(result[0])[0]) == list(parameters)
+    return result if has_same_names and copies.keys().isdisjoint(ObjectGraph(result).objects) else None
+
+
+def _remove_wrappers(module: nn.Module) -> None:
+    """Unwrap a module's children, and remove its compiled call and Opacus's hooks."""
     for name, child in list(module._modules.items()):
         if child is not None and unwrap_module(child) is not child:
             module._modules[name] = unwrap_module(child)
-    for attributes in (vars(module), *(getattr(module, name) for name in _HOOK_ATTRIBUTES)):
-        for key, value in list(attributes.items()):
+    vars(module).pop("_compiled_call_impl", None)
+    for hooks in (getattr(module, name) for name in _HOOK_ATTRIBUTES):
+        for key, value in list(hooks.items()):
             function = getattr(value, "hook", value)
-            source = getattr(getattr(function, "func", function), "__module__", None) or ""
-            if attributes is not vars(module) and source.startswith("opacus."):
-                del attributes[key]
-            else:
-                attributes[key] = _rebind_function(value, copies)
+            if (getattr(getattr(function, "func", function), "__module__", None) or "").startswith("opacus."):
+                del hooks[key]
     if isinstance(module, nn.TransformerEncoder):
-        # This inference path zeroes the outputs at padded positions, unlike training, and vmap does not support it.
+        # This inference path zeroes the outputs at padded positions, unlike training.
         module.use_nested_tensor = False
-
-
-def _rebind_function(function: Any, copies: dict[int, Any], callers: tuple[Any, ...] = ()) -> Any:
-    """Return `function` with each closure variable, global and default that is in `copies` replaced by its copy.
-
-    deepcopy returns a function as it is, so a lambda would otherwise keep using the caller's model.
-    """
-    if not isinstance(function, FunctionType) or function in callers:
-        return function
-
-    def find_copy(value: Any) -> Any:
-        if isinstance(value, FunctionType) and value.__module__ == function.__module__:
-            return _rebind_function(value, copies, (*callers, function))
-        return copies.get(id(value), value)
-
-    def find_replacements(values: Mapping[Any, Any]) -> dict[Any, Any]:
-        return {key: copied for key, value in values.items() if (copied := find_copy(value)) is not value}
-
-    cells, defaults, contents = function.__closure__ or (), function.__defaults__ or (), {}
-    for index, cell in enumerate(cells):
-        with suppress(ValueError):  # The cell is empty.
-            contents[index] = cell.cell_contents
-    names = collect_names(function.__code__) & function.__globals__.keys()
-    new_globals = find_replacements({name: function.__globals__[name] for name in names})
-    new_contents, new_defaults = find_replacements(contents), find_replacements(dict(enumerate(defaults)))
-    if not (new_globals or new_contents or new_defaults):
-        return function
-    rebound = FunctionType(
-        function.__code__,
-        function.__globals__ | new_globals if new_globals else function.__globals__,
-        function.__name__,
-        tuple(new_defaults.get(index, value) for index, value in enumerate(defaults)),
-        tuple(CellType(new_contents[index]) if index in new_contents else cell for index, cell in enumerate(cells)),
-    )
-    rebound.__kwdefaults__ = function.__kwdefaults__
-    return rebound
-
-
-def collect_names(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(collect_names(item) for item in code.co_consts if isinstance(item, CodeType)))

@@ -9,10 +9,11 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
-from torch.utils.data import Dataset, TensorDataset, default_collate
+from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
-from pomona._generators import find_generators
+from pomona._interruption import call_with_timeout
 from pomona._randomness import seed_generators
+from pomona._references import find_generators
 
 
 class Layout(NamedTuple):
@@ -46,8 +47,9 @@ class Rows(NamedTuple):
         return Rows(self.structure, [column[indexes] for column in self.columns])
 
     def copy_pair(self, device: torch.device) -> Any:
-        """Return the inputs and the targets, as copies that the model may modify."""
-        return tree_unflatten([column.to(device, copy=True) for column in self.columns], self.structure)
+        """Return the inputs and the targets, as copies that the model may modify, with the strides of a traced call."""
+        columns = [column.to(device, copy=True, memory_format=torch.contiguous_format) for column in self.columns]
+        return tree_unflatten(columns, self.structure)
 
 
 def collate_items(items: Sequence[Any]) -> Rows:
@@ -83,31 +85,40 @@ def generate_rows(layout: Layout, row_count: int, integer_range: range) -> Rows:
     return Rows(layout.structure, columns)
 
 
+def find_table(dataset: Dataset[Any]) -> Rows | None:
+    """Return the rows of a TensorDataset or of a Subset of one, whose layout is known without reading an item."""
+    if type(dataset) is Subset and (table := find_table(dataset.dataset)):
+        return table.select_rows(torch.as_tensor(dataset.indices, dtype=torch.int64))
+    return _flatten_pair(dataset.tensors) if type(dataset) is TensorDataset else None
+
+
 class RowSource:
     """Reads a dataset with each patient's own random stream."""
 
     def __init__(self, dataset: Dataset[Any] | Rows) -> None:
         self._dataset = dataset
         # All rows, if they are in memory with one layout.
-        self.table = dataset if isinstance(dataset, Rows) else None
-        if type(dataset) is TensorDataset:
-            self.table = _flatten_pair(dataset.tensors)
-        self._generators = [] if self.table else find_generators([dataset])
+        self.table = dataset if isinstance(dataset, Rows) else find_table(dataset)
+        self._generators = [] if self.table else find_generators(dataset)
 
     def load_rows(self, row_indexes: NDArray[np.intp], seed: int, timeout_seconds: float = math.inf) -> list[Rows]:
         """Return one patient's rows: as one part if their shapes are equal, and otherwise as one part each.
 
-        The rows that remain after `timeout_seconds` are left out.
+        The rows that remain after `timeout_seconds` are left out, and reading is interrupted after twice that.
         """
         if self.table is not None:
             return [self.table.select_rows(torch.from_numpy(row_indexes))]
-        items = []
-        with seed_generators(seed, self._generators):
+        items: list[Any] = []
+
+        def read_items() -> None:
             deadline = time.monotonic() + timeout_seconds
             for index in row_indexes.tolist():
                 items.append(self._dataset[index])
                 if time.monotonic() > deadline:
                     break
+
+        with seed_generators(seed, self._generators):
+            call_with_timeout(read_items, 2 * timeout_seconds)
         try:
             return [collate_items(items)]
         except RuntimeError:

@@ -40,7 +40,7 @@ class PatientLimit(NamedTuple):
 
     @property
     def max_seconds(self) -> float:
-        """A patient who does not fit a batch is loaded twice."""
+        """A read that blocks is interrupted after twice `load_seconds`."""
         return 2 * self.load_seconds + self.compute_seconds
 
     def select_row_indexes(self, patient: Patient) -> NDArray[np.intp]:

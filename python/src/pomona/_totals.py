@@ -1,21 +1,28 @@
 """What one worker has accumulated in a round: clipped gradients in training, and predictions in evaluation."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, Protocol
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.utils._pytree import tree_leaves, tree_unflatten
+from torch.utils._pytree import tree_unflatten
 
 from pomona._clipping import ClippedSum
+from pomona._predictions import PredictionReader, Predictions
+from pomona._replica import LossFunction
 from pomona._sequential import PatientResult
 from pomona._study import _EVALUATED_ROW, encode_evaluations
 from pomona._vectorized import BatchResult
 
+NON_FINITE_CAUSE = "non-finite gradient"
+INVALID_LABEL_CAUSE = "invalid label"
+
 
 class Total(Protocol):
-    """Each addition returns the number of patients who count as zero because their gradient is not finite."""
+    """Each addition returns the number of patients who count as zero because of `zeroing_cause`."""
+
+    zeroing_cause: str
 
     def add_patient(self, ledger_index: int, result: PatientResult) -> int: ...
 
@@ -25,6 +32,8 @@ class Total(Protocol):
 
 
 class GradientTotal:
+    zeroing_cause = NON_FINITE_CAUSE
+
     def __init__(self, shapes: Sequence[torch.Size], clip_norm: float) -> None:
         self._sum = ClippedSum(shapes, clip_norm)
 
@@ -40,56 +49,41 @@ class GradientTotal:
 
 
 class EvaluationTotal:
-    def __init__(self, task: str) -> None:
-        self._task = task
+    zeroing_cause = INVALID_LABEL_CAUSE
+
+    def __init__(self, task: str, loss_function: LossFunction) -> None:
+        self._reader = PredictionReader(task, loss_function)
         self._encoded_rows: list[NDArray[np.void]] = [np.empty(0, _EVALUATED_ROW)]
 
     def add_patient(self, ledger_index: int, result: PatientResult) -> int:
-        columns = [
-            self._compute_predictions(_select_tensor(outputs, "logits")[None], _select_tensor(targets, "labels")[None])
-            for outputs, targets in result.pairs
+        parts = [
+            self._reader.read_predictions(outputs, targets, row_count, lambda tensor: tensor[None, None])
+            for outputs, targets, row_count in result.calls
         ]
-        labels, predictions = (torch.cat(column, dim=1) for column in zip(*columns, strict=True))
-        self._encoded_rows.append(encode_evaluations([ledger_index], [float(result.loss)], labels, predictions).ravel())
-        return 0
+        predictions = Predictions(*(torch.cat(column, dim=1) for column in zip(*parts, strict=True)))
+        losses = result.loss.cpu().float()[None]
+        return self._add_rows([ledger_index], losses, torch.ones(1, dtype=torch.bool), predictions)
 
     def add_batch(self, ledger_indexes: Sequence[int], result: BatchResult) -> int:
         outputs, targets = tree_unflatten(result.pair.columns, result.pair.structure)
-        tensors, start = (_select_tensor(outputs, "logits"), _select_tensor(targets, "labels")), 0
+        start = invalid_count = 0
         for segment in result.segments:
-            logits, labels = map(segment.select_slots, tensors)
             part = slice(start, start := start + segment.patient_count)
-            columns = self._compute_predictions(logits, labels.flatten(1, 2))
-            rows = encode_evaluations(ledger_indexes[part], result.losses[part], *columns)
-            self._encoded_rows.append(rows[result.is_included[part].numpy()].ravel())
-        return 0
+            row_count = result.pair.columns[-1].shape[1]
+            predictions = self._reader.read_predictions(outputs, targets, row_count, segment.select_slots)
+            invalid_count += self._add_rows(
+                ledger_indexes[part], result.losses[part], result.is_included[part], predictions
+            )
+        return invalid_count
 
     def get_values(self) -> NDArray[np.void]:
         """Return the rows of an add_evaluation request."""
         return np.concatenate(self._encoded_rows)
 
-    def _compute_predictions(self, outputs: torch.Tensor, targets: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-        """Return the labels and predictions of a batch of logits, each with dimensions (patient, row)."""
-        if self._task == "regression":
-            return torch.zeros(len(targets), 1), torch.zeros(len(targets), 1)
-        logits, labels = (tensor.reshape(*targets.shape[:2], -1).float() for tensor in (outputs, targets))
-        logit_count = logits.shape[2]
-        if labels.shape[2] == logit_count > 1:
-            labels = labels.argmax(dim=2, keepdim=True)
-        if labels.shape[2] != 1 or (logit_count > 2 if self._task == "binary" else logit_count < 2):
-            raise ValueError(
-                f"a row has {logit_count} outputs and {labels.shape[2]} targets, "
-                f"which does not fit evaluation.task {self._task}"
-            )
-        if self._task == "multiclass":
-            return labels[..., 0], logits.argmax(dim=2)
-        margins = logits[..., 0] if logit_count == 1 else logits[..., 1] - logits[..., 0]
-        # In float32, the rounding of a probability, and so its bin, would depend on its position in the batch.
-        return labels[..., 0], margins.double().sigmoid()
-
-
-def _select_tensor(value: Any, key: str) -> torch.Tensor:
-    """Return the entry or attribute `key` of `value`, and otherwise its first tensor."""
-    selected = value.get(key, value) if isinstance(value, Mapping) else getattr(value, key, value)
-    tensor: torch.Tensor = tree_leaves(selected)[0]
-    return tensor.detach().cpu()
+    def _add_rows(
+        self, ledger_indexes: Sequence[int], losses: torch.Tensor, is_included: torch.Tensor, predictions: Predictions
+    ) -> int:
+        is_invalid = (predictions.is_labeled & ~predictions.is_valid).any(dim=1) & is_included
+        rows = encode_evaluations(ledger_indexes, losses, predictions.labels, predictions.values)
+        self._encoded_rows.append(rows[(predictions.is_labeled & (is_included & ~is_invalid)[:, None]).numpy()])
+        return int(is_invalid.sum())

@@ -1,4 +1,4 @@
-"""Computes a batch of patients under vmap, which keeps every layer from mixing the batch's slots.
+"""Runs the traced programs for a batch of patients under vmap, which keeps every operation from mixing slots.
 
 A slot holds one row if the model treats rows independently, and otherwise all of one patient's rows. The loss function
 always receives all of one patient's outputs.
@@ -13,25 +13,21 @@ from itertools import groupby
 from typing import Any, NamedTuple
 
 import torch
-from torch import nn
-from torch.autograd.graph import disable_saved_tensors_hooks
 from torch.func import vmap
-from torch.utils._pytree import tree_flatten, tree_unflatten
 
 from pomona._clipping import Gradient, Segment
 from pomona._gradient_forms import merge_gradients
-from pomona._layers import LayerCall, LayerInterceptor, SharedParameter
+from pomona._layers import Failure, ProgramInterpreter, SharedParameter
 from pomona._randomness import BatchStreams
-from pomona._replica import LossFunction, Replica
 from pomona._rows import Rows
-from pomona._weights import Tensors, split_tensors
+from pomona._tracing import Program, Trace
+from pomona._weights import Tensors
 
 
 class BatchFormat(NamedTuple):
     batch_size: int
     rows_per_slot: int
-    # The number of patients in one vectorized call of the loss function, by each one's slot count. For any other slot
-    # count the loss function is called for each patient, without vmap.
+    # The number of patients in one vectorized call of the loss function, by each one's slot count.
     loss_group_sizes: Mapping[int, int]
     # Smaller batch sizes that give the same bits, for a batch that is not full.
     reduced_sizes: tuple[int, ...] = ()
@@ -39,9 +35,11 @@ class BatchFormat(NamedTuple):
 
 class BatchResult(NamedTuple):
     segments: list[Segment]
-    # These two have one value for each patient. A patient is not included if the loss function raised an exception.
+    # These two have one value for each patient. A patient is not included if a plain call raises an exception.
     losses: torch.Tensor
     is_included: torch.Tensor
+    # The number of those patients, by the exception's type.
+    failure_counts: dict[str, int]
     # The pair (outputs, targets), with the slot as first dimension.
     pair: Rows
     # One for each trainable parameter, in training.
@@ -49,10 +47,10 @@ class BatchResult(NamedTuple):
 
 
 class LossResult(NamedTuple):
-    segment: Segment
     losses: torch.Tensor
-    # For each column that requires a gradient, with dimensions (patient, slot).
+    # For each output that gets a gradient, with dimensions (patient, slot).
     gradients: Sequence[torch.Tensor]
+    failures: list[Failure]
 
 
 def _pad_tensor(tensor: torch.Tensor, length: int) -> torch.Tensor:
@@ -68,22 +66,24 @@ def _find_segments(slot_counts: Sequence[int]) -> list[Segment]:
     return segments
 
 
-class BatchRunner:
-    """Runs a replica that shares its frozen parameters with the caller's model, so it must not modify any parameter."""
+def _run_slots(
+    program: Program, inputs: list[torch.Tensor], shared: Tensors, streams: BatchStreams | None
+) -> tuple[list[torch.Tensor], ProgramInterpreter]:
+    """`inputs` have the slot as first dimension, and start with the expanded form of each tensor of `shared`."""
+    interpreters = []
 
-    def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
-        trainable, frozen = split_tensors(model)
-        # A meta tensor has no values, so a use of a parameter that bypasses its module fails.
-        substitutes: Tensors = {name: nn.Parameter(value.detach().to("meta")) for name, value in trainable.items()}
-        substitutes |= {name: value for name, value in frozen.items() if isinstance(value, nn.Parameter)}
-        self._replica, self._is_training = Replica(model, loss_function, is_training, substitutes), is_training
-        names = {id(parameter): name for name, parameter in self._replica.parameters.items()}
-        self._bindings: list[tuple[dict[str, Any], str, str]] = [
-            (module._parameters, attribute, names[id(parameter)])
-            for module in self._replica.modules
-            for attribute, parameter in module._parameters.items()
-            if id(parameter) in names
-        ]
+    def run_slot(slot_inputs: list[torch.Tensor]) -> list[torch.Tensor]:
+        parameters = {id(item): SharedParameter(*pair) for item, pair in zip(slot_inputs, shared.items(), strict=False)}
+        interpreters.append(ProgramInterpreter(parameters, len(inputs[0]), streams))
+        return interpreters[0].run_program(program, slot_inputs)
+
+    return vmap(run_slot)(inputs), interpreters[0]
+
+
+class BatchRunner(NamedTuple):
+    # By a patient's row count.
+    traces: dict[int, Trace]
+    is_training: bool
 
     def run_batch(
         self,
@@ -97,97 +97,70 @@ class BatchRunner:
         sizes, rows_per_slot = (batch_format.batch_size, *batch_format.reduced_sizes), batch_format.rows_per_slot
         batch_size = min(size for size in sizes if size * rows_per_slot >= rows.row_count)
         columns = [_pad_tensor(torch.unflatten(item, 0, (-1, rows_per_slot)), batch_size) for item in rows.columns]
-        inputs, targets = tree_unflatten(columns, rows.structure)
-        with torch.set_grad_enabled(self._is_training):
+        trace, input_count = self.traces[rows_per_slot], rows.structure.child(0).num_leaves
+        with torch.set_grad_enabled(self.is_training):
             shared = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
-            expanded = [
-                weight.detach().expand(batch_size, *weight.shape).requires_grad_() for weight in shared.values()
-            ]
-            outputs, calls = self._run_model(shared, expanded, inputs, streams)
-            leaves, structure = tree_flatten((outputs, targets))
-            pair, segments = Rows(structure, leaves), _find_segments(slot_counts)
-            differentiable = [leaf for leaf in leaves if leaf.requires_grad and self._is_training]
-            output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiable]
-            # Both are indexed by each patient's first slot.
-            losses, is_included = torch.zeros(batch_size), torch.zeros(batch_size, dtype=torch.bool)
-            for segment in segments:
-                group_size = batch_format.loss_group_sizes.get(segment.slot_count, 1)
-                for part, part_losses, gradients in self._compute_losses(pair, segment, group_size):
-                    part.select_slots(losses)[:, 0], part.select_slots(is_included)[:, 0] = part_losses, True
-                    for destination, gradient in zip(output_gradients, gradients, strict=True):
-                        part.select_slots(destination).copy_(gradient)
-        counts = torch.tensor(slot_counts)
-        first_slots = counts.cumsum(0) - counts
-        result = BatchResult(segments, losses[first_slots], is_included[first_slots], pair, [])
-        if self._is_training:
-            sources: list[Any] = [*expanded, *(call.output for call in calls)]
-            derivatives = torch.autograd.grad(differentiable, sources, output_gradients, allow_unused=True)
+            expanded = [item.detach().expand(batch_size, *item.shape).requires_grad_() for item in shared.values()]
+            outputs, interpreter = _run_slots(trace.model, expanded + columns[:input_count], shared, streams)
+        pair, segments = Rows(trace.pair_structure, outputs + columns[input_count:]), _find_segments(slot_counts)
+        differentiated = [outputs[index] for index in trace.differentiated_indexes]
+        output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiated]
+        losses, failures = [], interpreter.failures
+        for segment in segments:
+            group_size = batch_format.loss_group_sizes[segment.slot_count]
+            for part in _split_segment(segment, group_size):
+                result = self.compute_group_losses(pair, part, group_size)
+                losses.append(result.losses)
+                for destination, gradient in zip(output_gradients, result.gradients, strict=True):
+                    part.select_slots(destination).copy_(gradient)
+                for cause, has_failed in result.failures:
+                    failures.append(Failure(cause, torch.zeros(batch_size, dtype=torch.bool)))
+                    part.select_slots(failures[-1].has_failed)[:, 0] = has_failed
+        gradients: list[Gradient] = []
+        if self.is_training:
+            sources: list[Any] = [*expanded, *(call.output for call in interpreter.calls)]
+            derivatives = torch.autograd.grad(differentiated, sources, output_gradients, allow_unused=True)
             parts: dict[str, list[Gradient]] = defaultdict(list)
             for name, derivative in zip(weights, derivatives, strict=False):
                 if derivative is not None:
                     parts[name].append(derivative)
-            for call, derivative in zip(calls, derivatives[len(weights) :], strict=True):
+            for call, derivative in zip(interpreter.calls, derivatives[len(weights) :], strict=True):
                 if derivative is not None:
                     parts[call.name].append(call.compute_gradient(derivative))
-            result.gradients.extend(merge_gradients(parts[name], weight.shape) for name, weight in weights.items())
-        return result
-
-    def _run_model(
-        self, shared: Tensors, expanded: list[torch.Tensor], inputs: Any, streams: BatchStreams | None
-    ) -> tuple[Any, list[LayerCall]]:
-        calls: list[LayerCall] = []
-
-        def run_slot(slot_weights: list[torch.Tensor], slot_inputs: Any) -> Any:
-            by_name = dict(zip(shared, slot_weights, strict=True))
-            for module_parameters, attribute, name in self._bindings:
-                module_parameters[attribute] = by_name[name]
-            parameters = {id(by_name[name]): SharedParameter(name, value) for name, value in shared.items()}
-            with LayerInterceptor(parameters, len(expanded[0]), streams) as interceptor:
-                outputs = self._replica.call_model(slot_inputs)
-            calls.extend(interceptor.calls)
-            return outputs
-
-        with self._replica.model_state, disable_saved_tensors_hooks("the model uses activation checkpointing"):
-            return vmap(run_slot)(expanded, inputs), calls
-
-    def _compute_losses(self, pair: Rows, segment: Segment, group_size: int) -> Iterator[LossResult]:
-        """Yield the results for parts of `segment`, leaving out the patients for whom the loss function raises.
-
-        Bisection finds such a patient in 2 log2(group_size) calls of the loss function, without rerunning the model.
-        """
-        first_slot, patient_count, slot_count = segment
-        if patient_count <= group_size:
-            try:
-                result = self.compute_group_losses(pair, segment, group_size)
-            except Exception:
-                if patient_count == 1:
-                    return
-            else:
-                yield result
-                return
-        half = patient_count // 2
-        yield from self._compute_losses(pair, Segment(first_slot, half, slot_count), group_size)
-        second_half = Segment(first_slot + half * slot_count, patient_count - half, slot_count)
-        yield from self._compute_losses(pair, second_half, group_size)
+            gradients = [merge_gradients(parts[name], weight.shape) for name, weight in weights.items()]
+        return BatchResult(segments, torch.cat(losses), *_count_failures(failures, slot_counts), pair, gradients)
 
     def compute_group_losses(self, pair: Rows, segment: Segment, group_size: int) -> LossResult:
-        def compute_loss(*columns: torch.Tensor) -> torch.Tensor:
-            return self._replica.compute_loss(*tree_unflatten(columns, pair.structure))
-
-        leaves = [
-            _pad_tensor(segment.select_slots(column.detach()), group_size).requires_grad_(column.requires_grad)
-            for column in pair.columns
-        ]
-        # These are copies, because autograd does not allow the loss function to modify a leaf in place.
-        columns = [(leaf.flatten(1, 2) if segment.slot_count > 1 else leaf.squeeze(1)).clone() for leaf in leaves]
-        with self._replica.loss_state:
-            if group_size == 1:
-                losses = compute_loss(*(column[0] for column in columns))[None]
-            else:
-                losses = vmap(compute_loss)(*columns)
+        """`segment` has at most `group_size` patients."""
+        trace = self.traces[segment.slot_count * pair.columns[-1].shape[1]]
+        leaves = [_pad_tensor(segment.select_slots(column.detach()), group_size) for column in pair.columns]
+        sources = [leaves[index].requires_grad_() for index in trace.differentiated_indexes]
         gradients: Sequence[torch.Tensor] = ()
-        if self._is_training:
-            sources = [leaf for leaf in leaves if leaf.requires_grad]
-            gradients = torch.autograd.grad(losses.sum(), sources, materialize_grads=True)
+        with torch.set_grad_enabled(self.is_training):
+            columns = [leaf.flatten(1, 2) if segment.slot_count > 1 else leaf.squeeze(1) for leaf in leaves]
+            (losses,), interpreter = _run_slots(trace.loss, columns, {}, None)
+            if self.is_training:
+                gradients = torch.autograd.grad(losses.sum(), sources, materialize_grads=True)
         count = segment.patient_count
-        return LossResult(segment, losses.detach()[:count], [gradient[:count] for gradient in gradients])
+        failures = [Failure(cause, has_failed[:count]) for cause, has_failed in interpreter.failures]
+        return LossResult(losses.detach()[:count].float(), [gradient[:count] for gradient in gradients], failures)
+
+
+def _split_segment(segment: Segment, max_patient_count: int) -> Iterator[Segment]:
+    for start in range(0, segment.patient_count, max_patient_count):
+        patient_count = min(max_patient_count, segment.patient_count - start)
+        yield Segment(segment.first_slot + start * segment.slot_count, patient_count, segment.slot_count)
+
+
+def _count_failures(failures: Sequence[Failure], slot_counts: Sequence[int]) -> tuple[torch.Tensor, dict[str, int]]:
+    """Return whether each patient is included, and the number of the others by the cause of their first failure."""
+    owners, is_included = (
+        torch.repeat_interleave(torch.tensor(slot_counts)),
+        torch.ones(len(slot_counts), dtype=torch.bool),
+    )
+    counts: dict[str, int] = defaultdict(int)
+    for cause, has_failed in failures:
+        patients = torch.unique(owners[has_failed[: len(owners)]])
+        counts[cause] += int(is_included[patients].sum())
+        is_included[patients] = False
+    return is_included, counts

@@ -55,6 +55,19 @@ def split_tensors(model: nn.Module) -> tuple[Tensors, Tensors]:
     return dict(trainable.values()), dict(pair for key, pair in frozen.items() if key not in trainable)
 
 
+def share_memory(left: torch.Tensor, right: torch.Tensor) -> bool:
+    """Return whether the address ranges of two tensors overlap."""
+    (left_start, left_end), (right_start, right_end) = _get_address_range(left), _get_address_range(right)
+    return left_start < right_end and right_start < left_end
+
+
+def _get_address_range(tensor: torch.Tensor) -> tuple[int, int]:
+    if tensor.layout != torch.strided or tensor.is_nested or tensor.is_meta or tensor.numel() == 0:
+        return 0, 0
+    last_offset = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return tensor.data_ptr(), tensor.data_ptr() + (last_offset + 1) * tensor.element_size()
+
+
 def get_trainable_parameters(model: nn.Module) -> Tensors:
     """Return a copy of the tensors that a study trains, for `safetensors.torch.save_file`.
 
@@ -62,7 +75,8 @@ def get_trainable_parameters(model: nn.Module) -> Tensors:
     SHA-256 digest. The study's hash then covers them.
 
     Raises:
-        ValueError: A module computes statistics over its batch, or a trainable parameter is not float32.
+        ValueError: A module computes statistics over its batch, or a trainable parameter is not float32 or shares its
+            memory with another tensor.
     """
     for prefix, module in walk_modules(model):
         has_running_statistics = getattr(module, "track_running_stats", False)
@@ -74,12 +88,17 @@ def get_trainable_parameters(model: nn.Module) -> Tensors:
     trainable, frozen = split_tensors(model)
     if not trainable:
         raise ValueError("the model has no parameter with requires_grad")
-    names_by_address: dict[int, str] = {}
+    checked: Tensors = {}
     for name, parameter in trainable.items():
         if parameter.dtype != torch.float32:
             raise ValueError(f"parameter {name!r} has dtype {parameter.dtype}, expected torch.float32")
-        if (other_name := names_by_address.setdefault(parameter.data_ptr(), name)) != name:
-            raise ValueError(f"parameters {other_name!r} and {name!r} share memory: to tie them, use one nn.Parameter")
+        for other_name, other in (checked | frozen).items():
+            if share_memory(parameter, other):
+                raise ValueError(
+                    f"{other_name!r} and parameter {name!r} share memory: to tie them, use one nn.Parameter, and take "
+                    "any view of it in forward"
+                )
+        checked[name] = parameter
     placeholder = {DIGEST_PREFIX + _compute_digest(frozen): torch.zeros(1)} if frozen else {}
     return _copy_tensors(trainable) | placeholder
 

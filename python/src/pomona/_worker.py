@@ -9,14 +9,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from pomona._processes import use_one_thread
 from pomona._randomness import BatchStreams, derive_seed
+from pomona._replica import RestorationError
 from pomona._rows import Rows
 from pomona._sequential import SequentialRunner
 from pomona._time_limit import PatientLimit
-from pomona._totals import Total
+from pomona._totals import INVALID_LABEL_CAUSE, NON_FINITE_CAUSE, Total
 from pomona._vectorized import BatchFormat, BatchRunner
-
-_NON_FINITE_CAUSE = "non-finite gradient"
 
 
 class TableRows(NamedTuple):
@@ -28,7 +28,7 @@ class TableRows(NamedTuple):
 
 @dataclass
 class Outcome:
-    # The ledger indexes of the patients who failed in a batch, and must be computed alone.
+    # The ledger indexes of the patients of a batch that ran out of memory, who must be computed alone.
     retry_indexes: list[int] = field(default_factory=list)
     # The number of patients who count as zero, by cause. An exception's message could quote a record, so the cause is
     # only its type.
@@ -37,7 +37,7 @@ class Outcome:
 
     @property
     def has_exception(self) -> bool:
-        return bool(self.retry_indexes or self.zeroed_counts.keys() - {_NON_FINITE_CAUSE})
+        return bool(self.retry_indexes or self.zeroed_counts.keys() - {NON_FINITE_CAUSE, INVALID_LABEL_CAUSE})
 
     def add_outcome(self, other: "Outcome") -> None:
         self.retry_indexes += other.retry_indexes
@@ -62,44 +62,41 @@ class RoundWorker:
         self._key, self._total, self._has_sequential_weights = key, self.create_total(), False
 
     def finish_round(self) -> NDArray[Any]:
+        self.sequential.replica.release_weights()
         return self._total.get_values()
 
     def add_batch(
         self, batch_format: BatchFormat, ledger_indexes: list[int], slot_counts: list[int], rows: Rows | TableRows
     ) -> Outcome:
-        """Bisection finds a patient who makes the model raise in 2 log2(len(ledger_indexes)) further batches."""
+        """No record makes a batch raise, so its time does not depend on how many of its patients fail."""
         assert self.vectorized is not None
-        outcome, pending = Outcome(), [(ledger_indexes, slot_counts, self._resolve_rows(rows))]
-        while pending:
-            ledger_indexes, slot_counts, rows = pending.pop()
-            streams = BatchStreams(self._key, ledger_indexes, slot_counts)
+        streams = BatchStreams(self._key, ledger_indexes, slot_counts)
+        # The format was checked with one intra-op thread.
+        with use_one_thread():
             try:
-                result = self.vectorized.run_batch(batch_format, self._weights, rows, slot_counts, streams)
-            except Exception:
-                if half := len(ledger_indexes) // 2:
-                    boundary = sum(slot_counts[:half]) * batch_format.rows_per_slot
-                    pending.append((ledger_indexes[:half], slot_counts[:half], rows.select_rows(slice(boundary))))
-                    pending.append((ledger_indexes[half:], slot_counts[half:], rows.select_rows(slice(boundary, None))))
-                else:
-                    outcome.retry_indexes += ledger_indexes
-            else:
-                outcome.zeroed_counts[_NON_FINITE_CAUSE] += self._total.add_batch(ledger_indexes, result)
-                outcome.retry_indexes += np.compress(~result.is_included.numpy(), ledger_indexes).tolist()
-        return outcome
+                result = self.vectorized.run_batch(
+                    batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams
+                )
+            except (MemoryError, RuntimeError):
+                return Outcome(retry_indexes=ledger_indexes)
+            counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
+        return Outcome(zeroed_counts=counts + Counter(result.failure_counts))
 
     def add_patient(self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows]) -> Outcome:
         """`parts` has the first of the patient's `row_count` rows."""
         if not self._has_sequential_weights:
-            self.sequential.set_weights(self._weights)
+            self.sequential.replica.set_weights(self._weights)
             self._has_sequential_weights = True
         try:
             rows, seed = [self._resolve_rows(part) for part in parts], derive_seed(self._key, ledger_index)
             result, used_row_count = self.patient_limit.run_patient(self.sequential, rows, seed)
-            non_finite_count = self._total.add_patient(ledger_index, result)
+            zeroed_count = self._total.add_patient(ledger_index, result)
+        except RestorationError:
+            raise
         except Exception as error:
             # Ending the round would show the operator, without noise, that such a patient was sampled.
             return Outcome(zeroed_counts=Counter([type(error).__name__]))
-        return Outcome([], Counter({_NON_FINITE_CAUSE: non_finite_count}), int(used_row_count < row_count))
+        return Outcome([], Counter({self._total.zeroing_cause: zeroed_count}), int(used_row_count < row_count))
 
     def _resolve_rows(self, rows: Rows | TableRows) -> Rows:
         if isinstance(rows, Rows):

@@ -18,8 +18,10 @@ from torch.utils.data import Dataset
 
 from pomona._clipping import MAX_PATIENT_COUNT
 from pomona._engine import Engine, Options
+from pomona._randomness import global_generator_lock
 from pomona._replica import LossFunction
-from pomona._study import Round, Study, StudyResult, _Cohort, _logger, open_study
+from pomona._rows import find_table
+from pomona._study import Round, Study, StudyResult, _Cohort, _logger, check_token_order, open_study
 from pomona._totals import EvaluationTotal, GradientTotal
 from pomona._weights import (
     DIGEST_PREFIX,
@@ -70,8 +72,9 @@ def train_model(
     Args:
         study_name: The study's name.
         model: Its trainable parameters must have the study's names and shapes, and its frozen tensors the researcher's
-            values. It is copied and never changed: each round supplies the weights, and 'pomona model download' gives
-            the result. A module on which eval() was called stays in that mode.
+            values. It is left unchanged: each round supplies the weights, and 'pomona model download' gives the result.
+            A module on which eval() was called stays in that mode. If a parameter has a hook, or a closure or global
+            variable references the model, no other code may use the model until this function returns.
         dataset: Each item is a pair (input, target) of tensors, numbers, or dictionaries or tuples of them.
         tokens: The patient token of each item, as text.
         loss_function: Maps the outputs and targets of all of one patient's rows to a loss. The mean is taken of a
@@ -83,13 +86,13 @@ def train_model(
         max_batch_bytes: The approximate bound on the activations and gradients of each core's batch.
         max_batch_row_count: The bound on one batch's rows.
         vectorize: False computes one patient at a time, as is done anyway for a model that cannot be vectorized.
-        example_item: A fictitious item with the largest shapes. It is required if the shapes vary, or if the model
-            rejects random values.
+        example_item: A fictitious item with the largest shapes. It is required for a dataset other than a
+            TensorDataset, and for a model that rejects random values.
         row_counts: The row counts that patients typically have, with which the model is checked and timed. By default
             it must accept 1, 2 and 3 rows and, if the sampling rate is below 1, each patient contributes only as many
             rows as a round would have time for if every patient had them.
-        load_seconds_per_patient: The mean time to read one patient's items. By default, if the sampling rate is below
-            1, a dataset other than a TensorDataset must load in a quarter of the training window.
+        load_seconds_per_patient: The mean time to read one patient's items. It is required for a dataset other than a
+            TensorDataset if the sampling rate is below 1.
         frozen_sha256: The digest of the researcher's frozen tensors, for a study whose initial weights lack it.
 
     Raises:
@@ -111,7 +114,8 @@ def train_model(
         socket_path=socket_path,
         reconnect_timeout_seconds=reconnect_timeout_seconds,
     ) as study:
-        _check_tensors(study, model, frozen_sha256)
+        with global_generator_lock:  # Another thread's trainer may be using the same model.
+            _check_tensors(study, model, frozen_sha256)
         options = max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts, load_seconds_per_patient
         settings = study.max_training_seconds, study.min_training_seconds, study.sampling_rate
         with closing(_Trainer(study, model, loss_function, *options, *settings)) as trainer:
@@ -153,7 +157,8 @@ def measure_round(
 ) -> RoundMeasurement:
     """Compute and discard one training round over all patients, at the model's own weights.
 
-    It needs no agent or study, and charges nobody. The arguments are those of `train_model`.
+    It needs no agent or study, and charges nobody. The arguments are those of `train_model`, except that the first
+    item is the default `example_item`.
     """
     _check_row_count("tokens", tokens, dataset)
     if len(tokens) == 0:
@@ -161,6 +166,8 @@ def measure_round(
     weights = get_trainable_parameters(model)
     cohort = _Cohort(np.unique(list(tokens), return_inverse=True)[1].astype(np.uint32))
     patients = cohort.find_patients(cohort.ledger_indexes)
+    if example_item is None and find_table(dataset) is None:
+        example_item = dataset[0]
     options = Options(max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts)
     create_total = partial(GradientTotal, [parameter.shape for parameter in split_tensors(model)[0].values()], 1)
     engine = Engine(model, loss_function, dataset, patients, create_total, True, options)
@@ -175,6 +182,7 @@ def measure_round(
 
 
 def _check_row_count(argument_name: str, tokens: Collection[str], dataset: Dataset[Any]) -> None:
+    check_token_order(argument_name, tokens)
     if len(tokens) != (row_count := len(cast(Sized, dataset))):
         raise ValueError(f"{argument_name} has {len(tokens)} values, expected one for each of {row_count} rows")
 
@@ -199,7 +207,8 @@ class _Trainer:
 
     def __init__(self, study: Study, model: torch.nn.Module, loss_function: LossFunction, *options: Any) -> None:
         self._study, self._model, self._loss_function, self._options = study, model, loss_function, Options(*options)
-        self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
+        with global_generator_lock:
+            self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
         self._engines: dict[bool, Engine] = {}
         self._key_generator = np.random.default_rng(torch.initial_seed())
 
@@ -214,7 +223,7 @@ class _Trainer:
                 raise ValueError(f"tokens has {patient_count} patients, expected at most {MAX_PATIENT_COUNT}")
             create_total: Any = partial(GradientTotal, list(self._shapes.values()), self._study.clip_norm)
             if is_evaluation:
-                create_total = partial(EvaluationTotal, str(self._study.evaluation_task))
+                create_total = partial(EvaluationTotal, str(self._study.evaluation_task), self._loss_function)
             arguments = self._model, self._loss_function, dataset, cohort.find_patients(cohort.ledger_indexes)
             self._engines[is_evaluation] = Engine(*arguments, create_total, not is_evaluation, self._options)
         return self._engines[is_evaluation]
@@ -235,7 +244,9 @@ class _Trainer:
             duration.expected_seconds,
             study.max_training_seconds,
             max(engine.pool.process_count, 1),
-            f"one patient at a time: {engine.sequential_reason}" if engine.sequential_reason else "vectorized",
+            f"one patient at a time: {engine.sequential_reason}"
+            if engine.sequential_reason
+            else f"vectorized for patients with up to {max(engine.plan.formats)} rows",
         )
         if truncated_count := np.count_nonzero(row_counts > engine.max_row_count):
             _logger.warning(
@@ -248,7 +259,8 @@ class _Trainer:
         return duration.required_seconds
 
     def train_round(self, current: Round, dataset: Dataset[Any]) -> None:
-        if not (totals := self._run_round(current, dataset)):
+        totals, zeroed_count = self._run_round(current, dataset)
+        if not totals:
             return
         total = reduce(operator.iadd, totals)
         offsets = np.cumsum([shape.numel() for shape in self._shapes.values()])
@@ -258,10 +270,10 @@ class _Trainer:
             [sums[name] if name in sums else np.zeros(math.prod(shape)) for name, shape in self._study.shapes.items()]
         )
         if not current.is_expired:
-            current._add_clipped_sum(vector, len(current.patients))
+            current._add_clipped_sum(vector, len(current.patients) - zeroed_count)
 
     def evaluate_round(self, current: Round, dataset: Dataset[Any]) -> None:
-        if not (totals := self._run_round(current, dataset)):
+        if not (totals := self._run_round(current, dataset)[0]):
             return
         rows = np.concatenate(totals)
         if not current.is_expired:
@@ -270,11 +282,12 @@ class _Trainer:
     def _get_cohort(self, is_evaluation: bool) -> _Cohort:
         return self._study._evaluation_cohort if is_evaluation else self._study._training_cohort
 
-    def _run_round(self, current: Round, dataset: Dataset[Any]) -> list[NDArray[Any]]:
+    def _run_round(self, current: Round, dataset: Dataset[Any]) -> tuple[list[NDArray[Any]], int]:
+        """Return each worker's total, and the number of patients who count as zero."""
         # An empty sample uses a key too, or the masks of every later round would depend on the secret sample.
         key = self._key_generator.bytes(16)
         if not current.patients:
-            return []
+            return [], 0
         weights = {name: torch.from_numpy(values) for name, values in current.weights.items()}
         engine = self.get_engine(dataset, current.is_evaluation)
         totals, outcome = engine.run_round(weights, current.patients, key, lambda: current.is_expired)
@@ -287,4 +300,4 @@ class _Trainer:
                 dict(outcome.zeroed_counts),
                 outcome.truncated_count,
             )
-        return totals
+        return totals, outcome.zeroed_counts.total()

@@ -1,0 +1,207 @@
+"""Finds the objects that a model, a loss function or a dataset can reach from Python code."""
+
+import dis
+import random
+import site
+import sys
+import sysconfig
+import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import cache, partial, partialmethod
+from itertools import islice
+from types import (
+    BuiltinMethodType,
+    CellType,
+    CodeType,
+    FunctionType,
+    MappingProxyType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+)
+from typing import Any
+
+import numpy as np
+import torch
+from torch import nn
+from torch.jit._script import RecursiveScriptModule
+from torch.utils.data import DataLoader, Dataset
+
+from pomona._weights import unwrap_module
+
+GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
+
+_LIBRARY_PATHS = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "<frozen")
+_SCALAR_TYPES = frozenset({str, bytes, int, float, bool, type(None)})
+# Instances of these packages' classes belong to the process, and other threads depend on their state.
+_PROCESS_PACKAGES = (
+    *("_io.", "asyncio.", "concurrent.", "logging.", "multiprocessing.", "socket.", "subprocess.", "threading."),
+    *("pomona.", "torch._dynamo.", "torch._ops.", "typing."),
+)
+# These bounds keep the search for generators out of a dataset's records.
+_MAX_DEPTH = 10
+_MAX_ELEMENT_COUNT = 64
+_MAX_OBJECT_COUNT = 100_000
+
+
+class ObjectGraph:
+    """The objects that `roots` reach through attributes, containers, closures, and the program's own globals.
+
+    It leaves out datasets, and the globals and class attributes of installed libraries.
+    """
+
+    def __init__(self, roots: Iterable[object]) -> None:
+        self.objects: dict[int, Any] = {}
+        # The namespace and the name of each global variable that the program's functions may use.
+        self.variables: dict[tuple[int, str], tuple[dict[str, Any], str]] = {}
+        self._pending: deque[Any] = deque(roots)
+        names: set[str] = set()
+        modules: dict[int, ModuleType] = {}
+        while self._pending:
+            while self._pending:
+                kind: Any = type(value := self._pending.popleft())
+                if kind in _SCALAR_TYPES or id(value) in self.objects or issubclass(kind, Dataset | DataLoader):
+                    continue
+                if issubclass(kind, ModuleType):
+                    if is_program_module(value):
+                        modules[id(value)] = value
+                elif issubclass(kind, nn.Module) and unwrap_module(value) is not value:
+                    self._pending.append(unwrap_module(value))
+                elif not _is_process_resource(kind):
+                    self.objects[id(value)] = value
+                    self._pending.extend(_iterate_references(value, None))
+                    if kind is FunctionType and is_program_code(value.__code__):
+                        names |= _collect_names(value.__code__)
+                        self._add_function(value)
+            for module in modules.values():
+                self._add_variables(vars(module), sorted(names & vars(module).keys()))
+
+    def select_instances(self, kinds: Any) -> list[Any]:
+        return [value for value in self.objects.values() if issubclass(type(value), kinds)]
+
+    def _add_function(self, function: FunctionType) -> None:
+        self._add_variables(function.__globals__, _collect_operands(function.__code__, "_GLOBAL"))
+        for name in _collect_operands(function.__code__, "IMPORT_NAME"):
+            package = function.__globals__.get("__package__") or ""
+            self._pending.extend(map(sys.modules.get, (name, package, f"{package}.{name}")))
+
+    def _add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
+        for name in names:
+            if (id(namespace), name) not in self.variables:
+                self.variables[id(namespace), name] = namespace, name
+                self._pending.append(namespace.get(name))
+
+
+def find_generators(dataset: object) -> list[Any]:
+    """Return, in breadth-first order, the generators other than PyTorch's global one that `dataset` references."""
+
+    def iterate_references(value: Any) -> Iterator[object]:
+        yield from _iterate_references(value, _MAX_ELEMENT_COUNT)
+        if type(value) is FunctionType and is_program_code(value.__code__):
+            yield from map(value.__globals__.get, _collect_operands(value.__code__, "_GLOBAL"))
+
+    found, level = {id(dataset): dataset}, [dataset]
+    for _ in range(_MAX_DEPTH):
+        references = (item for value in level for item in iterate_references(value) if id(item) not in found)
+        level = [found.setdefault(id(item), item) for item in islice(references, _MAX_OBJECT_COUNT)]
+    found.pop(id(torch.default_generator), None)
+    return [value for value in found.values() if isinstance(value, GENERATOR_TYPES)]
+
+
+def is_program_code(code: CodeType) -> bool:
+    return not code.co_filename.startswith(_LIBRARY_PATHS)
+
+
+def is_program_module(module: ModuleType | None) -> bool:
+    namespace = getattr(module, "__dict__", {})
+    path = namespace.get("__file__")
+    return namespace.get("__name__") == "__main__" or (isinstance(path, str) and not path.startswith(_LIBRARY_PATHS))
+
+
+def is_program_class(kind: type) -> bool:
+    return kind.__module__ not in sys.modules or is_program_module(sys.modules[kind.__module__])
+
+
+@cache
+def list_slots(kind: type) -> list[MemberDescriptorType]:
+    members = (member for base in kind.__mro__ if "__slots__" in vars(base) for member in vars(base).values())
+    return [member for member in members if isinstance(member, MemberDescriptorType)]
+
+
+def get_script_attributes(module: Any) -> dict[str, Any]:
+    """Return the attributes that a TorchScript module keeps outside Python, other than its submodules."""
+    names = torch._C._jit_debug_module_iterators(module._c)["named_attributes"]  # type: ignore[attr-defined]
+    return {name: value for name, value in names if not isinstance(value, torch.ScriptModule)}
+
+
+@cache
+def _is_process_resource(kind: type) -> bool:
+    bases = (base for base in kind.__mro__ if base.__name__ not in ("Generic", "Protocol"))
+    return any(f"{base.__module__}.".startswith(_PROCESS_PACKAGES) for base in bases)
+
+
+def _iterate_references(value: Any, max_element_count: int | None) -> Iterator[object]:
+    """Yield what `value` references, other than global variables."""
+    kind: Any = type(value)
+    if kind in _SCALAR_TYPES or issubclass(kind, (ModuleType, *GENERATOR_TYPES)):
+        return
+    if issubclass(kind, type):
+        yield from value.__bases__
+        yield from vars(value).values() if is_program_class(value) else _iterate_methods(value)
+        return
+    if issubclass(kind, dict | MappingProxyType):
+        yield from islice(value.values(), max_element_count)
+        yield from islice(value, max_element_count)
+        yield getattr(value, "default_factory", None) if hasattr(kind, "default_factory") else None
+    elif issubclass(kind, list | tuple | set | frozenset | deque):
+        yield from islice(value, max_element_count)
+    elif issubclass(kind, np.ndarray):
+        yield from islice(value.flat, max_element_count) if value.dtype == object else ()
+    elif issubclass(kind, torch.Tensor):
+        yield from (value._backward_hooks, value._post_accumulate_grad_hooks, value.grad if value.is_leaf else None)
+    elif issubclass(kind, partial | partialmethod):
+        yield from (value.func, value.args, value.keywords)
+    elif issubclass(kind, MethodType | BuiltinMethodType | staticmethod | classmethod):
+        yield from (getattr(value, "__self__", None), getattr(value, "__func__", None))
+    elif issubclass(kind, property):
+        yield from (value.fget, value.fset)
+    elif kind is FunctionType:
+        yield from (value.__defaults__, value.__kwdefaults__, value.__closure__)
+    elif kind is CellType:
+        with suppress(ValueError):  # The cell is empty.
+            yield value.cell_contents
+    elif issubclass(kind, weakref.ref):
+        yield value()
+    elif issubclass(kind, RecursiveScriptModule):
+        yield from (*value.children(), *get_script_attributes(value).values())
+    for slot in list_slots(kind):
+        with suppress(AttributeError):  # The slot is empty.
+            yield slot.__get__(value)
+    yield kind
+    with suppress(TypeError, ReferenceError):  # The object has no attributes.
+        yield vars(value)
+
+
+def _iterate_methods(kind: type) -> Iterator[FunctionType]:
+    """Yield the functions that the program has assigned to a library's class."""
+    members = vars(kind).values()
+    return (member for member in members if type(member) is FunctionType and is_program_code(member.__code__))
+
+
+def _iterate_code(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _iterate_code(constant)
+
+
+def _collect_names(code: CodeType) -> set[str]:
+    return {name for item in _iterate_code(code) for name in item.co_names}
+
+
+@cache
+def _collect_operands(code: CodeType, opcode_suffix: str) -> list[str]:
+    instructions = (instruction for item in _iterate_code(code) for instruction in dis.get_instructions(item))
+    return sorted({item.argval for item in instructions if item.opname.endswith(opcode_suffix)})

@@ -1,0 +1,124 @@
+"""Evaluation rounds report each row's label and prediction at the round's weights, or refuse the model."""
+
+import math
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.utils.data import TensorDataset
+
+from local_round import LocalTrainer
+from model_cases import Composite
+
+OWNERS = [0, 0, 0, 1, 2, 2]
+LABELS = torch.tensor([1, 0, 2, 2, 0, 1])
+
+
+def build_identity(width, function=lambda logits: logits):
+    layer = nn.Linear(width, width, bias=False)
+    nn.init.eye_(layer.weight)
+    return Composite(lambda layer, rows: function(layer(rows)), layer)
+
+
+def evaluate_rows(model, dataset, loss_function, task, vectorize=True):
+    options = {"task": task, "vectorize": vectorize, "example_item": dataset[0]}
+    rows = LocalTrainer(model, dataset, OWNERS, loss_function, **options).run_round()
+    return rows[np.argsort(rows["patient"], kind="stable")]
+
+
+@pytest.mark.parametrize(
+    ("arrange_outputs", "arrange_target", "expected_message"),
+    [
+        (lambda logits: (logits.flip(1), logits), lambda label: label, "outputs have 2 tensors, .* 'logits'"),
+        (lambda logits: logits, lambda label: {"weight": 1, "label": label}, "targets have 2 tensors, .* 'labels'"),
+        (lambda logits: logits.mean(0, keepdim=True), lambda label: label, r"shape \(1, 6\) for 2 rows"),
+        (lambda logits: logits.view(-1, 2, 3), lambda label: label, "one value or vector for each row"),
+    ],
+)
+def test_ambiguous_outputs_and_targets_are_refused(arrange_outputs, arrange_target, expected_message):
+    dataset = [(torch.zeros(6), arrange_target(label)) for label in LABELS]
+    with pytest.raises(ValueError, match=expected_message):
+        evaluate_rows(build_identity(6, arrange_outputs), dataset, lambda *_: torch.ones(()), "multiclass")
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("ignored_label", "loss_function"),
+    [
+        (-100, nn.CrossEntropyLoss()),
+        (-1, lambda outputs, targets: functional.cross_entropy(outputs, targets, ignore_index=-1)),
+        (255, nn.CrossEntropyLoss(ignore_index=255)),
+        (255, partial(functional.cross_entropy, ignore_index=255)),
+    ],
+)
+def test_rows_without_a_label_are_left_out(ignored_label, loss_function, vectorize):
+    dataset = TensorDataset(functional.one_hot(LABELS).float(), LABELS.masked_fill(LABELS == 2, ignored_label))
+    rows = evaluate_rows(build_identity(3), dataset, loss_function, "multiclass", vectorize)
+    assert rows["patient"].tolist() == [0, 0, 2, 2]
+    assert rows["label"].tolist() == rows["prediction"].tolist() == [1, 0, 0, 1]
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("loss_function", "activation", "label_values"),
+    [
+        (nn.BCEWithLogitsLoss(), torch.clone, [0.05, 0.95]),
+        (nn.BCELoss(), torch.sigmoid, [0.0, 1]),
+        (nn.SoftMarginLoss(), torch.clone, [-1.0, 1]),
+        (lambda outputs, targets: outputs.mul_(-1) * targets.mul_(-1), torch.clone, [0.0, 1]),
+    ],
+    ids=["smoothed labels", "probabilities", "signed labels", "loss in place"],
+)
+def test_binary_labels_and_probabilities_follow_the_loss(loss_function, activation, label_values, vectorize):
+    classes = LABELS[:, None] % 2
+    dataset = TensorDataset(4.0 * classes - 2, torch.tensor(label_values)[classes])
+    rows = evaluate_rows(build_identity(1, activation), dataset, loss_function, "binary", vectorize)
+    assert rows["label"].tolist() == classes.flatten().tolist()
+    assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(("valid_target", "invalid_target"), [([1.0], [-1.0]), ([0.0, 1], [1.0, 1])])
+def test_patient_with_an_invalid_label_is_reported(valid_target, invalid_target, vectorize, caplog):
+    targets = torch.tensor([valid_target] * 5 + [invalid_target])
+    dataset, model = TensorDataset(targets, targets), build_identity(len(valid_target))
+    assert evaluate_rows(model, dataset, nn.MSELoss(), "binary", vectorize)["patient"].tolist() == [0, 0, 0, 1]
+    assert "1 patients count as zero {'invalid label': 1}" in caplog.text
+
+
+def test_logit_that_is_not_a_number_predicts_no_class():
+    dataset = TensorDataset(torch.full((6, 3), math.nan), torch.zeros(6, dtype=torch.long))
+    assert np.isnan(evaluate_rows(build_identity(3), dataset, nn.CrossEntropyLoss(), "multiclass")["prediction"]).all()
+
+
+class AdaptedLinear(nn.Linear):
+    """A frozen layer with a trainable update, which eval() merges into the weight."""
+
+    def __init__(self):
+        super().__init__(3, 1)
+        self.requires_grad_(False)
+        self.update, self.is_merged = nn.Parameter(torch.randn(1, 3)), False
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.weight.data += -self.update.data if mode else self.update.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return super().forward(inputs) + (0 if self.is_merged else inputs @ self.update.T)
+
+
+@pytest.mark.parametrize("is_initially_merged", [False, True])
+def test_state_that_eval_derives_uses_the_weights_of_each_round(is_initially_merged):
+    model, inputs = AdaptedLinear(), torch.randn(6, 3)
+    frozen_weight = model.weight.clone()
+    dataset = TensorDataset(inputs, torch.ones(6, 1))
+    trainer = LocalTrainer(model.train(not is_initially_merged), dataset, range(6), nn.MSELoss(), task="binary")
+    for _ in range(2):
+        update = trainer.weights["update"] = torch.randn(1, 3)
+        expected = functional.linear(inputs, frozen_weight + update, model.bias).sigmoid().flatten().numpy()
+        assert trainer.run_round()["prediction"] == pytest.approx(expected, abs=1e-5)

@@ -1,0 +1,282 @@
+"""The loop calls the caller's model, hooks and loss function, and no patient's state reaches the next one."""
+
+import sys
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from types import ModuleType, SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.utils.data import TensorDataset
+
+from local_round import LocalTrainer, compute_relative_error
+from model_cases import Composite
+from plain_loop import check_round
+from pomona.torch import get_trainable_parameters
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+OWNERS = np.repeat(np.arange(24), [1, 2, 6] * 8)
+
+
+@pytest.fixture
+def dataset():
+    torch.manual_seed(0)
+    inputs = torch.randn(len(OWNERS), 4) * torch.logspace(1, 0, len(OWNERS))[:, None]
+    return TensorDataset(inputs, 5 * inputs.sum(dim=1, keepdim=True))
+
+
+@dataclass(slots=True)
+class SlottedState:
+    value: float = 1
+
+
+def update_element(container, key, value):
+    previous = float(container[key])
+    container[key] = max(previous, value)
+    return previous
+
+
+def update_attribute(owner, value):
+    previous, owner.value = owner.value, max(owner.value, value)
+    return previous
+
+
+def update_queue(queue, value):
+    queue.append(value)
+    return sum(queue)
+
+
+def create_closure():
+    maximum = 1
+
+    def update_maximum(value):
+        nonlocal maximum
+        previous, maximum = maximum, max(maximum, value)
+        return previous
+
+    return update_maximum
+
+
+def replace_tensor_data(tensors, value):
+    previous, tensors[0].data = float(tensors[0].sum()), torch.full((3,), value)
+    return previous
+
+
+class ScriptedState(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.value = 1.0
+
+    def forward(self, value: float) -> float:
+        previous, self.value = self.value, max(self.value, value)
+        return previous
+
+
+LARGE_SIZE = 1 << 19
+# A function that creates a state, and one that records a value in it and returns a number that depends on it.
+STATES = {
+    "tensor in a dictionary": (lambda: {"a": torch.ones(1)}, lambda state, x: update_element(state["a"], 0, x)),
+    "tensor in a tuple": (lambda: (torch.ones(1),), lambda state, x: update_element(state[0], 0, x)),
+    "large tensor": (lambda: [torch.ones(LARGE_SIZE)], lambda state, x: update_element(state[0], 0, x)),
+    "large tensor's data": (lambda: [torch.ones(LARGE_SIZE)], lambda state, x: update_element(state[0].data, 0, x)),
+    "large tensor's array": (lambda: [torch.ones(LARGE_SIZE)], lambda state, x: update_element(state[0].numpy(), 0, x)),
+    "replaced data": (lambda: [torch.ones(1)], replace_tensor_data),
+    "nested containers": (lambda: {"a": [{"b": 1}]}, lambda state, x: update_element(state["a"][0], "b", x)),
+    "array": (lambda: np.ones(2), lambda state, x: update_element(state, 0, x)),
+    "deque": (lambda: deque([1], 5), update_queue),
+    "set": (lambda: {1}, lambda state, x: state.add(x) or len(state)),
+    "helper object": (lambda: SimpleNamespace(value=1), update_attribute),
+    "slots": (SlottedState, update_attribute),
+    "class attribute": (lambda: type("State", (), {"value": 1}), update_attribute),
+    "closure": (create_closure, lambda state, x: state(x)),
+    "torchscript": (lambda: [torch.jit.script(ScriptedState())], lambda state, x: state[0](x)),
+}
+
+
+class StatefulFunction:
+    def __init__(self, name):
+        self.state, self.update_state = STATES[name][0](), STATES[name][1]
+
+    def __call__(self, values, observed):
+        return values * self.update_state(self.state, float(observed.abs().max())) / 1000
+
+
+@pytest.mark.parametrize("owner", ["model", "loss", "closure of the model"])
+@pytest.mark.parametrize("name", STATES)
+def test_state_is_restored_for_each_patient(dataset, name, owner):
+    def build_pair():
+        scale_values, layer = StatefulFunction(name), nn.Linear(4, 1)
+        if owner == "loss":
+            return layer, scale_values
+        model = Composite(partial(lambda scale, layer, rows: scale(layer(rows), rows), scale_values), layer)
+        return model, (lambda outputs, _: outputs) if owner == "model" else lambda outputs, _: outputs + model.training
+
+    check_round(build_pair, dataset, OWNERS, 0.1)
+
+
+GLOBAL_MAXIMUM = 1.0
+
+
+def scale_by_global_maximum(outputs, targets):
+    global GLOBAL_MAXIMUM
+    GLOBAL_MAXIMUM = max(GLOBAL_MAXIMUM, float(targets.max()))
+    return outputs / GLOBAL_MAXIMUM
+
+
+def test_global_variable_is_restored_for_each_patient(dataset):
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, scale_by_global_maximum)
+    assert np.linalg.norm(trainer.run_round() - sum(trainer.run_round([index]) for index in range(24))) < 1e-12
+    assert GLOBAL_MAXIMUM == 1
+
+
+def test_buffer_that_accumulates_activations_keeps_no_graph(dataset):
+    def build_pair():
+        model = Composite(lambda layer, rows: layer.total.add_(layer(rows).square().sum()) * 1, nn.Linear(4, 1))
+        model.layers[0].register_buffer("total", torch.zeros(1))
+        return model, lambda outputs, _: outputs
+
+    check_round(build_pair, dataset, OWNERS)
+
+
+def test_state_that_cannot_be_restored_stops_training(dataset):
+    def resize_state(layer, rows):
+        layer.history.resize(len(layer.history) + 1, refcheck=False)
+        return layer(rows)
+
+    model = Composite(resize_state, nn.Linear(4, 1))
+    model.layers[0].history = np.zeros(2)
+    with pytest.raises(ValueError, match="cannot be restored"):
+        LocalTrainer(model, dataset, OWNERS, nn.MSELoss())
+
+
+def clamp_gradients(gradients):
+    return tuple(None if gradient is None else gradient.clamp(-5, 5) for gradient in gradients)
+
+
+def scale_accumulated_gradient(weight):
+    weight.grad *= 0.01
+
+
+HOOK_REGISTRATIONS = {
+    "parameter": lambda layer: layer.weight.register_hook(lambda gradient: gradient * (torch.arange(8) < 4)),
+    "accumulated": lambda layer: layer.weight.register_post_accumulate_grad_hook(scale_accumulated_gradient),
+    "full": lambda layer: layer.register_full_backward_hook(lambda _, gradients, __: clamp_gradients(gradients)),
+    "pre": lambda layer: layer.register_full_backward_pre_hook(lambda _, gradients: clamp_gradients(gradients)),
+    "legacy": lambda layer: layer.register_backward_hook(lambda _, gradients, __: clamp_gradients(gradients)),
+    "in forward": lambda layer: layer.register_forward_pre_hook(
+        lambda module, _: module.weight.register_hook(lambda gradient: gradient / 2) and None
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HOOK_REGISTRATIONS)
+def test_gradient_hooks_take_effect(dataset, name):
+    def build_pair():
+        model = nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 1))
+        HOOK_REGISTRATIONS[name](model[2])
+        return model, nn.MSELoss()
+
+    check_round(build_pair, dataset, OWNERS, 0.1)
+
+
+class PenalizedModel(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 1)
+        self.penalty = 0
+
+    def forward(self, inputs):
+        self.penalty = (inputs * self.weight).square().mean()
+        return super().forward(inputs)
+
+
+GLOBAL_MODELS = {}
+
+
+def add_global_penalty(outputs, targets, factor):
+    return functional.mse_loss(outputs, targets) + factor * GLOBAL_MODELS["main"].penalty
+
+
+class PenalizedLoss(nn.Module):
+    def forward(self, outputs, targets):
+        return add_global_penalty(outputs, targets, 20)
+
+
+def add_imported_penalty(outputs, targets):
+    import program_settings
+
+    return functional.mse_loss(outputs, targets) + 20 * program_settings.model.penalty
+
+
+LOSS_BUILDERS = {
+    "partial": lambda _: partial(add_global_penalty, factor=20),
+    "module": lambda _: PenalizedLoss(),
+    "bound method": lambda _: PenalizedLoss().forward,
+    "keyword default": lambda model: lambda outputs, _, *, source=model: outputs.sum() + source.penalty,
+    "argument of a partial": lambda model: partial(lambda source, outputs, _: outputs.sum() + source.penalty, model),
+    "imported module": lambda _: add_imported_penalty,
+}
+
+
+@pytest.mark.parametrize("name", LOSS_BUILDERS)
+def test_loss_reads_the_model_that_ran(dataset, name, monkeypatch):
+    settings, model = ModuleType("program_settings"), PenalizedModel()
+    settings.__file__, settings.model, GLOBAL_MODELS["main"] = __file__, model, model
+    monkeypatch.setitem(sys.modules, "program_settings", settings)
+    initial_weight, model.weight.grad = model.weight.tolist(), torch.ones(1, 4)
+    trainer = LocalTrainer(model, dataset, OWNERS, LOSS_BUILDERS[name](model))
+    trainer.weights["weight"] += 1
+    trainer.run_round()
+    assert (model.weight.tolist(), model.weight.grad.tolist(), model.penalty) == (initial_weight, [[1] * 4], 0)
+    model.zero_grad()
+    check_round(lambda: (model.zero_grad() or model, LOSS_BUILDERS[name](model)), dataset, OWNERS, 0.1)
+
+
+def test_trainers_in_threads_share_a_model_that_is_not_copied(dataset):
+    model = GLOBAL_MODELS["main"] = PenalizedModel()
+    trainers = [LocalTrainer(model, dataset, OWNERS, PenalizedLoss()) for _ in range(3)]
+    for offset, trainer in enumerate(trainers):
+        trainer.weights["weight"] += offset
+    expected = [trainer.run_round().tolist() for trainer in trainers]
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(lambda trainer: trainer.run_round().tolist(), trainers)) == expected
+
+
+@pytest.mark.parametrize(
+    "select_rows", [lambda count: torch.randperm(count)[:4], lambda count: np.random.permutation(count)[:4].tolist()]
+)
+def test_loss_that_draws_for_some_patients_has_a_stream_for_each(dataset, select_rows):
+    def compute_loss(outputs, targets):
+        rows = select_rows(len(targets)) if len(targets) > 4 else slice(None)
+        return functional.mse_loss(outputs[rows], targets[rows])
+
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, compute_loss, clip_norm=1e6)
+    assert set(trainer.engine.plan.formats) == {1, 2, 3, 4}
+    full_sum = trainer.run_round()
+    assert compute_relative_error(sum(trainer.run_round([index]) for index in range(24)), full_sum) < 1e-12
+    assert compute_relative_error(trainer.run_round(is_same_key=False), full_sum) > 1e-3
+
+
+@pytest.mark.parametrize(
+    "create_alias",
+    [lambda weight: weight.t(), lambda weight: weight.data[1:], lambda weight: nn.Parameter(weight.detach()[1:])],
+)
+def test_tensor_that_shares_memory_with_a_parameter_is_refused(create_alias):
+    model = nn.Linear(4, 2)
+    model.tied = create_alias(model.weight)
+    with pytest.raises(ValueError, match=r"share memory: .* view of it in forward"):
+        get_trainable_parameters(model)
+
+
+def test_view_of_a_parameter_in_a_list_follows_it(dataset):
+    def build_pair():
+        model = Composite(lambda layer, rows: layer(rows) @ layer.views[0], nn.Linear(4, 2))
+        model.layers[0].views = [model.layers[0].weight[:, :1]]
+        return model, nn.MSELoss()
+
+    check_round(build_pair, dataset, OWNERS, 0.1)

@@ -201,7 +201,7 @@ func checkRenewals(analysis *analysis, report reporter) {
 	}
 }
 
-const expectedClusterVersion = 2
+const expectedClusterVersion = 3
 
 // checkClusterVersions requires that no fault, old disk or new node lowers the version.
 func checkClusterVersions(analysis *analysis, report reporter) {

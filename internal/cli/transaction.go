@@ -205,7 +205,7 @@ charges nothing more. If the analysis used more noise than was reserved, --noise
 		}),
 	}
 	command.Flags().StringVar(&unusedPath, "unused", "",
-		"token `FILE` of admitted patients whose data was not read, and who are not charged")
+		"token `FILE` of admitted patients whose data was not read, and who are not charged; refused if the transaction is sampled")
 	addColumnFlag(command, &column)
 	mechanism.addFlags(command)
 	return command

@@ -1826,7 +1826,9 @@ func (x *ReserveBudgetResponse) GetDeniedPositions() []uint32 {
 type CommitBudgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Admitted patients whose data was not used. All others are charged.
+	// Admitted patients whose data was not used. All others are charged. It must
+	// be empty if sampling_rate is below 1, because that cost applies to every
+	// admitted patient, sampled or not.
 	UnchargedPatients *PatientSelection `protobuf:"bytes,2,opt,name=uncharged_patients,json=unchargedPatients,proto3" json:"uncharged_patients,omitempty"`
 	// The mechanism that actually ran, if it costs less than the reserved one.
 	Mechanism     *Mechanism `protobuf:"bytes,3,opt,name=mechanism,proto3" json:"mechanism,omitempty"`

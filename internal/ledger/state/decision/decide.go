@@ -121,6 +121,10 @@ func (group *Group) commitTransaction(command *statev1.Commit) *statev1.Decision
 	if rejection != nil {
 		return rejection
 	}
+	if unchargedCount > 0 && command.Round == nil && (transaction.Sampled || command.Sampled) && group.hasThirdVersion() {
+		return reject(apierror.InvalidArgument, "uncharged_patients is not empty, and sampling_rate is below 1: "+
+			"the lower cost holds only if every admitted patient pays it, sampled or not; commit again without uncharged patients")
+	}
 
 	// Every check has passed.
 	group.claimBlobs(blobs...)

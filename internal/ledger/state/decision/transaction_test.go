@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -185,6 +186,29 @@ func TestCommandWithInvalidUTF8IsMalformed(t *testing.T) {
 			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: open}})
 		if result := newTestGroup(t).Apply(encoded); !bytes.Contains(result, []byte("malformed")) {
 			t.Errorf("result is %q, expected a rejection as malformed", result)
+		}
+	}
+}
+
+func TestSampledTransactionChargesEveryAdmittedPatient(t *testing.T) {
+	for _, testCase := range []struct {
+		version                            uint32
+		isReservedSampled, isCommitSampled bool
+		isRefused                          bool
+	}{{3, true, false, true}, {3, false, true, true}, {3, false, false, false}, {2, true, true, false}} {
+		group := newTestGroup(t)
+		versioned.WriteVersion(group.store, testCase.version)
+		open, named := makeOpenTransaction("key")
+		open.Sampled = testCase.isReservedSampled
+		group.mustApply(open)
+		group.mustApply(makeAdmit(named))
+		commit, expectedCount := &statev1.Commit{Subject: named, Sampled: testCase.isCommitSampled, UnchargedPatientSet: makeSet(1)}, uint64(1)
+		if testCase.isRefused {
+			group.expectRejection(commit, apierror.InvalidArgument, "sampled or not")
+			commit.UnchargedPatientSet, expectedCount = nil, 2
+		}
+		if count := group.mustApply(commit).Outcome.ChargedCount; count != expectedCount {
+			t.Errorf("%+v: charged_count is %d, expected %d", testCase, count, expectedCount)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -99,14 +100,29 @@ func (class methodClass) newRequest(ctx context.Context, method string, state *a
 	return admission.Request{Method: method, Tenant: getTenant(ctx), Priority: class.priority, Stage: class.stage, Age: state.age, Cost: cost}
 }
 
-// admissionState is the admission of one HTTP request, which lasts until its response is written.
+// admissionState is the admission of one HTTP request, which lasts until its response is written or its caller stalls.
 type admissionState struct {
 	// bodyBytes is negative if the request does not declare its length.
 	bodyBytes int64
 	// age is the time since the first attempt of the call, as its caller states it. It orders only that tenant's own calls.
 	age time.Duration
-	// finishCall is nil until the call is admitted.
-	finishCall func()
+	// finishCall is nil unless the call is admitted.
+	finishCall atomic.Pointer[func()]
+}
+
+func (state *admissionState) admitCall(ctx context.Context, controller *admission.Controller, call admission.Request) error {
+	finishCall, err := controller.AdmitCall(ctx, call)
+	if err == nil {
+		state.finishCall.Store(&finishCall)
+	}
+	return err
+}
+
+// endAdmission lets other calls start. A call whose body is still being read is admitted again once it is decoded.
+func (state *admissionState) endAdmission() {
+	if finishCall := state.finishCall.Swap(nil); finishCall != nil {
+		(*finishCall)()
+	}
 }
 
 type admissionStateKey struct{}
@@ -122,25 +138,21 @@ func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
 		if state.bodyBytes > maxSmallBodyBytes && class.priority != admission.PriorityRound {
 			call := class.newRequest(ctx, method, state)
 			call.UnreadBytes = state.bodyBytes
-			var err error
-			if state.finishCall, err = service.admission.AdmitCall(ctx, call); err != nil {
+			if err := state.admitCall(ctx, service.admission, call); err != nil {
 				transport.WriteError(writer, request, err)
 				return
 			}
 		}
-		defer func() {
-			if state.finishCall != nil {
-				state.finishCall()
-			}
-		}()
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, admissionStateKey{}, state)))
+		defer state.endAdmission()
+		request = request.WithContext(context.WithValue(ctx, admissionStateKey{}, state))
+		next.ServeHTTP(watchProgress(writer, request, state.endAdmission), request)
 	}
 }
 
 // admitDecodedCall waits until the call may start. It returns the call's cost, or zero if it needs no admission here.
 func (service *Service) admitDecodedCall(ctx context.Context, method string, message any) (cost float64, err error) {
 	state, class := ctx.Value(admissionStateKey{}).(*admissionState), findMethodClass(ctx, method)
-	if class.isExempt || state.finishCall != nil {
+	if class.isExempt || state.finishCall.Load() != nil {
 		return 0, nil
 	}
 	if state.bodyBytes < 0 {
@@ -181,8 +193,7 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		call.Round = study.describeRound(study.getCurrentSlot())
 		call.Round.Attempt = attempt.GetAttempt()
 	}
-	state.finishCall, err = service.admission.AdmitCall(ctx, call)
-	return call.Cost, err
+	return call.Cost, state.admitCall(ctx, service.admission, call)
 }
 
 // computeSetCost returns zero for an invalid set, which the call's handler rejects.

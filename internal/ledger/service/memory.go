@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"sync"
 	"sync/atomic"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -15,10 +16,12 @@ import (
 )
 
 // Limits on the message bytes of the calls in progress. Aggregators and trustees
-// have their own, so that no other role can crowd out the rounds.
+// have their own, so that no other role can crowd out the rounds. So have the calls
+// that commit, release, withdraw or report the status.
 const (
-	roundMemoryBytes = 1 << 30
-	otherMemoryBytes = 512 << 20
+	roundMemoryBytes     = 1 << 30
+	finishingMemoryBytes = 256 << 20
+	otherMemoryBytes     = 512 << 20
 	// callOverheadBytes stands for a call's stacks and small messages.
 	callOverheadBytes = 32 << 10
 	// budgetListBytes bounds an answer to ListBudgets.
@@ -28,37 +31,49 @@ const (
 // memoryLimiter refuses a call, before reading it, while the calls in progress
 // hold too many bytes. Refusing instead of queueing bounds the waiting calls too.
 //
-// A ledger node uses it instead of transport.ServerOptions.MaxCallBytes, which shares one limit among tenants and
-// counts only requests. This one has a separate limit for rounds, counts large responses, and exempts lease renewals.
+// A ledger node uses it instead of transport.ServerOptions.MaxCallBytes, which has one limit and counts only requests.
+// This one gives tenants the same shares of three limits, counts large responses, and exempts lease renewals.
 //
 // It is safe for concurrent use, and has no lock. A call adds its bytes to a pool first, and subtracts them again if
-// the sum exceeds the limit, so the accounts of a pool never hold more than limitBytes together.
+// its tenant exceeds its share, so the accounts of a pool never hold more than limitBytes together.
 type memoryLimiter struct {
-	next                 http.Handler
-	admission            *admission.Controller
-	roundPool, otherPool memoryPool
+	next                                http.Handler
+	admission                           *admission.Controller
+	roundPool, finishingPool, otherPool memoryPool
 }
 
 type memoryPool struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
+	// usedBytesByTenant maps the name of each tenant that has called to its *atomic.Int64.
+	usedBytesByTenant sync.Map
+}
+
+func (pool *memoryPool) openAccount(tenant string) *memoryAccount {
+	tenantBytes, found := pool.usedBytesByTenant.Load(tenant)
+	if !found {
+		tenantBytes, _ = pool.usedBytesByTenant.LoadOrStore(tenant, new(atomic.Int64))
+	}
+	return &memoryAccount{pool: pool, tenantBytes: tenantBytes.(*atomic.Int64)}
 }
 
 // memoryAccount is one call's share of a pool.
 type memoryAccount struct {
-	pool      *memoryPool
-	isRefused atomic.Bool
-	usedBytes atomic.Int64
+	pool        *memoryPool
+	tenantBytes *atomic.Int64
+	isRefused   atomic.Bool
+	usedBytes   atomic.Int64
 }
 
 type memoryAccountKey struct{}
 
 func newMemoryLimiter(
-	next http.Handler, controller *admission.Controller, roundLimitBytes, otherLimitBytes int64,
+	next http.Handler, controller *admission.Controller, roundLimitBytes, finishingLimitBytes, otherLimitBytes int64,
 ) *memoryLimiter {
 	return &memoryLimiter{
 		next: next, admission: controller,
-		roundPool: memoryPool{limitBytes: roundLimitBytes}, otherPool: memoryPool{limitBytes: otherLimitBytes},
+		roundPool: memoryPool{limitBytes: roundLimitBytes}, finishingPool: memoryPool{limitBytes: finishingLimitBytes},
+		otherPool: memoryPool{limitBytes: otherLimitBytes},
 	}
 }
 
@@ -69,15 +84,12 @@ func (limiter *memoryLimiter) ServeHTTP(writer http.ResponseWriter, request *htt
 		limiter.next.ServeHTTP(writer, request)
 		return
 	}
-	account := &memoryAccount{pool: &limiter.otherPool}
-	if hasRole(request.Context(), aggregator, trustee) {
-		account.pool = &limiter.roundPool
-	}
+	method := path.Base(request.URL.Path)
+	account := limiter.openAccount(request.Context(), method)
 	defer func() {
-		account.pool.usedBytes.Add(-account.usedBytes.Load())
+		account.addBytes(-account.usedBytes.Load())
 		if account.isRefused.Load() {
-			method, tenant := path.Base(request.URL.Path), getTenant(request.Context())
-			limiter.admission.RecordRefusal(method, tenant, pomonav1.Resource_RESOURCE_MEMORY)
+			limiter.admission.RecordRefusal(method, getTenant(request.Context()), pomonav1.Resource_RESOURCE_MEMORY)
 		}
 	}()
 	if err := account.acquireBytes(callOverheadBytes + max(request.ContentLength, 0)); err != nil {
@@ -91,14 +103,30 @@ func (limiter *memoryLimiter) ServeHTTP(writer http.ResponseWriter, request *htt
 	limiter.next.ServeHTTP(writer, request)
 }
 
-func (account *memoryAccount) acquireBytes(byteCount int64) error {
-	pool := account.pool
-	if usedBytes := pool.usedBytes.Add(byteCount); usedBytes > pool.limitBytes {
-		pool.usedBytes.Add(-byteCount)
-		return apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_MEMORY, admission.RetryDelay,
-			"the node's calls in progress would hold %d bytes, expected at most %d", usedBytes, pool.limitBytes))
+// openAccount gives each aggregator and trustee a share of its own, so that a paused one blocks no other.
+func (limiter *memoryLimiter) openAccount(ctx context.Context, method string) *memoryAccount {
+	if hasRole(ctx, aggregator, trustee) {
+		return limiter.roundPool.openAccount(transport.GetPrincipal(ctx).String())
 	}
+	if class := findMethodClass(ctx, method); class.isExempt || class.priority == admission.PriorityFinishing {
+		return limiter.finishingPool.openAccount(getTenant(ctx))
+	}
+	return limiter.otherPool.openAccount(getTenant(ctx))
+}
+
+func (account *memoryAccount) addBytes(byteCount int64) (poolBytes, tenantBytes int64) {
 	account.usedBytes.Add(byteCount)
+	return account.pool.usedBytes.Add(byteCount), account.tenantBytes.Add(byteCount)
+}
+
+func (account *memoryAccount) acquireBytes(byteCount int64) error {
+	poolBytes, tenantBytes := account.addBytes(byteCount)
+	if limitBytes := account.pool.limitBytes; !transport.IsWithinShare(tenantBytes, limitBytes-poolBytes) {
+		account.addBytes(-byteCount)
+		account.isRefused.Store(true)
+		return apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_MEMORY, admission.RetryDelay,
+			"the caller's calls in progress would hold %d bytes, which exceeds its share of the node's %d", tenantBytes, limitBytes))
+	}
 	return nil
 }
 

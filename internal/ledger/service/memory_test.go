@@ -13,8 +13,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
 )
 
-func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {
-	const limitBytes = 4 * callOverheadBytes
+func TestMemoryLimiterRefusesCallsBeyondTheirShare(t *testing.T) {
+	const limitBytes, shareBytes = 10 * callOverheadBytes, 8 * callOverheadBytes
 	var duringCall func()
 	limiter := newMemoryLimiter(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if _, err := io.Copy(io.Discard, request.Body); err != nil {
@@ -24,7 +24,7 @@ func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {
 			duringCall = nil
 			run()
 		}
-	}), admission.NewController(), limitBytes, limitBytes)
+	}), admission.NewController(), limitBytes, limitBytes, limitBytes)
 	checkStatus := func(principal, procedure string, body io.Reader, expectedCode int) {
 		t.Helper()
 		recorder := httptest.NewRecorder()
@@ -38,15 +38,28 @@ func TestMemoryLimiterRefusesCallsBeyondTheirPool(t *testing.T) {
 	const commit = pomonav1connect.LedgerServiceCommitAttemptProcedure
 
 	duringCall = func() {
-		checkStatus("trustee/hospital-0/trustee-0", commit, newBody(0), http.StatusTooManyRequests)
+		checkStatus("aggregator/a", commit, newBody(0), http.StatusTooManyRequests)
 		checkStatus("aggregator/a", pomonav1connect.LedgerServiceRenewLeaseProcedure, newBody(100), http.StatusOK)
-		checkStatus("hospital/hospital-0/admin", commit, newBody(0), http.StatusOK)
+		checkStatus("aggregator/b", commit, newBody(0), http.StatusOK)
+		checkStatus("trustee/hospital-0/trustee-0", commit, newBody(0), http.StatusOK)
+		checkStatus("trustee/hospital-0/trustee-0", commit, newBody(callOverheadBytes), http.StatusTooManyRequests)
+		checkStatus("hospital/hospital-0/admin", commit, newBody(shareBytes-callOverheadBytes), http.StatusOK)
 	}
-	checkStatus("aggregator/a", commit, newBody(limitBytes-callOverheadBytes), http.StatusOK)
-	checkStatus("aggregator/a", commit, newBody(limitBytes-callOverheadBytes+1), http.StatusTooManyRequests)
+	checkStatus("aggregator/a", commit, newBody(shareBytes-callOverheadBytes), http.StatusOK)
+	checkStatus("aggregator/a", commit, newBody(shareBytes-callOverheadBytes+1), http.StatusTooManyRequests)
+
+	const enroll = pomonav1connect.LedgerServiceEnrollPatientsProcedure
+	duringCall = func() {
+		checkStatus("hospital/hospital-0/other", enroll, newBody(0), http.StatusTooManyRequests)
+		checkStatus("hospital/hospital-0/admin", pomonav1connect.LedgerServiceWithdrawConsentProcedure, newBody(0), http.StatusOK)
+		checkStatus("hospital/hospital-1/admin", enroll, newBody(0), http.StatusOK)
+		checkStatus("operator/admin", pomonav1connect.LedgerServiceGetStatusProcedure, newBody(callOverheadBytes), http.StatusOK)
+	}
+	checkStatus("hospital/hospital-0/admin", enroll, newBody(shareBytes-callOverheadBytes), http.StatusOK)
 	// A body of unknown length is refused while it is read.
 	checkStatus("aggregator/a", commit, io.MultiReader(newBody(limitBytes)), http.StatusTooManyRequests)
-	if usedBytes := limiter.roundPool.usedBytes.Load() + limiter.otherPool.usedBytes.Load(); usedBytes != 0 {
+	usedBytes := limiter.roundPool.usedBytes.Load() + limiter.finishingPool.usedBytes.Load() + limiter.otherPool.usedBytes.Load()
+	if usedBytes != 0 {
 		t.Errorf("usedBytes is %d after all calls, expected 0", usedBytes)
 	}
 }

@@ -80,7 +80,7 @@ func NewHandler(
 		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(decodeLargeBody),
 			connect.UnaryInterceptorFunc(service.interceptCall)),
 	)
-	limiter := newMemoryLimiter(withholdLargeBodies(handler), service.admission, roundMemoryBytes, otherMemoryBytes)
+	limiter := newMemoryLimiter(withholdLargeBodies(handler), service.admission, roundMemoryBytes, finishingMemoryBytes, otherMemoryBytes)
 	return servicePath, service.admitBeforeReading(limiter)
 }
 

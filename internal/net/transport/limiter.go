@@ -30,6 +30,11 @@ const (
 	recoveryDelay = 5 * time.Second
 )
 
+// IsWithinShare reports whether one tenant may hold tenantBytes of a limit of which freeBytes then remain.
+func IsWithinShare(tenantBytes, freeBytes int64) bool {
+	return tenantBytes <= tenantShareFactor*freeBytes
+}
+
 // GetDefaultCallBytes returns a value for ServerOptions.MaxCallBytes. Decoding and garbage collection multiply it.
 func GetDefaultCallBytes() int64 { return memory.GetLimitBytes() / 8 }
 
@@ -125,7 +130,7 @@ func (limiter *loadLimiter) addBytes(conn *peerConn, byteCount int64) (totalByte
 
 func (limiter *loadLimiter) acquireBytes(conn *peerConn, pattern string, byteCount int64) error {
 	totalBytes, tenantBytes := limiter.addBytes(conn, byteCount)
-	if tenantBytes <= tenantShareFactor*(limiter.maxCallBytes-totalBytes) {
+	if IsWithinShare(tenantBytes, limiter.maxCallBytes-totalBytes) {
 		return nil
 	}
 	limiter.addBytes(conn, -byteCount)

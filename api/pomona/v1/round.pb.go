@@ -85,9 +85,12 @@ type RenewLeaseRequest struct {
 	// The sum of load in the latest responses of the other decision groups.
 	OtherLoad uint64 `protobuf:"varint,5,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	// The group must not move a study here from another live aggregator.
-	DefersMoves   bool `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DefersMoves bool `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
+	// Studies that the caller cannot advance. Each moves to another aggregator,
+	// if there is one. Needs cluster version 3.
+	StalledStudies []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -160,6 +163,13 @@ func (x *RenewLeaseRequest) GetDefersMoves() bool {
 		return x.DefersMoves
 	}
 	return false
+}
+
+func (x *RenewLeaseRequest) GetStalledStudies() []string {
+	if x != nil {
+		return x.StalledStudies
+	}
+	return nil
 }
 
 type RenewLeaseResponse struct {
@@ -472,8 +482,11 @@ type AbortAttemptRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Shown to researchers, so it must contain no counts or client names.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Also ends the round, which must be an evaluation round. It gets no version,
+	// and the ledger replaces reason. Needs cluster version 3.
+	SkipsRound    bool `protobuf:"varint,4,opt,name=skips_round,json=skipsRound,proto3" json:"skips_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +540,13 @@ func (x *AbortAttemptRequest) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *AbortAttemptRequest) GetSkipsRound() bool {
+	if x != nil {
+		return x.SkipsRound
+	}
+	return false
 }
 
 type AbortAttemptResponse struct {
@@ -1217,7 +1237,7 @@ var File_pomona_v1_round_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\xe8\x01\n" +
+	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\x91\x02\n" +
 	"\x11RenewLeaseRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1225,7 +1245,8 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\x0e2\x14.pomona.v1.LeaseModeR\x04mode\x12\x1d\n" +
 	"\n" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
-	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMovesJ\x04\b\a\x10\b\"p\n" +
+	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x12'\n" +
+	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudiesJ\x04\b\a\x10\b\"p\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x1a\n" +
@@ -1246,11 +1267,13 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"patientSet\"y\n" +
 	"\x16ReserveAttemptResponse\x120\n" +
 	"\x14admitted_patient_set\x18\x01 \x01(\fR\x12admittedPatientSet\x12-\n" +
-	"\x12unavailable_shards\x18\x02 \x03(\rR\x11unavailableShards\"u\n" +
+	"\x12unavailable_shards\x18\x02 \x03(\rR\x11unavailableShards\"\x96\x01\n" +
 	"\x13AbortAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vskips_round\x18\x04 \x01(\bR\n" +
+	"skipsRound\"\x16\n" +
 	"\x14AbortAttemptResponse\"\x8c\x01\n" +
 	"\tSealedSum\x12\x1d\n" +
 	"\n" +

@@ -715,8 +715,11 @@ type Study struct {
 	// By policy ID: each policy's max_allowance_share when the study was created.
 	// The study keeps it if the operator lowers it.
 	CeilingShares []float64 `protobuf:"fixed64,20,rep,packed,name=ceiling_shares,json=ceilingShares,proto3" json:"ceiling_shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster version 3, this changes whenever the study gains or loses a
+	// lease holder, even if the same one gets it back.
+	AssignmentNumber uint64 `protobuf:"varint,32,opt,name=assignment_number,json=assignmentNumber,proto3" json:"assignment_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -866,6 +869,13 @@ func (x *Study) GetCeilingShares() []float64 {
 		return x.CeilingShares
 	}
 	return nil
+}
+
+func (x *Study) GetAssignmentNumber() uint64 {
+	if x != nil {
+		return x.AssignmentNumber
+	}
+	return 0
 }
 
 // NoiseCheck is what the check for rounds of nearly pure noise keeps between
@@ -1555,7 +1565,8 @@ type GetModelRequest struct {
 	// For the operator and auditors.
 	IncludeSurvivors bool `protobuf:"varint,5,opt,name=include_survivors,json=includeSurvivors,proto3" json:"include_survivors,omitempty"`
 	// Selects a range of the weights, so that a download can be resumed and is
-	// admitted in parts. offset_bytes is at most the model's size_bytes, and a
+	// admitted in parts. With metadata_only and include_optimizer_state, the range
+	// is of the optimizer state. offset_bytes is at most the model's size_bytes, and a
 	// max_bytes of 0 selects the rest of the file. Ranges of 1 MiB are cheapest.
 	OffsetBytes   uint64 `protobuf:"varint,6,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
 	MaxBytes      uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
@@ -1962,7 +1973,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\x9c\x05\n" +
+	"\x06_beta2\"\xc9\x05\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -1983,7 +1994,8 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x126\n" +
 	"\vnoise_check\x18\x1f \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12%\n" +
-	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\"\x94\x01\n" +
+	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12+\n" +
+	"\x11assignment_number\x18  \x01(\x04R\x10assignmentNumber\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +

@@ -2365,8 +2365,10 @@ type Abort struct {
 	// For a direct transaction's access record.
 	Actor          string `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`
 	WallTimeUnixMs int64  `protobuf:"varint,15,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in pomona.v1.AbortAttemptRequest.
+	SkipsRound    bool `protobuf:"varint,40,opt,name=skips_round,json=skipsRound,proto3" json:"skips_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Abort) Reset() {
@@ -2432,6 +2434,13 @@ func (x *Abort) GetWallTimeUnixMs() int64 {
 		return x.WallTimeUnixMs
 	}
 	return 0
+}
+
+func (x *Abort) GetSkipsRound() bool {
+	if x != nil {
+		return x.SkipsRound
+	}
+	return false
 }
 
 // ConfirmSettlement discards the decisions that shards have applied.
@@ -2593,7 +2602,8 @@ type LeaseRenewal struct {
 	OtherLoad     uint64                 `protobuf:"varint,5,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	DefersMoves   bool                   `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
 	// This renewal may move here one study that has had no attempt.
-	AcceptsUnstartedStudy bool `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
+	AcceptsUnstartedStudy bool     `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
+	StalledStudies        []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -2675,6 +2685,13 @@ func (x *LeaseRenewal) GetAcceptsUnstartedStudy() bool {
 		return x.AcceptsUnstartedStudy
 	}
 	return false
+}
+
+func (x *LeaseRenewal) GetStalledStudies() []string {
+	if x != nil {
+		return x.StalledStudies
+	}
+	return nil
 }
 
 // SetStudyState pauses, resumes or stops a study.
@@ -4070,8 +4087,15 @@ type StudyRecord struct {
 	RecentOpenRequestIds    []uint64       `protobuf:"fixed64,20,rep,packed,name=recent_open_request_ids,json=recentOpenRequestIds,proto3" json:"recent_open_request_ids,omitempty"`
 	RecentControlRequestIds []uint64       `protobuf:"fixed64,21,rep,packed,name=recent_control_request_ids,json=recentControlRequestIds,proto3" json:"recent_control_request_ids,omitempty"`
 	NoiseCheck              *v1.NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The fields below are set from version 3.
+	AssignmentNumber uint64 `protobuf:"varint,40,opt,name=assignment_number,json=assignmentNumber,proto3" json:"assignment_number,omitempty"`
+	// noise_check was reset after committed_round was charged, so that round's
+	// release does not replace it.
+	NoiseCheckReset bool `protobuf:"varint,41,opt,name=noise_check_reset,json=noiseCheckReset,proto3" json:"noise_check_reset,omitempty"`
+	// definition.allow_noisy_rounds has had both values.
+	NoiseSettingChanged bool `protobuf:"varint,42,opt,name=noise_setting_changed,json=noiseSettingChanged,proto3" json:"noise_setting_changed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -4221,6 +4245,27 @@ func (x *StudyRecord) GetNoiseCheck() *v1.NoiseCheck {
 		return x.NoiseCheck
 	}
 	return nil
+}
+
+func (x *StudyRecord) GetAssignmentNumber() uint64 {
+	if x != nil {
+		return x.AssignmentNumber
+	}
+	return 0
+}
+
+func (x *StudyRecord) GetNoiseCheckReset() bool {
+	if x != nil {
+		return x.NoiseCheckReset
+	}
+	return false
+}
+
+func (x *StudyRecord) GetNoiseSettingChanged() bool {
+	if x != nil {
+		return x.NoiseSettingChanged
+	}
+	return false
 }
 
 type ModelRecord struct {
@@ -4692,13 +4737,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"Z\n" +
 	"\rStagedPackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12/\n" +
-	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"\xac\x01\n" +
+	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"\xcd\x01\n" +
 	"\x05Abort\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12)\n" +
-	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\"K\n" +
+	"\x11wall_time_unix_ms\x18\x0f \x01(\x03R\x0ewallTimeUnixMs\x12\x1f\n" +
+	"\vskips_round\x18( \x01(\bR\n" +
+	"skipsRound\"K\n" +
 	"\x11ConfirmSettlement\x126\n" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\";\n" +
 	"\vShardCursor\x12\x14\n" +
@@ -4707,7 +4754,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"RenewLease\x12'\n" +
 	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\"\x95\x02\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\"\xbe\x02\n" +
 	"\fLeaseRenewal\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -4716,7 +4763,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
-	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\"\xbb\x01\n" +
+	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\x12'\n" +
+	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\"\xbb\x01\n" +
 	"\rSetStudyState\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
@@ -4831,7 +4879,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
-	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\"\x88\x06\n" +
+	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\"\x95\a\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -4854,7 +4902,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x17recent_open_request_ids\x18\x14 \x03(\x06R\x14recentOpenRequestIds\x12;\n" +
 	"\x1arecent_control_request_ids\x18\x15 \x03(\x06R\x17recentControlRequestIds\x126\n" +
 	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
-	"noiseCheck\"\xa8\x01\n" +
+	"noiseCheck\x12+\n" +
+	"\x11assignment_number\x18( \x01(\x04R\x10assignmentNumber\x12*\n" +
+	"\x11noise_check_reset\x18) \x01(\bR\x0fnoiseCheckReset\x122\n" +
+	"\x15noise_setting_changed\x18* \x01(\bR\x13noiseSettingChanged\"\xa8\x01\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +

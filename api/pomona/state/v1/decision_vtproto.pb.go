@@ -2891,6 +2891,18 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsRound {
+		i--
+		if m.SkipsRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WallTimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUnixMs))
 		i--
@@ -3097,6 +3109,15 @@ func (m *LeaseRenewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StalledStudies) > 0 {
+		for iNdEx := len(m.StalledStudies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StalledStudies[iNdEx])
+			copy(dAtA[i:], m.StalledStudies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StalledStudies[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.AcceptsUnstartedStudy {
 		i--
@@ -4570,6 +4591,37 @@ func (m *StudyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoiseSettingChanged {
+		i--
+		if m.NoiseSettingChanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.NoiseCheckReset {
+		i--
+		if m.NoiseCheckReset {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.AssignmentNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssignmentNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.NoiseCheck != nil {
 		if vtmsg, ok := interface{}(m.NoiseCheck).(interface {
@@ -6280,6 +6332,9 @@ func (m *Abort) SizeVT() (n int) {
 	if m.WallTimeUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUnixMs))
 	}
+	if m.SkipsRound {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6361,6 +6416,12 @@ func (m *LeaseRenewal) SizeVT() (n int) {
 	}
 	if m.AcceptsUnstartedStudy {
 		n += 2
+	}
+	if len(m.StalledStudies) > 0 {
+		for _, s := range m.StalledStudies {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6980,6 +7041,15 @@ func (m *StudyRecord) SizeVT() (n int) {
 			l = proto.Size(m.NoiseCheck)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AssignmentNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssignmentNumber))
+	}
+	if m.NoiseCheckReset {
+		n += 3
+	}
+	if m.NoiseSettingChanged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13401,6 +13471,26 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13884,6 +13974,38 @@ func (m *LeaseRenewal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsUnstartedStudy = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledStudies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StalledStudies = append(m.StalledStudies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17868,6 +17990,65 @@ func (m *StudyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignmentNumber", wireType)
+			}
+			m.AssignmentNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AssignmentNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoiseCheckReset", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoiseCheckReset = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoiseSettingChanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoiseSettingChanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

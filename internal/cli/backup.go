@@ -59,7 +59,7 @@ func (app *application) newBackupKeygenCommand() *cobra.Command {
 			}
 			key, err := repository.GenerateKey()
 			if err == nil {
-				err = config.WriteSyncedFile(path, key, 0o600)
+				err = config.CreateSyncedFile(path, key, 0o600)
 			}
 			if err != nil {
 				return err

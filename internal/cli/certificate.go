@@ -141,7 +141,11 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 		}
 	}
 	if !isKeyKept {
-		if err := config.WriteSyncedFile(keyPath, key.EncodePEM(), privateFileMode); err != nil {
+		writeKey := config.CreateSyncedFile
+		if options.isKeyReplaced {
+			writeKey = config.WriteSyncedFile
+		}
+		if err := writeKey(keyPath, key.EncodePEM(), privateFileMode); err != nil {
 			return err
 		}
 	}

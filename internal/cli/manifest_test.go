@@ -9,6 +9,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -28,6 +29,36 @@ func TestPinRefusesAnExpiredDraftUnlessItIsInForce(t *testing.T) {
 		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "manifest", "pin", draftPath, "--manifest", step.path, step.flag)
 		if output, _ := command.CombinedOutput(); !strings.Contains(string(output), step.expected) {
 			t.Errorf("with %s the output is %q, expected %q", step.flag, output, step.expected)
+		}
+	}
+}
+
+func TestPinOnAServerRefusesRemovalsThatAChargedRoundMayNotSurvive(t *testing.T) {
+	cluster := testutil.Must(localcluster.Open(localcluster.Options{Directory: t.TempDir()}))
+	testutil.RequireNoError(t, cluster.Close())
+	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.ReplaceTrustee(0, "127.0.0.1:1"))
+	keys, draft := identity.GenerateTrusteeKeys(), second.DraftSuccessor(second.DraftTime)
+	draft.Trustees[1] = keys.ToEntry("second-spare", draft.Trustees[1].Hospital, "127.0.0.1:1")
+	for _, signer := range append([]*identity.TrusteeKeys{keys}, cluster.Deployment.TrusteeKeys[1:]...) {
+		testutil.Must(draft.AddSignature(signer))
+	}
+	third := testutil.Must(draft.ToManifest())
+	serverPath, hospitalPath := filepath.Join(cluster.Directory, "manifest.json"), filepath.Join(cluster.Directory, "hospital.json")
+	testutil.Must(config.PinManifest(hospitalPath, cluster.Deployment.GetManifest()))
+	for index, step := range []struct {
+		offered              *identity.Manifest
+		path, flag, expected string
+	}{
+		{third, hospitalPath, "--in-force=false", "has manifest 3"},
+		{second, serverPath, "--in-force=false", "has manifest 2"},
+		{third, serverPath, "--in-force=false", "lacks 2 trustees of manifest 1"},
+		{third, serverPath, "--in-force", "has manifest 3"},
+	} {
+		draftPath := filepath.Join(t.TempDir(), "draft.json")
+		testutil.Must(config.PinManifest(draftPath, step.offered))
+		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "manifest", "pin", draftPath, "--manifest", step.path, step.flag)
+		if output, _ := command.CombinedOutput(); !strings.Contains(string(output), step.expected) {
+			t.Errorf("step %d: the output is %q, expected %q", index, output, step.expected)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -36,6 +37,10 @@ func EncodeRequest(principal Principal, key SigningPrivateKey, hosts []string) (
 // ParseRequest parses a result of EncodeRequest, or else a certificate to renew or revoke. That
 // may have expired, but manifest must accept it otherwise.
 func (manifest *Manifest) ParseRequest(data []byte) (*Request, error) {
+	_, rest := pem.Decode(data)
+	if second, _ := pem.Decode(rest); second != nil {
+		return nil, errors.New("found more than one PEM block, expected a file for each certificate or request")
+	}
 	if der, _, err := decodePEM(data, certificateBlockType); err == nil {
 		certificate, err := manifest.verifyIssuer(der)
 		if err != nil {

@@ -16,6 +16,19 @@ func WriteSyncedFile(path string, data []byte, mode fs.FileMode) error {
 	return WriteSyncedFiles(map[string][]byte{path: data}, mode)
 }
 
+// CreateSyncedFile is WriteSyncedFile, but fails with fs.ErrExist if the file exists, also if another process creates it meanwhile.
+func CreateSyncedFile(path string, data []byte, mode fs.FileMode) error {
+	lock, err := LockDirectory(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !IsMissingFile(path) {
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	return WriteSyncedFile(path, data, mode)
+}
+
 // WriteSyncedFiles is WriteSyncedFile for several files. It replaces none until it has written a temporary file for each.
 func WriteSyncedFiles(contentsByPath map[string][]byte, mode fs.FileMode) error {
 	pendingByPath := map[string]*renameio.PendingFile{}

@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -49,5 +51,22 @@ func TestRestrictDirectory(t *testing.T) {
 		if actual := testutil.Must(os.Stat(directory)).Mode().Perm(); actual != expected || (err == nil) != (expected == 0o700) {
 			t.Errorf("mode %s became %s with error %v, expected %s", mode, actual, err, expected)
 		}
+	}
+}
+
+func TestOneOfConcurrentCreationsSucceeds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ca.key")
+	var successCount atomic.Int32
+	var writers sync.WaitGroup
+	for range 16 {
+		writers.Go(func() {
+			if CreateSyncedFile(path, []byte("key"), 0o600) == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	if count := successCount.Load(); count != 1 {
+		t.Errorf("%d creations succeeded, expected 1", count)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -29,6 +30,27 @@ func LoadManifest(path string) (*identity.Manifest, error) {
 		return nil, err
 	}
 	return ReadManifest(config.ManifestPath)
+}
+
+// FindRoundServer returns the configuration, in the directory of manifestPath, of a ledger node or an aggregator that uses that
+// file. pomona init writes both into one directory.
+func FindRoundServer(manifestPath string) (configPath string, found bool) {
+	manifestInfo, _ := os.Stat(manifestPath)
+	entries, _ := os.ReadDir(filepath.Dir(manifestPath))
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".toml" {
+			continue
+		}
+		config, err := loadFile(filepath.Join(filepath.Dir(manifestPath), entry.Name()),
+			func(config *Config, data []byte) error { return DecodeTOML(data, &config.File) })
+		if err != nil || (config.Ledger == nil && config.Aggregator == nil) {
+			continue
+		}
+		if info, err := os.Stat(config.resolvePath(config.ManifestPath)); err == nil && os.SameFile(info, manifestInfo) {
+			return config.Path, true
+		}
+	}
+	return "", false
 }
 
 // PinManifest makes the file at path hold the newer of its manifest and offered, durably, and

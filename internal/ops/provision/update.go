@@ -24,7 +24,7 @@ func (planned plannedConfig) createCredential(deployment *identity.Deployment) e
 		return nil
 	}
 	if config.IsMissingFile(keyPath) {
-		if err := config.WriteSyncedFile(keyPath, identity.GenerateSigningKey().EncodePEM(), privateFileMode); err != nil {
+		if err := config.CreateSyncedFile(keyPath, identity.GenerateSigningKey().EncodePEM(), privateFileMode); err != nil {
 			return err
 		}
 	}

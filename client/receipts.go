@@ -65,6 +65,17 @@ func (ledger *Ledger) SetStudyState(
 	return response, pending.finishCall(err)
 }
 
+// UpdatePolicy changes a policy's ceiling. It succeeds only once a receipt is durable in [Config.ReceiptDirectory].
+func (ledger *Ledger) UpdatePolicy(
+	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
+) (*pomonav1.UpdatePolicyResponse, error) {
+	response, err := ledger.LedgerServiceClient.UpdatePolicy(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, ledger.receipts.startReceipt(receipt.NewPolicyUpdate(response.Policy)).finishCall(nil)
+}
+
 type receiptWriter struct {
 	// directory is empty for the default.
 	directory  string

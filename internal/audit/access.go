@@ -99,4 +99,5 @@ type AccessLine struct {
 	UnchargedPatientIndexes []patient.Index `json:"uncharged_patient_indexes,omitempty"`
 	EndActor                string          `json:"end_actor,omitempty"`
 	EndTime                 string          `json:"end_time,omitempty"`
+	IsSampled               bool            `json:"sampled,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
@@ -25,6 +26,8 @@ type transactionKey struct {
 // accessLog is what a restore uses of auditors' copies of the access log.
 type accessLog struct {
 	chargedByTransaction map[transactionKey]*patient.Set
+	// recordsByTransaction has only the transactions that may be undecided in the backup.
+	recordsByTransaction map[transactionKey]*statev1.TransactionAccessRecord
 	withdrawn, enrolled  *patient.Set
 	// The next three fields omit what is older than the backup.
 	parties            map[string]bool
@@ -52,7 +55,8 @@ const maxTransactionAge = time.Hour
 func readAccessLogs(paths []string, backupTime time.Time) (*accessLog, error) {
 	log := &accessLog{
 		chargedByTransaction: map[transactionKey]*patient.Set{}, withdrawn: patient.NewSet(), enrolled: patient.NewSet(),
-		parties: map[string]bool{}, withdrawalsByParty: map[string]*loggedWithdrawals{}, backupTime: backupTime,
+		recordsByTransaction: map[transactionKey]*statev1.TransactionAccessRecord{},
+		parties:              map[string]bool{}, withdrawalsByParty: map[string]*loggedWithdrawals{}, backupTime: backupTime,
 	}
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -112,18 +116,38 @@ func (log *accessLog) addRecord(line audit.AccessLine) error {
 		}
 	case line.Kind == "direct_transaction" && line.State == "committed" &&
 		recordTime.After(log.backupTime.Add(-maxTransactionAge)):
-		charged := patient.NewSet(line.PatientIndexes...)
-		charged.AndNot(patient.NewSet(line.UnchargedPatientIndexes...))
-		log.chargedByTransaction[transactionKey{actor.Hospital, line.Key, recordTime.UnixMilli()}] = charged
+		key := transactionKey{actor.Hospital, line.Key, recordTime.UnixMilli()}
+		charged, uncharged := patient.NewSet(line.PatientIndexes...), patient.NewSet(line.UnchargedPatientIndexes...)
+		endTime, err := time.Parse(time.RFC3339, line.EndTime)
+		if err == nil && endTime.After(log.backupTime.Add(-clockMargin)) && recordTime.Before(log.backupTime.Add(maxTransactionAge)) {
+			log.recordsByTransaction[key] = &statev1.TransactionAccessRecord{
+				Actor: line.Actor, AdmittedPatientSet: patient.EncodeSet(charged), UnchargedPatientSet: patient.EncodeSet(uncharged),
+				EndActor: line.EndActor, EndTimeUnixMs: endTime.UnixMilli(), Sampled: line.IsSampled,
+			}
+		}
+		charged.AndNot(uncharged)
+		log.chargedByTransaction[key] = charged
 	}
 	return nil
 }
 
+func makeTransactionKey(outcome *pomonav1.Outcome) transactionKey {
+	id := outcome.GetTransaction()
+	return transactionKey{id.GetHospital(), id.GetKey(), outcome.OpenTimeUnixMs}
+}
+
+// findAccessRecord returns nil unless findChargedPatients accepts the record.
+func (log *accessLog) findAccessRecord(outcome *pomonav1.Outcome) *statev1.TransactionAccessRecord {
+	if log.findChargedPatients(outcome) == nil {
+		return nil
+	}
+	return log.recordsByTransaction[makeTransactionKey(outcome)]
+}
+
 // findChargedPatients returns nil unless the access log names as many patients as the signed outcome counts.
 func (log *accessLog) findChargedPatients(outcome *pomonav1.Outcome) *patient.Set {
-	id := outcome.GetTransaction()
-	charged := log.chargedByTransaction[transactionKey{id.GetHospital(), id.GetKey(), outcome.OpenTimeUnixMs}]
-	if id == nil || charged == nil || charged.GetCardinality() != outcome.ChargedCount {
+	charged := log.chargedByTransaction[makeTransactionKey(outcome)]
+	if outcome.GetTransaction() == nil || charged == nil || charged.GetCardinality() != outcome.ChargedCount {
 		return nil
 	}
 	return charged

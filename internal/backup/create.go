@@ -21,7 +21,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
-	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -146,6 +145,9 @@ func (creation *Creation) writeBackup(
 		if err := copier.copyLedger(ctx, getLayout(creation.Index)); err != nil {
 			return err
 		}
+		if err := (snapshot{target, creation.Index}).checkLayout(ctx); err != nil {
+			return err
+		}
 		// An earlier release, or a node with its own copy of the repository, has not recorded its restore here.
 		if settings.RestoreID != "" {
 			if err := target.MarkApplied(ctx, settings.RestoreID, "backup"); err != nil {
@@ -163,22 +165,7 @@ type groupCopier struct {
 	nodes  []*pomonav1.LedgerNode
 }
 
-// copyLedger fails unless the running ledger has this layout.
 func (copier groupCopier) copyLedger(ctx context.Context, layout sharding.Layout) error {
-	var addresses []string
-	for _, node := range copier.nodes {
-		addresses = append(addresses, node.Address)
-	}
-	service := ledgerclient.New(copier.client.Dialer, addresses)
-	defer service.Close()
-	counts, err := service.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
-	if err != nil {
-		return err
-	}
-	if int(counts.ShardCount) != layout.ShardCount || int(counts.DecisionGroupCount) != layout.DecisionGroupCount {
-		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the cluster's %d and %d",
-			layout.ShardCount, layout.DecisionGroupCount, counts.ShardCount, counts.DecisionGroupCount)
-	}
 	// The order replaces a consistent cut. A commit follows its holds, so the shards have every charge in the backup's
 	// audit log, and any charge that they lack is later in that log. The catalog has every policy that the others name.
 	for _, kind := range []pomonav1.GroupKind{kindDecision, kindShard, kindCatalog} {

@@ -75,7 +75,7 @@ func TestCreateLosesNoGoodBackup(t *testing.T) {
 
 	configuration.Ledger.ShardCount--
 	_, err = backup.Create(ctx, target, configuration, 2)
-	testutil.RequireErrorText(t, err, "expected the cluster's 2 and 1")
+	testutil.RequireErrorText(t, err, "3 of the ledger's 4 groups")
 	configuration.Ledger.ShardCount++
 	requireIDs(firstID, secondID)
 	truncated := testutil.Must(target.ReadIndex(ctx, secondID))

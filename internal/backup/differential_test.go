@@ -94,8 +94,8 @@ type history struct {
 	tokens      []client.Token
 	policyCount int
 	keyCount    int
-	// repeatableCalls are the imports and merges.
-	repeatableCalls []func() error
+	// imports and merges repeat the calls so far, except for merges that failed.
+	imports, merges []func() error
 	tokensByIndex   map[patient.Index]client.Token
 	// unrecordedShare bounds the direct transactions since the backup or the export of the logs.
 	unrecordedShare float64
@@ -149,11 +149,6 @@ func (history *history) runRandomCalls(callCount int) {
 	}
 }
 
-func (history *history) runRepeatableCall(call func() error) {
-	history.repeatableCalls = append(history.repeatableCalls, call)
-	history.requireExpectedError(call())
-}
-
 func (history *history) importTokens(caller *client.Ledger) {
 	enrollment := client.Enrollment{
 		Policy: differentialPolicies[history.random.IntN(history.policyCount)].Name, Tokens: history.drawTokens(5),
@@ -162,10 +157,12 @@ func (history *history) importTokens(caller *client.Ledger) {
 		units := []uint64{0, 0, 0, 0, 0, 300, 700}[history.random.IntN(7)]
 		enrollment.PriorSpendUnits = append(enrollment.PriorSpendUnits, units*unitsPerRDP)
 	}
-	history.runRepeatableCall(func() error {
+	runImport := func() error {
 		_, err := caller.EnrollTokens(history.t.Context(), enrollment)
 		return err
-	})
+	}
+	history.imports = append(history.imports, runImport)
+	history.requireExpectedError(runImport())
 }
 
 // mergeTokens holds a reservation during an interrupted merge, so that it has started and is not finished.
@@ -181,7 +178,7 @@ func (history *history) mergeTokens(operator *client.Ledger, isInterrupted bool)
 	request := &pomonav1.MergePatientsRequest{KeptToken: tokens[0][:], DuplicateToken: tokens[1][:], AssumeUnsampled: true}
 	_, err := operator.MergePatients(history.t.Context(), request)
 	if history.requireExpectedError(err); err == nil {
-		history.repeatableCalls = append(history.repeatableCalls, func() error {
+		history.merges = append(history.merges, func() error {
 			_, err := operator.MergePatients(history.t.Context(), request)
 			return err
 		})
@@ -290,6 +287,10 @@ func (history *history) runGap() {
 		}
 		interrupter.unfinishedCalls = nil
 	}
+	// A repetition can finish a pending merge of the same person, in the lost ledger as in the restored one.
+	for _, merge := range history.merges {
+		history.requireExpectedError(merge())
+	}
 	history.killProcesses(history.Aggregators...)
 	lostBudgets, lostStudy := history.readBudgets(), history.getStudy()
 	history.destroyLedger()
@@ -302,8 +303,9 @@ func (history *history) runGap() {
 	}
 	history.createPolicies(history.policyCount)
 	usableCount := history.compareBudgets("after the restore", lostBudgets)
-	for _, position := range history.random.Perm(len(history.repeatableCalls)) {
-		history.requireExpectedError(history.repeatableCalls[position]())
+	calls := slices.Concat(history.imports, history.merges)
+	for _, position := range history.random.Perm(len(calls)) {
+		history.requireExpectedError(calls[position]())
 		usableCount = history.compareBudgets(fmt.Sprint("after repeating call ", position), lostBudgets)
 	}
 	if usableCount < len(lostBudgets)/3 {

@@ -9,6 +9,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -97,5 +98,81 @@ func TestRestoreRecordsExcessAndKeepsFinishedMerge(t *testing.T) {
 	merge := testutil.Must(cluster.operator.MergePatients(t.Context(), &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
 	if units := merge.Budget.CommittedUnits; units != capacityUnits/100+7 {
 		t.Errorf("committed_units is %d after a repeated merge, expected the gap's charge once, and 7", units)
+	}
+}
+
+func TestRestoreKeepsSaltKeyAndLoweredCeiling(t *testing.T) {
+	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.createBackup()
+	cluster.chargeLargeCost("first", tokens)
+	testutil.Must(cluster.operator.UpdatePolicy(ctx, &pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.01}))
+	flags := cluster.exportLogs()
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
+
+	cluster.commitTransaction("first")
+	if share := cluster.getBudget(tokens[0]).Policy.MaxAllowanceShare; share != 0.01 {
+		t.Errorf("max_allowance_share is %v, expected 0.01", share)
+	}
+}
+
+func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	cluster.enrollTokens("standard", tokens)
+	testutil.Must(cluster.reserveLargeCost("open", tokens))
+	cluster.createBackup()
+	testutil.Must(cluster.hospital.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{
+		Key: "open", UnchargedPatients: client.SelectTokens(tokens[:1]),
+	}))
+	flags := cluster.exportLogs()
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
+
+	lost := testutil.Must(os.ReadFile(filepath.Join(cluster.workDirectory, "access.jsonl")))
+	if restored := testutil.Must(cluster.runCommand("auditor", "audit", "access")); string(restored) != string(lost) {
+		t.Errorf("the access log is\n%s\nexpected\n%s", restored, lost)
+	}
+}
+
+func TestRestoreKeepsAStudyStopped(t *testing.T) {
+	for _, hasReceipt := range []bool{true, false} {
+		cluster := startFixture(t, singleNodeTopology)
+		cluster.submitStudy()
+		cluster.createBackup()
+		request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+		flags := []string{"--unrecorded-share=0"}
+		if hasReceipt {
+			testutil.Must(cluster.operator.SetStudyState(t.Context(), request))
+		} else {
+			testutil.Must(cluster.operator.LedgerServiceClient.SetStudyState(t.Context(), request))
+			flags = cluster.exportLogs()
+		}
+		cluster.destroyLedger()
+		report := testutil.Must(cluster.prepareRestore(flags...))
+		cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
+		// Only the audit log shows that no round followed the backup.
+		if state := cluster.getStudy().State; state != request.State || (report.SkippedRoundCount > 0) != hasReceipt {
+			t.Errorf("with a receipt %v, the study is %v after %d skipped rounds", hasReceipt, state, report.SkippedRoundCount)
+		}
+		testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
+	}
+}
+
+func TestUploadChargeOfAnUndecidedAttemptIsUnknown(t *testing.T) {
+	ctx, cluster := t.Context(), startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1})
+	cluster.killProcesses(cluster.Aggregators...)
+	cluster.submitStudy()
+	aggregator := cluster.openLedger("aggregator-0")
+	testutil.WaitUntil(t, "the lease has the study", func() bool {
+		return len(testutil.Must(aggregator.RenewLease(ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1, Address: "127.0.0.1:1"})).Studies) > 0
+	})
+	attempt := testutil.Must(aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: studyName, Incarnation: 1, RequestId: 1})).Attempt
+	cluster.createBackup()
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	request := &pomonav1.GetUploadChargeRequest{Attempt: attempt, Client: "agent-0"}
+	if state := testutil.Must(cluster.openLedger("agent-0").GetUploadCharge(ctx, request)).State; state != pomonav1.ChargeState_CHARGE_STATE_UNKNOWN {
+		t.Errorf("state is %v, expected it to be unknown", state)
 	}
 }

@@ -267,6 +267,7 @@ func (state *preparation) prepareDecisionGroup(
 		return err
 	}
 	restorer, recordedUnixMs := decision.NewRestorer(group), state.backup.index.StartTimeUnixMs
+	restorer.FindAccessRecord = state.access.findAccessRecord
 	for _, tail := range state.tailsByGroup[id.GetIndex()] {
 		if err := state.appendTail(restorer, tail); err != nil {
 			return fmt.Errorf("%s: %w", tail.path, err)

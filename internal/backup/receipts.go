@@ -95,13 +95,14 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 	return nil
 }
 
-// restorePolicies adds the policies that were created in the gap, and that receipts define.
+// restorePolicies adds the policies that were created in the gap, and the ceilings that were lowered in it.
 func (state *preparation) restorePolicies(restored *catalog.Catalog) error {
 	policies := slices.SortedFunc(slices.Values(state.receiptPolicies), func(first, second *pomonav1.Policy) int {
 		return cmp.Compare(first.Id, second.Id)
 	})
 	for _, policy := range policies {
 		if policy.Order == 0 || state.findPolicy(policy.Name) != nil {
+			restored.RestoreCeiling(policy)
 			continue
 		}
 		if err := restored.RestorePolicy(policy); err != nil {

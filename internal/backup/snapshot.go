@@ -80,8 +80,8 @@ func Verify(ctx context.Context, source repository.Repository, index *statev1.Ba
 	return snapshot{source, index}.openAllGroups(ctx)
 }
 
-// checkLayout fails unless the backup has every group that its catalog has placed. The previous release took the
-// groups from a configuration file.
+// checkLayout fails unless the backup has every group that its catalog has placed. A prepared restore has no
+// placement.
 func (snapshot snapshot) checkLayout(ctx context.Context) error {
 	check := func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
 		opened, err := catalog.Open(space)
@@ -94,7 +94,8 @@ func (snapshot snapshot) checkLayout(ctx context.Context) error {
 			return err
 		}
 		if placedCount := len(result.Placement.GetGroups()); placedCount > len(snapshot.index.Groups) {
-			return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups",
+			return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups, because ledger.shard_count or "+
+				"ledger.decision_group_count in the configuration of 'backup create' is not the cluster's",
 				repository.ErrCorrupt, len(snapshot.index.Groups), placedCount)
 		}
 		return nil

@@ -68,6 +68,7 @@ func newAccessLine(record *pomonav1.AccessRecord) (audit.AccessLine, error) {
 		PatientIndexes:          patients.ToArray(),
 		Hospital:                record.GetHospital(),
 		UnchargedPatientIndexes: uncharged.ToArray(),
+		IsSampled:               record.GetSampled(),
 	}
 	if outcome := record.GetTransaction(); outcome != nil {
 		result.Key, result.State = outcome.GetTransaction().GetKey(), formatOutcomeState(outcome.GetState())

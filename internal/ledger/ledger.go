@@ -180,7 +180,7 @@ func runNode(
 		transport.NewHandlerOptions())
 	peerPrefix := router.GetPeerPathPrefix(configuration.Ledger.RestoreID)
 	mux.Handle(peerPrefix+peerPath, http.StripPrefix(peerPrefix, peerHandler))
-	mux.Handle(peerPrefix+keyspaceexport.Path, keyspaceexport.Handler{Host: host, Logger: logger})
+	mux.Handle(peerPrefix+keyspaceexport.Path, keyspaceexport.Handler{Host: host, Router: groups, Logger: logger})
 	mux.Handle(replication.PeerPath, host)
 	permissions := service.GetPermissions()
 	// A node of version 1 calls peerPath, where callers refuses it with both versions.

@@ -1,12 +1,15 @@
-// Package restorerecord defines the audit records that only a restore appends.
+// Package restorerecord defines the audit records that only a restore appends or reads.
 package restorerecord
 
 import pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 
 // These reasons identify the records, and so are a durable format.
 const (
-	MarkerReason    = "the ledger was restored from a backup"
-	roundSkipReason = "a restore charged and skipped the rounds up to this one, which the lost ledger may have run"
+	MarkerReason = "the ledger was restored from a backup"
+	// UnknownOutcomeReason ends, as expired, what was undecided in the backup. It may have been committed.
+	UnknownOutcomeReason = "a restore lost its outcome, and charged the worst case"
+	stopReason           = "the study was stopped for good"
+	roundSkipReason      = "a restore charged and skipped the rounds up to this one, which the lost ledger may have run"
 )
 
 const stateAborted = pomonav1.OutcomeState_OUTCOME_STATE_ABORTED
@@ -19,6 +22,16 @@ func NewMarker(restoreID string) *pomonav1.Outcome {
 // IsMarker reports whether outcome is from [NewMarker].
 func IsMarker(outcome *pomonav1.Outcome) bool {
 	return outcome.GetSubject() == nil && outcome.GetReason() == MarkerReason
+}
+
+// NewStop returns the outcome that records the stop of a study, so that a restore can repeat it.
+func NewStop(study string) *pomonav1.Outcome {
+	return &pomonav1.Outcome{State: stateAborted, Reason: stopReason, Detail: study}
+}
+
+// IsStop reports whether outcome is from [NewStop]. Its Detail is the study's name.
+func IsStop(outcome *pomonav1.Outcome) bool {
+	return outcome.GetSubject() == nil && outcome.GetReason() == stopReason
 }
 
 // NewRoundSkip returns the outcome by which a restore skips a study's rounds up to lastRound, at this total cost.

@@ -59,6 +59,11 @@ func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, pol
 	return receipt
 }
 
+// NewPolicyUpdate returns the receipt of a change of policy's ceiling, which is an enrollment of no token.
+func NewPolicyUpdate(policy *pomonav1.Policy) Receipt {
+	return NewEnrollment(&pomonav1.EnrollPatientsRequest{Policy: policy.GetName()}, "", []*pomonav1.Policy{policy})
+}
+
 // AddResponse records the indexes and the conflicts. A conflict of a token without prior spend is one of policy.
 func (enrollment *Enrollment) AddResponse(
 	request *pomonav1.EnrollPatientsRequest, response *pomonav1.EnrollPatientsResponse,

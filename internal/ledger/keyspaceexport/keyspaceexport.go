@@ -22,10 +22,12 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/service"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // Path follows [router.GetPeerPathPrefix].
@@ -40,7 +42,20 @@ const (
 // Handler serves the groups that Host leads.
 type Handler struct {
 	Host   *replication.Host
+	Router *router.Router
 	Logger *slog.Logger
+}
+
+// ensureSaltKey keeps a decision group from drawing its key after the backup, with which a restore would lose it.
+func (handler Handler) ensureSaltKey(ctx context.Context, id sharding.GroupID) error {
+	if id.GetKind() != pomonav1.GroupKind_GROUP_KIND_DECISION {
+		return nil
+	}
+	// The read fails at once unless this node leads the group.
+	if err := handler.Host.Read(ctx, uint32(id), func(statestore.StateMachine) {}); err != nil {
+		return err
+	}
+	return service.ProposeSaltKey(ctx, handler.Router, id)
 }
 
 // ServeHTTP implements [http.Handler].
@@ -63,7 +78,10 @@ func (handler Handler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		_, err := protodelim.MarshalTo(writer, page)
 		return err
 	}
-	if err = handler.Host.ExportKeySpace(request.Context(), uint32(groupID), writePage); err == nil {
+	if err = handler.ensureSaltKey(request.Context(), sharding.GroupID(groupID)); err == nil {
+		err = handler.Host.ExportKeySpace(request.Context(), uint32(groupID), writePage)
+	}
+	if err == nil {
 		err = writePage(nil)
 	}
 	if !hasStarted {

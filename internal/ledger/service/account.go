@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
@@ -72,7 +73,9 @@ func (service *Service) GetUploadCharge(
 	}
 	switch outcome := outcomes[0]; outcome.State {
 	case pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED:
-		response.State = pomonav1.ChargeState_CHARGE_STATE_UNCHARGED
+		if outcome.Reason != restorerecord.UnknownOutcomeReason {
+			response.State = pomonav1.ChargeState_CHARGE_STATE_UNCHARGED
+		}
 	case pomonav1.OutcomeState_OUTCOME_STATE_FAILED:
 		response.CostUnits = outcome.CostUnits
 	case pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED:

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -32,6 +33,19 @@ func (catalog *Catalog) RestorePolicy(policy *pomonav1.Policy) error {
 	catalog.record.Policies = append(catalog.record.Policies, &statev1.CreatePolicy{Policy: policy})
 	catalog.saveRecord()
 	return nil
+}
+
+// RestoreCeiling applies the ceiling of updated if it is newer and lower than the backup's. It raises none, because
+// updated may not be the lost ledger's last version.
+func (catalog *Catalog) RestoreCeiling(updated *pomonav1.Policy) {
+	for _, created := range catalog.record.Policies {
+		if policy := created.Policy; policy.Name == updated.Name && updated.UpdateCount > policy.UpdateCount && updated.MaxAllowanceShare > 0 {
+			// A policy of version 1 has no ceiling.
+			policy.MaxAllowanceShare = min(cmp.Or(policy.MaxAllowanceShare, 1), updated.MaxAllowanceShare)
+			policy.UpdateCount = updated.UpdateCount
+			catalog.saveRecord()
+		}
+	}
 }
 
 // matchesRestoredPolicy reports whether existing is from [Catalog.RestorePolicy], and has the allowance of policy. Of

@@ -15,10 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-const (
-	unknownOutcomeReason = "a restore lost its outcome, and charged the worst case"
-	lostSumReason        = "a restore lost the sum of the charged round"
-)
+const lostSumReason = "a restore lost the sum of the charged round"
 
 // GetHistoryLength returns the number of records in the group's audit log.
 func (group *Group) GetHistoryLength() uint64 { return group.historyLength }
@@ -30,6 +27,9 @@ func (group *Group) GetHistoryLength() uint64 { return group.historyLength }
 //  2. call [Restorer.Finish];
 //  3. flush the group.
 type Restorer struct {
+	// FindAccessRecord, if set, returns what a copy of the access log shows of a committed transaction, or nil.
+	FindAccessRecord func(*pomonav1.Outcome) *statev1.TransactionAccessRecord
+
 	group *Group
 	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
 	unreleasedByStudy map[string]*pomonav1.AuditRecord
@@ -59,14 +59,31 @@ func (restorer *Restorer) AppendRecord(record *pomonav1.AuditRecord) (isNew bool
 	}
 	group.appendHistory(record)
 	if undecided := group.transactions.Get(makeSubjectKey(outcome)); undecided != nil {
-		group.recordAccess(undecided, nil, nil)
+		restorer.recordAccess(undecided, outcome)
 		group.transactions.Delete(makeSubjectKey(outcome))
 		group.markDecided(undecided.Reservation.Sequence)
 	}
 	if outcome.GetAttempt() != nil {
 		restorer.replayAttempt(record)
 	}
+	if restorerecord.IsStop(outcome) {
+		restorer.StopStudy(outcome.Detail)
+	}
 	return true, nil
+}
+
+// recordAccess follows the audit record of a transaction that was undecided in the backup. Without a copy of its access
+// record, no patient is listed as uncharged, and only the outcome's charged_count shows whether any was.
+func (restorer *Restorer) recordAccess(undecided *statev1.TransactionRecord, outcome *pomonav1.Outcome) {
+	group := restorer.group
+	if restorer.FindAccessRecord != nil {
+		if record := restorer.FindAccessRecord(outcome); record != nil {
+			record.HistoryPosition, record.Sampled = group.historyLength-1, record.Sampled || undecided.Sampled
+			group.store.Set(makeAccessKey(undecided.Reservation.Sequence), statestore.Marshal(record))
+			return
+		}
+	}
+	group.recordAccess(undecided, nil, &statev1.Commit{})
 }
 
 // CheckHead returns an error unless the group's log starts with the log that head describes.
@@ -136,14 +153,14 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 	group := restorer.group
 	group.setSaltKey(&statev1.SetSaltKey{Key: saltKey})
 	for _, transaction := range group.transactions.SelectAll() {
-		group.endWithoutCharge(transaction, stateExpired, unknownOutcomeReason)
+		group.endWithoutCharge(transaction, stateExpired, restorerecord.UnknownOutcomeReason)
 		group.recordAccess(transaction, nil, nil)
 	}
 	for _, grant := range group.grants.SelectAll() {
 		group.grants.Delete(grant.FirstSequence)
 	}
 	for _, lease := range group.leases.SelectAll() {
-		group.endLease(lease.Incarnation, stateExpired, unknownOutcomeReason)
+		group.endLease(lease.Incarnation, stateExpired, restorerecord.UnknownOutcomeReason)
 	}
 	for _, name := range slices.Sorted(maps.Keys(restorer.unreleasedByStudy)) {
 		restorer.failRound(restorer.unreleasedByStudy[name])
@@ -167,10 +184,10 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 	return nil
 }
 
-// StopStudy repeats a stop, if the group has the study. It follows [Restorer.Finish], because the study may have run
-// until then.
+// StopStudy repeats a stop, if the group has the study. For a stop that is not in the audit log it follows
+// [Restorer.Finish], because the study may have run until then.
 func (restorer *Restorer) StopStudy(name string) {
-	if study := restorer.group.studies.Get(name); study != nil && study.State == studyPaused {
+	if study := restorer.group.studies.Get(name); study != nil && (study.State == studyRunning || study.State == studyPaused) {
 		restorer.group.changeStudyState(study, studyStopped, "")
 	}
 }

@@ -19,7 +19,8 @@ import (
 
 // A merge has five steps. Each is idempotent, and after each the person is either as before or has less allowance.
 //
-//  1. The catalog records that the tokens are one person, and which is kept.
+//  1. The catalog records that the tokens are one person, and which is kept. It lists the merge as unconfirmed
+//     until step 3 is done, and its leader repeats steps 2 and 3 for such merges, in case their coordinator has failed.
 //  2. The kept token is suspended: reservations deny it.
 //  3. The duplicates are denied for good. From then on their shards name the kept token in the results of
 //     withdrawals, declarations and reads, and the coordinator continues these calls there before it answers.
@@ -43,27 +44,26 @@ type tokenBudget struct {
 
 // MergePatients takes a merge as far as it can without waiting. Call it again until isFinished is true.
 func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFinished bool, err error) {
-	var named [2]tokenBudget
-	for position, digest := range [][]byte{merge.KeptDigest, merge.DuplicateDigest} {
-		token, err := protocol.readToken(ctx, protocol.findShard(digest), &statev1.GetBalance{TokenDigest: digest})
-		if apierror.GetReason(err) == apierror.UnknownPatient {
-			field := []string{"kept_token", "duplicate_token"}[position]
-			return false, apierror.New(apierror.UnknownPatient, "%s names no enrolled patient", field)
-		} else if err != nil {
-			return false, err
-		}
-		named[position] = token
+	record := &statev1.RecordMerge{KeptDigest: merge.KeptDigest, DuplicateDigest: merge.DuplicateDigest, Caller: merge.Caller}
+	named, err := protocol.readNamedTokens(ctx, record)
+	if err != nil {
+		return false, err
 	}
 	if err := protocol.checkMergeDirection(ctx, merge, named[0], named[1]); err != nil {
 		return false, err
 	}
-	record := &statev1.RecordMerge{KeptDigest: merge.KeptDigest, DuplicateDigest: merge.DuplicateDigest}
 	command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordMerge{RecordMerge: record}}
 	result := &statev1.CatalogResult{}
 	if err := protocol.runCall(ctx, router.Call{GroupID: sharding.Catalog, Request: command, Result: result}); err != nil {
 		return false, err
 	}
-	tokens, err := protocol.suspendPerson(ctx, result.Person, merge, named)
+	if err = protocol.suspendPerson(ctx, result.Person, record, named); err == nil && len(result.UnconfirmedMerges) > 0 {
+		err = protocol.confirmMerge(ctx, record)
+	}
+	if err != nil {
+		return false, err
+	}
+	tokens, err := protocol.readPerson(ctx, result.Person)
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
 	}
@@ -138,26 +138,6 @@ func (protocol *Protocol) proposeMergeUpdate(ctx context.Context, update *statev
 		GroupID: sharding.MakeShardID(protocol.findShard(update.TokenDigest)), Result: &statev1.ShardResult{},
 		Request: &statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: update}},
 	})
-}
-
-// suspendPerson performs steps 2 and 3, and returns the state of each token afterwards. The shard of each duplicate
-// writes an access record with that token and the kept one. named has the two tokens of merge.
-func (protocol *Protocol) suspendPerson(
-	ctx context.Context, person *statev1.PersonRecord, merge Merge, named [2]tokenBudget,
-) ([]tokenBudget, error) {
-	for position, suspension := range budget.ListMergeSuspensions(person) {
-		if position == 0 {
-			// A read of the duplicate's own duplicates no longer passes through it once they name the kept token.
-			suspension.ConsentWithdrawn = named[1].ConsentWithdrawn
-		} else {
-			suspension.Caller, suspension.PatientIndexes = merge.Caller, []patient.Index{named[0].balance.PatientIndex}
-			suspension.NamedDuplicate = bytes.Equal(suspension.TokenDigest, merge.DuplicateDigest)
-		}
-		if err := protocol.proposeMergeUpdate(ctx, suspension); err != nil {
-			return nil, err
-		}
-	}
-	return protocol.readPerson(ctx, person)
 }
 
 // readPerson reads the kept token last, so that its statement has every release that a duplicate's has.

@@ -199,3 +199,45 @@ func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordedMergeDeniesItsTokensAfterAnyInterruption(t *testing.T) {
+	for callCount, isFinished := 0, false; !isFinished; callCount++ {
+		ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+		ledger.interruptCalls(callCount, func() { isFinished, _ = ledger.MergePatients(t.Context(), ledger.makeMerge(0, 1)) })
+		testutil.RequireNoError(t, ledger.SuspendUnconfirmedMerges(t.Context()))
+		expectedAdmitted, expectedRecordCount := []int{0, 1}, 0
+		if person := testutil.Must(ledger.getPerson(t.Context(), makeTokenDigest(1))); len(person.TokenDigests) == 2 {
+			if expectedAdmitted, expectedRecordCount = nil, 1; ledger.isMergeFinished(0) {
+				expectedAdmitted = []int{0}
+			}
+		}
+		admitted, recordCount := ledger.chargeTokens(1, false, 0, 1), ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_MERGE, 1)
+		if !slices.Equal(admitted, expectedAdmitted) || recordCount != expectedRecordCount {
+			t.Errorf("after %d calls, tokens %v are admitted with %d merge records, expected %v and %d",
+				callCount, admitted, recordCount, expectedAdmitted, expectedRecordCount)
+		}
+		ledger.commands = nil
+		if testutil.RequireNoError(t, ledger.SuspendUnconfirmedMerges(t.Context())); len(ledger.commands) > 0 {
+			t.Errorf("after %d calls, a second check proposed %d commands, expected none", callCount, len(ledger.commands))
+		}
+	}
+}
+
+func (ledger *memoryLedger) isMergeFinished(number int) bool {
+	summary := ledger.readBudget(number).Merge
+	return summary != nil && !summary.Pending
+}
+
+func TestOverspendOfADuplicateNeedsOnlyItsShards(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger.chargeTokens(1, false, 0)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	// A call to the catalog now panics.
+	delete(ledger.machines, sharding.Catalog)
+	for range 2 {
+		if response := testutil.Must(ledger.enrollToken("north", highPolicy, 1, highPolicy.CapacityUnits)); len(response.ConflictPositions) != 1 {
+			t.Errorf("response is %v, expected a conflict", response)
+		}
+		ledger.expectCommitted(0, highPolicy.CapacityUnits)
+	}
+}

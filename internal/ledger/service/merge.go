@@ -25,6 +25,9 @@ func (service *Service) MergePatients(
 			"a merge needs cluster version %d, and this node knows version %d: finish the upgrade of the ledger nodes",
 			clusterversion.Third, version)
 	}
+	// The catalog may record the merge after the caller has left, and the tokens must then be denied at once.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
 	keptDigest, duplicateDigest := kept.GetDigest(), duplicate.GetDigest()
 	isFinished, err := service.coordinator.MergePatients(ctx, coordinator.Merge{
 		KeptDigest: keptDigest[:], DuplicateDigest: duplicateDigest[:],

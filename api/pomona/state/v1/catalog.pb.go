@@ -36,6 +36,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RaiseClusterVersion
 	//	*CatalogCommand_UpdatePolicy
 	//	*CatalogCommand_RecordMerge
+	//	*CatalogCommand_ConfirmMerge
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +169,15 @@ func (x *CatalogCommand) GetRecordMerge() *RecordMerge {
 	return nil
 }
 
+func (x *CatalogCommand) GetConfirmMerge() *ConfirmMerge {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ConfirmMerge); ok {
+			return x.ConfirmMerge
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -215,6 +225,10 @@ type CatalogCommand_RecordMerge struct {
 	RecordMerge *RecordMerge `protobuf:"bytes,50,opt,name=record_merge,json=recordMerge,proto3,oneof"`
 }
 
+type CatalogCommand_ConfirmMerge struct {
+	ConfirmMerge *ConfirmMerge `protobuf:"bytes,51,opt,name=confirm_merge,json=confirmMerge,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -235,6 +249,8 @@ func (*CatalogCommand_UpdatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RecordMerge) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_ConfirmMerge) isCatalogCommand_Operation() {}
+
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -243,6 +259,7 @@ type CatalogQuery struct {
 	//	*CatalogQuery_GetPlacement
 	//	*CatalogQuery_GetManifest
 	//	*CatalogQuery_GetPerson
+	//	*CatalogQuery_ListUnconfirmedMerges
 	Operation     isCatalogQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -321,6 +338,15 @@ func (x *CatalogQuery) GetGetPerson() *GetPerson {
 	return nil
 }
 
+func (x *CatalogQuery) GetListUnconfirmedMerges() *ListUnconfirmedMerges {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_ListUnconfirmedMerges); ok {
+			return x.ListUnconfirmedMerges
+		}
+	}
+	return nil
+}
+
 type isCatalogQuery_Operation interface {
 	isCatalogQuery_Operation()
 }
@@ -341,6 +367,10 @@ type CatalogQuery_GetPerson struct {
 	GetPerson *GetPerson `protobuf:"bytes,50,opt,name=get_person,json=getPerson,proto3,oneof"`
 }
 
+type CatalogQuery_ListUnconfirmedMerges struct {
+	ListUnconfirmedMerges *ListUnconfirmedMerges `protobuf:"bytes,51,opt,name=list_unconfirmed_merges,json=listUnconfirmedMerges,proto3,oneof"`
+}
+
 func (*CatalogQuery_ListPolicies) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
@@ -348,6 +378,8 @@ func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
 func (*CatalogQuery_GetManifest) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPerson) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_ListUnconfirmedMerges) isCatalogQuery_Operation() {}
 
 // CatalogResult answers a command or a query.
 type CatalogResult struct {
@@ -363,9 +395,11 @@ type CatalogResult struct {
 	ManifestSequence uint64 `protobuf:"varint,20,opt,name=manifest_sequence,json=manifestSequence,proto3" json:"manifest_sequence,omitempty"`
 	Manifest         []byte `protobuf:"bytes,21,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// For RecordMerge and GetPerson.
-	Person        *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Person *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
+	// For ListUnconfirmedMerges. For RecordMerge: that merge, if it is unconfirmed.
+	UnconfirmedMerges []*RecordMerge `protobuf:"bytes,51,rep,name=unconfirmed_merges,json=unconfirmedMerges,proto3" json:"unconfirmed_merges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CatalogResult) Reset() {
@@ -436,6 +470,13 @@ func (x *CatalogResult) GetManifest() []byte {
 func (x *CatalogResult) GetPerson() *PersonRecord {
 	if x != nil {
 		return x.Person
+	}
+	return nil
+}
+
+func (x *CatalogResult) GetUnconfirmedMerges() []*RecordMerge {
+	if x != nil {
+		return x.UnconfirmedMerges
 	}
 	return nil
 }
@@ -1439,8 +1480,10 @@ type RecordMerge struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	KeptDigest      []byte                 `protobuf:"bytes,1,opt,name=kept_digest,json=keptDigest,proto3" json:"kept_digest,omitempty"`
 	DuplicateDigest []byte                 `protobuf:"bytes,2,opt,name=duplicate_digest,json=duplicateDigest,proto3" json:"duplicate_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a new merge is unconfirmed until its ConfirmMerge.
+	Caller        *Caller `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordMerge) Reset() {
@@ -1487,6 +1530,94 @@ func (x *RecordMerge) GetDuplicateDigest() []byte {
 	return nil
 }
 
+func (x *RecordMerge) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// ConfirmMerge states that every token of a recorded merge is suspended.
+type ConfirmMerge struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DuplicateDigest []byte                 `protobuf:"bytes,1,opt,name=duplicate_digest,json=duplicateDigest,proto3" json:"duplicate_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ConfirmMerge) Reset() {
+	*x = ConfirmMerge{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmMerge) ProtoMessage() {}
+
+func (x *ConfirmMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmMerge.ProtoReflect.Descriptor instead.
+func (*ConfirmMerge) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ConfirmMerge) GetDuplicateDigest() []byte {
+	if x != nil {
+		return x.DuplicateDigest
+	}
+	return nil
+}
+
+type ListUnconfirmedMerges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnconfirmedMerges) Reset() {
+	*x = ListUnconfirmedMerges{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnconfirmedMerges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnconfirmedMerges) ProtoMessage() {}
+
+func (x *ListUnconfirmedMerges) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnconfirmedMerges.ProtoReflect.Descriptor instead.
+func (*ListUnconfirmedMerges) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
+}
+
 type GetPerson struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
@@ -1496,7 +1627,7 @@ type GetPerson struct {
 
 func (x *GetPerson) Reset() {
 	*x = GetPerson{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1639,7 @@ func (x *GetPerson) String() string {
 func (*GetPerson) ProtoMessage() {}
 
 func (x *GetPerson) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1652,7 @@ func (x *GetPerson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
 func (*GetPerson) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPerson) GetTokenDigest() []byte {
@@ -1541,7 +1672,7 @@ type PersonRecord struct {
 
 func (x *PersonRecord) Reset() {
 	*x = PersonRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1684,7 @@ func (x *PersonRecord) String() string {
 func (*PersonRecord) ProtoMessage() {}
 
 func (x *PersonRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1697,7 @@ func (x *PersonRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
 func (*PersonRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PersonRecord) GetTokenDigests() [][]byte {
@@ -1580,7 +1711,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xd1\x05\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x97\x06\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1593,22 +1724,25 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x0frecord_manifest\x18\x14 \x01(\v2\x1f.pomona.state.v1.RecordManifestH\x00R\x0erecordManifest\x12Z\n" +
 	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
-	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMergeB\v\n" +
-	"\toperation\"\xa8\x02\n" +
+	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMerge\x12D\n" +
+	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMergeB\v\n" +
+	"\toperation\"\x8a\x03\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
 	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12A\n" +
 	"\fget_manifest\x18\x14 \x01(\v2\x1c.pomona.state.v1.GetManifestH\x00R\vgetManifest\x12;\n" +
 	"\n" +
-	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPersonB\v\n" +
-	"\toperation\"\xa0\x02\n" +
+	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPerson\x12`\n" +
+	"\x17list_unconfirmed_merges\x183 \x01(\v2&.pomona.state.v1.ListUnconfirmedMergesH\x00R\x15listUnconfirmedMergesB\v\n" +
+	"\toperation\"\xed\x02\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12+\n" +
 	"\x11manifest_sequence\x18\x14 \x01(\x04R\x10manifestSequence\x12\x1a\n" +
 	"\bmanifest\x18\x15 \x01(\fR\bmanifest\x125\n" +
-	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\"v\n" +
+	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\x12K\n" +
+	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"q\n" +
@@ -1674,11 +1808,15 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"FinishMove\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
-	"\fmove_version\x18\x02 \x01(\x04R\vmoveVersion\"Y\n" +
+	"\fmove_version\x18\x02 \x01(\x04R\vmoveVersion\"\x8a\x01\n" +
 	"\vRecordMerge\x12\x1f\n" +
 	"\vkept_digest\x18\x01 \x01(\fR\n" +
 	"keptDigest\x12)\n" +
-	"\x10duplicate_digest\x18\x02 \x01(\fR\x0fduplicateDigest\".\n" +
+	"\x10duplicate_digest\x18\x02 \x01(\fR\x0fduplicateDigest\x12/\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"9\n" +
+	"\fConfirmMerge\x12)\n" +
+	"\x10duplicate_digest\x18\x01 \x01(\fR\x0fduplicateDigest\"\x17\n" +
+	"\x15ListUnconfirmedMerges\".\n" +
 	"\tGetPerson\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\"3\n" +
 	"\fPersonRecord\x12#\n" +
@@ -1696,7 +1834,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -1717,12 +1855,15 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*ApplyPlan)(nil),              // 16: pomona.state.v1.ApplyPlan
 	(*FinishMove)(nil),             // 17: pomona.state.v1.FinishMove
 	(*RecordMerge)(nil),            // 18: pomona.state.v1.RecordMerge
-	(*GetPerson)(nil),              // 19: pomona.state.v1.GetPerson
-	(*PersonRecord)(nil),           // 20: pomona.state.v1.PersonRecord
-	(*v1.ListPoliciesRequest)(nil), // 21: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 22: pomona.v1.Error
-	(*v1.Policy)(nil),              // 23: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 24: pomona.v1.LedgerNode
+	(*ConfirmMerge)(nil),           // 19: pomona.state.v1.ConfirmMerge
+	(*ListUnconfirmedMerges)(nil),  // 20: pomona.state.v1.ListUnconfirmedMerges
+	(*GetPerson)(nil),              // 21: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 22: pomona.state.v1.PersonRecord
+	(*v1.ListPoliciesRequest)(nil), // 23: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 24: pomona.v1.Error
+	(*v1.Policy)(nil),              // 25: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 26: pomona.v1.LedgerNode
+	(*Caller)(nil),                 // 27: pomona.state.v1.Caller
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
@@ -1734,29 +1875,33 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	14, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
 	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
 	18, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
-	21, // 9: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	12, // 10: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	9,  // 11: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	19, // 12: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	22, // 13: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	23, // 14: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	13, // 15: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	20, // 16: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	5,  // 17: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	23, // 18: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	24, // 19: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 20: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	13, // 21: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	23, // 22: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	13, // 23: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	24, // 24: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	15, // 25: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	15, // 26: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
+	23, // 10: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	12, // 11: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	9,  // 12: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	21, // 13: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	20, // 14: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	24, // 15: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	25, // 16: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	13, // 17: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	22, // 18: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	18, // 19: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	5,  // 20: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	25, // 21: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	26, // 22: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 23: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	13, // 24: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	25, // 25: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	13, // 26: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	26, // 27: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	15, // 28: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	15, // 29: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	27, // 30: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1764,6 +1909,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 	if File_pomona_state_v1_catalog_proto != nil {
 		return
 	}
+	file_pomona_state_v1_shard_proto_init()
 	file_pomona_state_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_CreatePolicy)(nil),
 		(*CatalogCommand_InitializePlacement)(nil),
@@ -1775,12 +1921,14 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_RaiseClusterVersion)(nil),
 		(*CatalogCommand_UpdatePolicy)(nil),
 		(*CatalogCommand_RecordMerge)(nil),
+		(*CatalogCommand_ConfirmMerge)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
 		(*CatalogQuery_GetPlacement)(nil),
 		(*CatalogQuery_GetManifest)(nil),
 		(*CatalogQuery_GetPerson)(nil),
+		(*CatalogQuery_ListUnconfirmedMerges)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
@@ -1792,7 +1940,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	if command.GetRecordMerge() != nil {
 		return catalog.recordMerge(command.GetRecordMerge())
 	}
+	if command.GetConfirmMerge() != nil {
+		return catalog.confirmMerge(command.GetConfirmMerge())
+	}
 	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
 	if err != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Error: err})
@@ -84,6 +87,9 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 	}
 	if query.GetGetPerson() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Person: catalog.ReadPerson(query.GetGetPerson().TokenDigest)})
+	}
+	if query.GetListUnconfirmedMerges() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{UnconfirmedMerges: catalog.listUnconfirmedMerges(nil)})
 	}
 	if query.GetGetManifest() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{

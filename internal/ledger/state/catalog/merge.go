@@ -16,12 +16,16 @@ import (
 //
 //	"m" duplicate's digest:16   the kept token's digest
 //	"p" kept token's digest:16  PersonRecord
+//	"u" duplicate's digest:16   RecordMerge, until its tokens are known to be suspended (cluster version 3)
 const (
-	duplicatePrefix = "m"
-	personPrefix    = "p"
+	duplicatePrefix   = "m"
+	personPrefix      = "p"
+	unconfirmedPrefix = "u"
 
 	// MaxPersonTokenCount bounds the calls of one merge.
 	MaxPersonTokenCount = 64
+	// maxListedMergeCount bounds one answer to ListUnconfirmedMerges.
+	maxListedMergeCount = 1000
 )
 
 // ReadPerson returns the person that has digest. A token that was never merged is a person by itself.
@@ -72,7 +76,31 @@ func (catalog *Catalog) recordMerge(command *statev1.RecordMerge) []byte {
 		return reject(apierror.InvalidArgument,
 			"the person would have %d tokens, expected at most %d", tokenCount, MaxPersonTokenCount)
 	}
-	return statestore.Marshal(&statev1.CatalogResult{Person: catalog.JoinPersons(command)})
+	if !isSamePerson && command.Caller != nil {
+		catalog.store.Set(append([]byte(unconfirmedPrefix), command.DuplicateDigest...), statestore.Marshal(command))
+	}
+	return statestore.Marshal(&statev1.CatalogResult{
+		Person: catalog.JoinPersons(command), UnconfirmedMerges: catalog.listUnconfirmedMerges(command.DuplicateDigest),
+	})
+}
+
+func (catalog *Catalog) confirmMerge(command *statev1.ConfirmMerge) []byte {
+	catalog.store.Delete(append([]byte(unconfirmedPrefix), command.DuplicateDigest...))
+	return statestore.Marshal(&statev1.CatalogResult{})
+}
+
+// listUnconfirmedMerges selects the merge of duplicateDigest, or all of them if it is nil.
+func (catalog *Catalog) listUnconfirmedMerges(duplicateDigest []byte) (merges []*statev1.RecordMerge) {
+	prefix := append([]byte(unconfirmedPrefix), duplicateDigest...)
+	catalog.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(_, encoded []byte) bool {
+		merge := new(statev1.RecordMerge)
+		if proto.Unmarshal(encoded, merge) != nil {
+			panic("an unconfirmed merge's record in the catalog is corrupt")
+		}
+		merges = append(merges, merge)
+		return len(merges) < maxListedMergeCount
+	})
+	return merges
 }
 
 // JoinPersons makes the two tokens one person, and returns it. A restore calls it for receipts, in any order.

@@ -280,3 +280,12 @@ def test_view_of_a_parameter_in_a_list_follows_it(dataset):
         return model, nn.MSELoss()
 
     check_round(build_pair, dataset, OWNERS, 0.1)
+
+
+def test_compiled_function_runs_eagerly(dataset):
+    def fail_compilation(*_):
+        raise AssertionError("a function was compiled")
+
+    activation = torch.compile(lambda values: values.tanh(), backend=fail_compilation)
+    model = Composite(lambda layer, rows: activation(layer(rows)), nn.Linear(4, 1))
+    assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()

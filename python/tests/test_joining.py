@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import Subset, TensorDataset
+from torch.utils.data import Subset, TensorDataset, default_collate
 
 from local_round import Clock, LocalTrainer
 from model_cases import Composite
@@ -98,10 +98,10 @@ def test_invalid_declaration_is_refused(name, value):
 @pytest.mark.parametrize(
     ("options", "expected_message"),
     [
-        ({}, "pass a fictitious item with the largest shapes as example_item, and vectorize"),
+        ({}, "pass a fictitious item with the largest shapes as example_item, and has_uniform_shapes"),
         ({"sampling_rate": 0.5}, "example_item and .* load_seconds_per_patient"),
         ({"sampling_rate": 0.5, "example_item": EXAMPLE_ITEM}, "pass the mean time .* load_seconds_per_patient"),
-        ({"sampling_rate": 0.5, "load_seconds_per_patient": 0}, "example_item, and vectorize"),
+        ({"sampling_rate": 0.5, "load_seconds_per_patient": 0}, "example_item, and has_uniform_shapes"),
     ],
 )
 def test_missing_declaration_is_refused_without_reading_an_item(clock, options, expected_message):
@@ -116,6 +116,44 @@ def test_declared_dataset_is_timed_and_not_read(clock):
     trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), **SECRET_SAMPLE, **declarations)
     assert trainer.prepare_rounds().required_seconds > 20
     assert dataset.read_count == 0
+
+
+@pytest.mark.parametrize("has_uniform_shapes", [False, True])
+def test_items_are_batched_with_a_secret_sample_only_if_declared_uniform(has_uniform_shapes):
+    options = {"example_item": EXAMPLE_ITEM, "load_seconds_per_patient": 0, "has_uniform_shapes": has_uniform_shapes}
+    trainer = LocalTrainer(nn.Linear(4, 1), [EXAMPLE_ITEM] * 20, range(20), nn.MSELoss(), sampling_rate=0.5, **options)
+    assert trainer.get_strategy() == ("rows" if has_uniform_shapes else "sequential")
+
+
+def test_timing_includes_a_call_for_each_row_of_varying_shape(clock):
+    def advance_clock(layer, rows):
+        clock.seconds += 1 / 32
+        return layer(rows.mean(dim=1))
+
+    dataset = [(torch.ones(1 + row % 7, 4), torch.ones(1)) for row in range(200)]
+    options = SECRET_SAMPLE | {"vectorize": True, "example_item": dataset[6], "load_seconds_per_patient": 0}
+    model = Composite(advance_clock, nn.Linear(4, 1))
+    trainer = LocalTrainer(model, dataset, np.arange(200) % 20, nn.MSELoss(), **options)
+    duration, clock.seconds = trainer.prepare_rounds(), 0
+    assert trainer.run_round().any()
+    assert clock.seconds < duration.required_seconds < 10
+
+
+def test_timing_includes_the_collation_of_items(clock, monkeypatch):
+    def collate_slowly(items):
+        clock.seconds += 1
+        return default_collate(items)
+
+    monkeypatch.setattr(_rows, "default_collate", collate_slowly)
+    options = {"example_item": EXAMPLE_ITEM, "load_seconds_per_patient": 0, "has_uniform_shapes": True}
+    trainer = LocalTrainer(nn.Linear(4, 1), [EXAMPLE_ITEM] * 20, range(20), nn.MSELoss(), **SECRET_SAMPLE, **options)
+    assert trainer.prepare_rounds().required_seconds > 20
+
+
+def test_example_item_does_not_hide_the_dtype_of_a_table():
+    dataset = TensorDataset(torch.ones(20, 4, dtype=torch.float64), torch.ones(20, 1))
+    with pytest.raises(ValueError, match=r"of dtypes \[torch.float64, torch.float32\]"):
+        LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), example_item=EXAMPLE_ITEM)
 
 
 def test_subset_of_a_table_needs_no_declaration():

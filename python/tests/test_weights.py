@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 import torch
 from safetensors.torch import load, save
@@ -37,6 +38,35 @@ def test_weights_do_not_load_over_other_frozen_tensors(add_tensor):
     load_weights(destination, get_trainable_parameters(source) | get_frozen_tensors(source))
     assert torch.equal(destination.weight, source.weight)
     assert destination.extra == 1
+
+
+NESTED_VALUES = {
+    "list": lambda value: [1, torch.tensor([value])],
+    "dictionary": lambda value: {"scales": (torch.tensor([value]),)},
+    "array": lambda value: np.array([0, value])[::-1],
+    "array in a list": lambda value: [np.array(["text"]), np.array(value)],
+    "module in a list": lambda value: [nn.PReLU(init=value)],
+}
+
+
+@pytest.mark.parametrize("name", NESTED_VALUES)
+def test_digest_covers_arrays_and_tensors_in_containers(name):
+    source, destination = nn.Linear(2, 1), nn.Linear(2, 1)
+    source.extra, destination.extra = NESTED_VALUES[name](1.0), NESTED_VALUES[name](2.0)
+    with pytest.raises(ValueError, match=r"\['extra.*'\] have SHA-256 .* get_frozen_tensors"):
+        load_weights(destination, get_trainable_parameters(source))
+    load_weights(destination, load(save(get_frozen_tensors(source))))
+    load_weights(destination, get_trainable_parameters(source))
+    torch.testing.assert_close(get_frozen_tensors(destination), get_frozen_tensors(source))
+
+
+def test_files_without_nested_values_load():
+    source, destination = nn.BatchNorm1d(2).eval(), nn.BatchNorm1d(2).eval()
+    source.running_mean += 1
+    destination.extra = [torch.ones(2)]
+    load_weights(destination, get_frozen_tensors(source))
+    load_weights(destination, get_trainable_parameters(source))
+    assert destination.running_mean.tolist() == [1, 1]
 
 
 def test_missing_and_misshapen_tensors_are_refused():

@@ -71,6 +71,7 @@ class Options:
     example_item: Any = None
     row_counts: Sequence[int] | None = None
     load_seconds_per_patient: float | None = None
+    has_uniform_shapes: bool = False
     # The longest and the shortest time that a round allows for training. The default is the longest upload_timeout.
     window_seconds: float = 3600
     min_window_seconds: float = 3600
@@ -119,6 +120,9 @@ class Engine:
         self._sequential = SequentialRunner(replica := Replica(model, loss_function, is_training))
         self._synthetic_weights = generate_weights(replica.parameters)
         self._load_seconds = options.load_seconds_per_patient or 0.0
+        # With a secret sample a late round is charged, so the timing must hold for any shapes up to the example's.
+        is_uniform = self._source.table is not None or options.has_uniform_shapes
+        self._assumes_varying_shapes = options.sampling_rate < 1 and not is_uniform
         self.plan, vectorized = BatchPlan({}), None
         mean_count = len(patients) * options.sampling_rate
         # The size of the largest likely sample.
@@ -138,7 +142,8 @@ class Engine:
             except Exception as error:
                 self.sequential_reason = str(error).partition("\n")[0] or type(error).__name__
             replica.release_weights()
-        self._synthetic_source = RowSource(self._synthetic.generate(self.patient_limit.typical_row_count))
+        self._synthetic_rows = self._synthetic.generate(self.patient_limit.typical_row_count)
+        self._synthetic_source = self._source.substitute_rows(self._synthetic_rows, False)
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
         self.pool = WorkerPool(RoundWorker(self._sequential, vectorized, self.patient_limit, create_total, tables))
 
@@ -179,13 +184,14 @@ class Engine:
         if declarations:
             raise ValueError(
                 "the dataset is not a TensorDataset, and no item may be read before a round: pass "
-                f"{' and '.join(declarations)}, and vectorize=False if the items' shapes vary"
+                f"{' and '.join(declarations)}, and has_uniform_shapes=True if all items have the same shapes"
             )
         return collate_items([options.example_item]).layout
 
     def _check_vectorization(self) -> None:
         for is_unsupported, reason in (
             (not self._options.vectorize, "vectorize is False"),
+            (self._assumes_varying_shapes, "pass has_uniform_shapes=True if all items have the shapes of example_item"),
             (self._sequential.device.type != "cpu", "the model is not on the CPU"),
             (not self._synthetic.is_varied, "the model gives no finite result for random rows"),
         ):
@@ -287,11 +293,17 @@ class Engine:
         return [Patient(next(row_indexes), ledger_index) for ledger_index in range(count)]
 
     def _estimate_compute_seconds(self, row_counts: Sequence[int]) -> float:
+        sources = [self._synthetic_source]
+        if self._assumes_varying_shapes and max(row_counts) > 1:
+            sources.append(self._source.substitute_rows(self._synthetic_rows, True))
+        return max(self._time_synthetic_round(source, row_counts) for source in sources)
+
+    def _time_synthetic_round(self, source: RowSource, row_counts: Sequence[int]) -> float:
         patient_count = self.sample_size
 
         def measure_seconds(count: int) -> float:
             start_time, patients = time.monotonic(), self._create_synthetic_patients(count, row_counts)
-            self._run_round(self._synthetic_source, self._synthetic_weights, patients, b"", lambda: False)
+            self._run_round(source, self._synthetic_weights, patients, b"", lambda: False)
             return time.monotonic() - start_time
 
         # Fewer patients would leave slots or processes idle.

@@ -9,8 +9,9 @@ from typing import TypeVar
 
 _Result = TypeVar("_Result")
 
-# The timeout is counted in expirations of a timer. A suspension of the process merges them, so it costs no patient.
-_EXPIRATION_COUNT = 8
+# The second half of the timeout is counted in expirations of a timer. A suspension of the process merges them, so it
+# costs no patient.
+_EXPIRATION_COUNT = 4
 _MIN_INTERVAL_SECONDS = 0.001
 
 
@@ -31,15 +32,15 @@ def call_with_timeout(function: Callable[[], _Result], timeout_seconds: float) -
     def count_expiration(*_: object) -> None:
         nonlocal expiration_count
         expiration_count += 1
-        if is_running and expiration_count >= _EXPIRATION_COUNT:
+        if is_running and expiration_count > _EXPIRATION_COUNT:
             raise _Interruption
 
-    start_time, interval = time.monotonic(), max(timeout_seconds / _EXPIRATION_COUNT, _MIN_INTERVAL_SECONDS)
+    start_time, interval = time.monotonic(), max(timeout_seconds / 2 / _EXPIRATION_COUNT, _MIN_INTERVAL_SECONDS)
     previous_delay, previous_interval = signal.setitimer(signal.ITIMER_REAL, 0)
     previous_handler = signal.signal(signal.SIGALRM, count_expiration)
     try:
         try:
-            signal.setitimer(signal.ITIMER_REAL, interval, interval)
+            signal.setitimer(signal.ITIMER_REAL, _EXPIRATION_COUNT * interval, interval)
             return function()
         finally:
             is_running = False

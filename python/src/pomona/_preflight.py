@@ -17,7 +17,7 @@ from torch.utils._pytree import tree_leaves
 from pomona._decompositions import call_decomposed, is_fused
 from pomona._predictions import EvaluationError
 from pomona._replica import RestorationError
-from pomona._rows import Layout, Rows, collate_items, generate_rows
+from pomona._rows import Layout, Rows, collate_items, concatenate_rows, generate_rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._weights import Tensors
 
@@ -58,8 +58,12 @@ def find_synthetic_rows(
         SyntheticRows(partial(generate_rows, layout, integer_range=integers), len(integers) > 1)
         for integers in (range(2), range(1, 3), range(1, 2), range(1))
     ]
-    if example_item is not None:
-        candidates.append(SyntheticRows(lambda row_count: collate_items([example_item] * row_count), False))
+    # The layout may be a table's, which is what the model must accept.
+    if example_item is not None and (example := collate_items([example_item])).layout.shapes == layout.shapes:
+        columns = [column.to(dtype) for column, dtype in zip(example.columns, layout.dtypes, strict=True)]
+        candidates.append(
+            SyntheticRows(lambda count: concatenate_rows([Rows(layout.structure, columns)] * count), False)
+        )
     accepted, failures = [], []
     for candidate in candidates:
         errors, is_finite = {}, True
@@ -85,7 +89,7 @@ def find_synthetic_rows(
     row_count, cause = next(iter(errors.items()))
     if isinstance(cause, EvaluationError):
         raise cause
-    remedy = "if the rows need particular values, pass a fictitious one as example_item"
+    remedy = "if the rows need particular values, pass a fictitious one with these shapes as example_item"
     if len(errors) < len(row_counts):
         remedy = (
             "keep the row dimension for any row count, for example with squeeze(-1) in place of squeeze(), or pass "
@@ -93,7 +97,8 @@ def find_synthetic_rows(
         )
     raise ValueError(
         f"the model or loss_function fails for a synthetic patient with row count {row_count} and row shapes "
-        f"{[tuple(shape) for shape in layout.shapes]}: {type(cause).__name__}: {cause}; {remedy}"
+        f"{[tuple(shape) for shape in layout.shapes]} of dtypes {list(layout.dtypes)}: "
+        f"{type(cause).__name__}: {cause}; {remedy}"
     ) from cause
 
 

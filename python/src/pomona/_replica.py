@@ -6,8 +6,9 @@ or if a tensor has hooks. The calls then use the caller's own objects, which are
 
 import copy
 import inspect
+import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any
 
 import torch
@@ -94,7 +95,7 @@ class Replica:
     def isolate_call(self, seed: int) -> Iterator[None]:
         """Provide the round's weights and the random streams of `seed`, and undo every change on exit."""
         initial_state, round_state = self._snapshots
-        with seed_generators(seed, self.generators), torch.set_grad_enabled(self.is_training):
+        with seed_generators(seed, self.generators), torch.set_grad_enabled(self.is_training), _disable_compilation():
             self.has_untracked_access = True
             try:
                 if not self._is_copy:
@@ -157,6 +158,11 @@ def _copy_objects(model: nn.Module, loss_function: LossFunction) -> tuple[nn.Mod
         return None
     has_same_names = list(split_tensors(result[0])[0]) == list(parameters)
     return result if has_same_names and copies.keys().isdisjoint(ObjectGraph(result).objects) else None
+
+
+def _disable_compilation() -> AbstractContextManager[object]:
+    """torch.compile selects a function's kernels, and so their rounding, from the shapes of earlier patients."""
+    return torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
 
 
 def _remove_wrappers(module: nn.Module) -> None:

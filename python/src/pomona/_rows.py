@@ -1,8 +1,10 @@
 """Loading a patient's rows from a dataset, and generating synthetic rows with the same layout."""
 
+import copy
 import math
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -96,10 +98,22 @@ class RowSource:
     """Reads a dataset with each patient's own random stream."""
 
     def __init__(self, dataset: Dataset[Any] | Rows) -> None:
-        self._dataset = dataset
+        self._dataset: Any = dataset
         # All rows, if they are in memory with one layout.
         self.table = dataset if isinstance(dataset, Rows) else find_table(dataset)
         self._generators = [] if self.table else find_generators(dataset)
+        self._separates_rows = False
+
+    def substitute_rows(self, rows: Rows, separates_rows: bool) -> "RowSource":
+        """Return a source that reads `rows` in the same way or, if `separates_rows`, as if their shapes differed."""
+        if self.table is not None:
+            return RowSource(rows)
+        source, indexes = copy.copy(self), range(rows.row_count)
+        source._dataset = [
+            tree_unflatten([column[index] for column in rows.columns], rows.structure) for index in indexes
+        ]
+        source._separates_rows = separates_rows
+        return source
 
     def load_rows(self, row_indexes: NDArray[np.intp], seed: int, timeout_seconds: float = math.inf) -> list[Rows]:
         """Return one patient's rows: as one part if their shapes are equal, and otherwise as one part each.
@@ -119,7 +133,7 @@ class RowSource:
 
         with seed_generators(seed, self._generators):
             call_with_timeout(read_items, 2 * timeout_seconds)
-        try:
-            return [collate_items(items)]
-        except RuntimeError:
-            return [collate_items([item]) for item in items]
+        with suppress(RuntimeError):  # The shapes differ.
+            if not self._separates_rows:
+                return [collate_items(items)]
+        return [collate_items([item]) for item in items]

@@ -2,7 +2,9 @@
 
 import hashlib
 from collections.abc import Collection, Iterator, Mapping
+from typing import Any
 
+import numpy as np
 import torch
 from torch import nn
 from torch.nn.modules.batchnorm import _BatchNorm
@@ -22,6 +24,8 @@ _WRAPPED_ATTRIBUTES = {
     "GradSampleModule": "_module",
     "OptimizedModule": "_orig_mod",
 }
+# A recurrent layer's _flat_weights repeats its parameters, or caches tensors that it derives from them.
+_INTERNAL_ATTRIBUTES = {*vars(nn.Module()), "_flat_weights"}
 
 
 def unwrap_module(module: nn.Module) -> nn.Module:
@@ -53,6 +57,47 @@ def split_tensors(model: nn.Module) -> tuple[Tensors, Tensors]:
                 is_trainable = value.requires_grad and name in module._parameters
                 (trainable if is_trainable else frozen).setdefault(id(value), (prefix + name, value))
     return dict(trainable.values()), dict(pair for key, pair in frozen.items() if key not in trainable)
+
+
+def find_frozen_tensors(model: nn.Module) -> Tensors:
+    """Return the frozen tensors of `split_tensors`, those in containers, and a copy of each numeric NumPy array."""
+    return split_tensors(model)[1] | {
+        name: value if isinstance(value, torch.Tensor) else torch.from_numpy(value.copy())
+        for name, value in _find_nested_values(model).items()
+    }
+
+
+def _find_nested_values(model: nn.Module) -> dict[str, Any]:
+    """Return the NumPy arrays in the modules' attributes, and the tensors in their lists, tuples and dictionaries."""
+    (trainable, frozen), modules = split_tensors(model), list(walk_modules(model))
+    visited = {id(value): value for value in (*trainable.values(), *frozen.values(), *(item for _, item in modules))}
+    values: dict[str, Any] = {}
+
+    def add_value(name: str, value: Any) -> None:
+        if id(value) in visited:
+            return
+        visited[id(value)] = value
+        if isinstance(value, torch.Tensor):
+            if value.is_leaf and not any(share_memory(value, parameter) for parameter in trainable.values()):
+                values[name] = value
+        elif isinstance(value, np.ndarray) and value.dtype.kind in "biuf" and value.dtype.isnative:
+            values[name] = value
+        elif isinstance(value, nn.Module):
+            add_value(name, {**value._parameters, **value._buffers, **value._modules})
+            add_attributes(f"{name}.", value, (torch.Tensor,))
+        elif isinstance(value, list | tuple | dict):
+            for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+                if isinstance(key, str | int) and not isinstance(item, str | int | float):
+                    add_value(f"{name}.{key}", item)
+
+    def add_attributes(prefix: str, module: nn.Module, other_types: tuple[type, ...] = ()) -> None:
+        for name, value in vars(module).items():
+            if name not in _INTERNAL_ATTRIBUTES and isinstance(value, (list, tuple, dict, np.ndarray, *other_types)):
+                add_value(prefix + name, value)
+
+    for prefix, module in modules:
+        add_attributes(prefix, module)
+    return values
 
 
 def share_memory(left: torch.Tensor, right: torch.Tensor) -> bool:
@@ -99,16 +144,18 @@ def get_trainable_parameters(model: nn.Module) -> Tensors:
                     "any view of it in forward"
                 )
         checked[name] = parameter
+    frozen = find_frozen_tensors(model)
     placeholder = {DIGEST_PREFIX + _compute_digest(frozen): torch.zeros(1)} if frozen else {}
     return _copy_tensors(trainable) | placeholder
 
 
 def get_frozen_tensors(model: nn.Module) -> Tensors:
-    """Return a copy of the frozen parameters, buffers and tensor attributes, for `safetensors.torch.save_file`.
+    """Return a copy of the frozen parameters, buffers, tensors and NumPy arrays, for `safetensors.torch.save_file`.
 
+    They include those in a module's lists, tuples and dictionaries.
     Every hospital needs the researcher's exact values, and sets them with `load_weights`.
     """
-    return _copy_tensors(split_tensors(model)[1])
+    return _copy_tensors(find_frozen_tensors(model))
 
 
 def load_weights(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
@@ -118,19 +165,30 @@ def load_weights(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
         ValueError: The names or shapes differ from the model's, or the weights were trained with other frozen tensors.
             The model is then unchanged.
     """
-    trainable, frozen = split_tensors(model)
+    trainable, frozen, nested = split_tensors(model)[0], find_frozen_tensors(model), _find_nested_values(model)
     values = {name: tensor for name, tensor in tensors.items() if not name.startswith(DIGEST_PREFIX)}
-    destinations = frozen
+    # A file of an earlier release has no nested values.
+    destinations = frozen if values.keys() & nested.keys() else split_tensors(model)[1]
     if values.keys() & trainable.keys():
-        destinations = frozen | trainable if values.keys() & frozen.keys() else trainable
+        destinations = destinations | trainable if values.keys() & frozen.keys() else trainable
     shapes, expected_shapes = ({(name, item.shape) for name, item in group.items()} for group in (values, destinations))
     if names := sorted({name for name, _ in shapes ^ expected_shapes}):
         raise ValueError(f"tensors and model differ in the names or shapes of {names[:10]}")
     if (digest := find_digest(tensors)) is not None:
-        check_digest({name: values.get(name, tensor).to(tensor.dtype) for name, tensor in frozen.items()}, digest)
+        loaded = {name: values.get(name, tensor).to(tensor.dtype) for name, tensor in frozen.items()}
+        check_digest(model, loaded, digest)
+    arrays = {
+        name: array
+        for name, array in nested.items()
+        if isinstance(array, np.ndarray) and name in values and not np.array_equal(array, values[name], equal_nan=True)
+    }
+    if names := sorted(name for name, array in arrays.items() if not array.flags.writeable):
+        raise ValueError(f"the model's NumPy arrays {names[:10]} are read-only, and differ from those of tensors")
     with torch.no_grad():
         for name, value in values.items():
             destinations[name].copy_(value)
+    for name, array in arrays.items():
+        np.copyto(array, frozen[name].numpy())
 
 
 def find_digest(names: Collection[str]) -> str | None:
@@ -138,8 +196,12 @@ def find_digest(names: Collection[str]) -> str | None:
     return next((name.removeprefix(DIGEST_PREFIX) for name in names if name.startswith(DIGEST_PREFIX)), None)
 
 
-def check_digest(frozen: Tensors, expected_digest: str) -> None:
-    if (digest := _compute_digest(frozen)) != expected_digest:
+def check_digest(model: nn.Module, frozen: Tensors, expected_digest: str) -> None:
+    """`frozen` has a value for each name of `find_frozen_tensors(model)`."""
+    if (digest := _compute_digest(frozen)) == expected_digest:
+        return
+    # A study of an earlier release has a digest without the nested values.
+    if _compute_digest({name: frozen[name] for name in split_tensors(model)[1]}) != expected_digest:
         raise ValueError(
             f"the model's frozen parameters and buffers {sorted(frozen)[:10]} have SHA-256 {digest}, expected the "
             f"researcher's {expected_digest}: pass the researcher's get_frozen_tensors(model) to load_weights first"

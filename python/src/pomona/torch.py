@@ -27,6 +27,7 @@ from pomona._weights import (
     DIGEST_PREFIX,
     check_digest,
     find_digest,
+    find_frozen_tensors,
     get_frozen_tensors,
     get_trainable_parameters,
     load_weights,
@@ -63,6 +64,7 @@ def train_model(
     example_item: Any = None,
     row_counts: Sequence[int] | None = None,
     load_seconds_per_patient: float | None = None,
+    has_uniform_shapes: bool = False,
     frozen_sha256: str | None = None,
 ) -> StudyResult:
     """Take part in every round of an approved study, and return when it ends or the approved rounds are used.
@@ -93,6 +95,8 @@ def train_model(
             rows as a round would have time for if every patient had them.
         load_seconds_per_patient: The mean time to read one patient's items. It is required for a dataset other than a
             TensorDataset if the sampling rate is below 1.
+        has_uniform_shapes: Whether every item has the shapes and dtypes of `example_item`. If not, and the sampling
+            rate is below 1, a dataset other than a TensorDataset is timed and computed one patient at a time.
         frozen_sha256: The digest of the researcher's frozen tensors, for a study whose initial weights lack it.
 
     Raises:
@@ -116,7 +120,8 @@ def train_model(
     ) as study:
         with global_generator_lock:  # Another thread's trainer may be using the same model.
             _check_tensors(study, model, frozen_sha256)
-        options = max_batch_bytes, max_batch_row_count, vectorize, example_item, row_counts, load_seconds_per_patient
+        declarations = example_item, row_counts, load_seconds_per_patient, has_uniform_shapes
+        options = max_batch_bytes, max_batch_row_count, vectorize, *declarations
         settings = study.max_training_seconds, study.min_training_seconds, study.sampling_rate
         with closing(_Trainer(study, model, loss_function, *options, *settings)) as trainer:
             study.training_seconds = trainer.estimate_seconds(dataset, is_evaluation=False)
@@ -190,11 +195,11 @@ def _check_row_count(argument_name: str, tokens: Collection[str], dataset: Datas
 def _check_tensors(study: Study, model: torch.nn.Module, frozen_sha256: str | None) -> None:
     """Raise ValueError unless the model's trainable and frozen tensors are those of the study."""
     model_digest, study_digest = find_digest(get_trainable_parameters(model)), find_digest(study.shapes)
-    trainable, frozen = split_tensors(model)
+    trainable, frozen = split_tensors(model)[0], find_frozen_tensors(model)
     placeholders = {name: shape for name, shape in study.shapes.items() if name.startswith(DIGEST_PREFIX)}
     study.check_shapes({name: tuple(parameter.shape) for name, parameter in trainable.items()} | placeholders)
     if expected_digest := study_digest or frozen_sha256:
-        check_digest(frozen, expected_digest)
+        check_digest(model, frozen, expected_digest)
     elif frozen:
         raise ValueError(
             f"study {study.name!r} does not cover the model's frozen parameters and buffers {sorted(frozen)[:10]}: "

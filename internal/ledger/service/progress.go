@@ -13,7 +13,8 @@ const (
 	progressBytes   = 128 << 10
 	progressTimeout = callTimeout
 	// stallDelay is the time without that progress after which a call waits for its caller rather than for the node.
-	stallDelay = time.Second
+	// It exceeds the wait for admission, so that a burst of stalled calls is refused instead of taking turns.
+	stallDelay = 3 * time.Second
 	// maxBufferedBytes is the longest write that net/http buffers, and so never blocks.
 	maxBufferedBytes = 2 << 10
 )

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
@@ -98,13 +99,18 @@ func (pending *pendingCall) startAttempt() {
 	case pending.ctx.Err() != nil:
 		pending.setResult(pending.newTimeoutResult())
 	case view.leaderID == 0, view.proxyID != 0, pending.call.Kind == peerv1.CallKind_CALL_KIND_PROBE,
-		len(pending.call.Payload) > maxSmallCallBytes, pending.ctx.Value(largeResultKey{}) != nil:
+		len(pending.call.Payload) > maxSmallCallBytes, pending.ctx.Value(largeResultKey{}) != nil, pending.router.isStandby():
 		pending.sendByRPC()
 	default:
 		pending.router.forwarder.startCall(smallCall{
 			ctx: pending.ctx, viewCtx: view.ctx, groupID: pending.id, leaderID: view.leaderID, handler: pending,
 		}, &pending.call)
 	}
+}
+
+// isStandby reports whether this node is outside the placement. Leaders then have no address for a datagram's result.
+func (router *Router) isStandby() bool {
+	return placement.FindNode(router.options.Placements.GetPlacement().Nodes, router.options.NodeID) == nil
 }
 
 // sendByRPC makes the attempt on a goroutine of its own. Without a leader, it only waits for the next view.

@@ -61,8 +61,9 @@ type forwarder struct {
 	countsByGroup map[sharding.GroupID]int
 	// isSweepDue is set while a call of sweepCalls is scheduled, which it is whenever callsByID is not empty.
 	isSweepDue bool
-	// inquiryTimes has the time of each node's oldest unanswered inquiry.
-	inquiryTimes, bypassEndTimes map[uint64]time.Time
+	// inquiryTimes describes the inquiries to each node since its last answer.
+	inquiryTimes   map[uint64]inquiryInterval
+	bypassEndTimes map[uint64]time.Time
 
 	// servedMutex guards the fields below. It is held while a result is sent, which orders it against inquiries.
 	servedMutex sync.Mutex
@@ -70,6 +71,8 @@ type forwarder struct {
 	servedCalls map[servedCallID]time.Time
 	pruneTime   time.Time
 }
+
+type inquiryInterval struct{ firstTime, lastTime time.Time }
 
 type servedCallID struct{ senderID, callID uint64 }
 
@@ -95,7 +98,7 @@ func newForwarder(host datagramHost, nodeID uint64, layout sharding.Layout) *for
 	return &forwarder{
 		host: host, nodeID: nodeID, layout: layout, lastCallID: rand.Uint64(),
 		callsByID: map[uint64]smallCall{}, countsByGroup: map[sharding.GroupID]int{},
-		inquiryTimes: map[uint64]time.Time{}, bypassEndTimes: map[uint64]time.Time{},
+		inquiryTimes: map[uint64]inquiryInterval{}, bypassEndTimes: map[uint64]time.Time{},
 		servedCalls: map[servedCallID]time.Time{},
 	}
 }
@@ -159,7 +162,6 @@ func (forwarder *forwarder) startOnReplica(
 func (forwarder *forwarder) takeCall(nodeID, callID uint64) smallCallHandler {
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
-	delete(forwarder.inquiryTimes, nodeID)
 	small, found := forwarder.callsByID[callID]
 	if !found || small.leaderID != nodeID {
 		return nil
@@ -185,15 +187,14 @@ func (forwarder *forwarder) handleDatagram(senderID uint64, payload []byte) {
 	case len(datagram.AwaitedCallIds) > 0:
 		forwarder.answerInquiry(senderID, datagram.AwaitedCallIds)
 	case datagram.Result != nil || datagram.ResultTooLarge:
+		forwarder.recordAnswer(senderID)
 		if handler := forwarder.takeCall(senderID, datagram.CallId); handler != nil && datagram.ResultTooLarge {
 			handler.sendByRPC()
 		} else if handler != nil {
 			handler.finishAttempt(datagram.Result)
 		}
 	default:
-		forwarder.mutex.Lock()
-		delete(forwarder.inquiryTimes, senderID)
-		forwarder.mutex.Unlock()
+		forwarder.recordAnswer(senderID)
 		for _, callID := range datagram.UnknownCallIds {
 			forwarder.failCall(senderID, callID, errCallLost)
 		}
@@ -295,17 +296,27 @@ func (forwarder *forwarder) sweepCalls() {
 	}
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
-	maps.DeleteFunc(forwarder.inquiryTimes, func(nodeID uint64, _ time.Time) bool { return callIDsByNode[nodeID] == nil })
 	forwarder.isSweepDue = false
 	forwarder.scheduleSweepLocked()
+}
+
+func (forwarder *forwarder) recordAnswer(nodeID uint64) {
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	delete(forwarder.inquiryTimes, nodeID)
 }
 
 func (forwarder *forwarder) recordInquiry(nodeID uint64, now time.Time) (isSilent bool) {
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
-	if inquiryTime, found := forwarder.inquiryTimes[nodeID]; !found {
-		forwarder.inquiryTimes[nodeID] = now
-	} else if now.Sub(inquiryTime) >= silenceTimeout {
+	inquiries, found := forwarder.inquiryTimes[nodeID]
+	// Short calls can end before silenceTimeout, so a silence continues across calls unless they pause that long.
+	if !found || now.Sub(inquiries.lastTime) > silenceTimeout {
+		inquiries.firstTime = now
+	}
+	inquiries.lastTime = now
+	if forwarder.inquiryTimes[nodeID] = inquiries; now.Sub(inquiries.firstTime) >= silenceTimeout {
+		delete(forwarder.inquiryTimes, nodeID)
 		forwarder.bypassEndTimes[nodeID] = now.Add(bypassDuration)
 		return true
 	}

@@ -107,6 +107,23 @@ func TestSilentNodeIsCalledByRPCForBypassDuration(t *testing.T) {
 	})
 }
 
+func TestSilenceIsDetectedAcrossCallsWithShorterTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newForwarderPair()
+		pair.server.dropCount.Store(1000)
+		var actual string
+		for callCount := 0; callCount < 4 && actual != "RPC"; callCount++ {
+			ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout*3/4)
+			actual = <-pair.startCall(ctx, 0, "echo")
+			cancel()
+		}
+		if actual != "RPC" {
+			t.Errorf("the fourth call ended with %q, expected %q", actual, "RPC")
+		}
+		time.Sleep(sweepInterval)
+	})
+}
+
 func TestFullGroupRefusesOnlyItsOwnCallsUntilItsViewEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pair := newForwarderPair()

@@ -67,7 +67,8 @@ func (app *application) newNodeAddCommand() *cobra.Command {
 hands over a few seconds later, unless the new replica lags or its node is much slower.
 
 Start each with 'pomona ledger run' first, and do not run 'pomona ledger init' on it.
-A drained node becomes active again. Without @ZONE, a known node keeps its zone.`,
+A drained node becomes active again. Without @ZONE, a known node keeps its zone. A new node needs
+@ZONE if other nodes have one.`,
 		Example: "  pomona node add 6=ledger-6.example:7400@a 7=ledger-7.example:7400@b",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(arguments []string) (*pomonav1.UpdateNodesRequest, error) {

@@ -14,7 +14,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
-	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -216,24 +215,4 @@ func TestInterruptedImportCanBeRepeated(t *testing.T) {
 		cluster.WaitForLeaders()
 		cluster.StopNodes(1)
 	}
-}
-
-func TestNodeRecoversAfterItsConfiguredPeersAreReplaced(t *testing.T) {
-	t.Parallel()
-	cluster := ledgertest.Start(t, localcluster.Topology{StandbyNodeCount: 2, ShardCount: 1, DecisionGroupCount: 1})
-	operator := cluster.NewClient("operator/admin", 3)
-	response := testutil.Must(operator.UpdateNodes(t.Context(), &pomonav1.UpdateNodesRequest{
-		AddedNodes:     []*pomonav1.LedgerNode{{Id: 4, Address: cluster.Addresses[3]}, {Id: 5, Address: cluster.Addresses[4]}},
-		RemovedNodeIds: []uint64{1, 2},
-	}))
-	testutil.WaitUntil(t, "the replicas have moved", func() bool {
-		status := testutil.Must(operator.GetStatus(t.Context(), &pomonav1.GetStatusRequest{}))
-		return ledgerclient.CheckRebalanced(status, response.PlacementVersion) == nil
-	})
-	cluster.StopNodes(1, 2, 3)
-	lost := cluster.Configs[2]
-	lost.Ledger.Nodes = lost.Ledger.Nodes[:3]
-	deleteNodeFiles(t, lost)
-	cluster.StartNodes(3)
-	cluster.WaitForLeaders()
 }

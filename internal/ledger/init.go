@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -80,5 +81,6 @@ func writeInitialFiles(configuration *config.Config, initial *statev1.Placement)
 	if err := os.RemoveAll(filepath.Join(configuration.Server.DataDirectory, placementFileName)); err != nil {
 		return err
 	}
-	return openPlacementCache(configuration, slog.Default()).MergePlacement(initial)
+	placements := openPlacementCache(configuration, slog.Default())
+	return errors.Join(placements.MergePlacement(initial), placements.Flush())
 }

@@ -117,7 +117,16 @@ func runNode(
 		return fmt.Errorf("open data_directory %s: %w", configuration.Server.DataDirectory, err)
 	}
 	var running sync.WaitGroup
-	defer func() { err = cmp.Or(err, host.CloseAfter(running.Wait)) }()
+	var policies *policycache.Cache
+	defer func() {
+		err = cmp.Or(err, host.CloseAfter(func() {
+			running.Wait()
+			// The caches log their failures.
+			if _ = placements.Flush(); policies != nil {
+				_ = policies.Flush()
+			}
+		}))
+	}()
 	if err := pinLayout(configuration); err != nil {
 		return err
 	}
@@ -153,7 +162,7 @@ func runNode(
 		Admission:  controller,
 		Logger:     logger,
 	})
-	policies := policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
+	policies = policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
 	members := &membership.Manager{
 		NodeID:     configuration.Ledger.NodeID,
 		Host:       host,

@@ -42,19 +42,17 @@ type Client struct {
 var _ pomonav1connect.LedgerServiceClient = (*Client)(nil)
 
 // New returns a client that starts with the ledger nodes at addresses, and adds
-// the leaders that responses name. It connects to a node when it first calls it.
+// the nodes that responses name. It connects to a node when it first calls it.
 func New(dialer *transport.Dialer, addresses []string) *Client {
-	return &Client{
-		httpClient: dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}),
-		nodes:      newNodeSelector(addresses),
-	}
+	client := NewPinned(dialer, addresses)
+	client.nodes.maxNodeCount += maxLearnedNodeCount
+	client.nodes.announcement = getSharedAnnouncement(dialer.GetDeploymentID(), addresses)
+	return client
 }
 
 // NewPinned returns a client that calls only the nodes at addresses.
 func NewPinned(dialer *transport.Dialer, addresses []string) *Client {
-	client := New(dialer, addresses)
-	client.nodes.maxNodeCount = len(addresses)
-	return client
+	return &Client{httpClient: dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}), nodes: newNodeSelector(addresses)}
 }
 
 // Close closes the connections that no call is using.

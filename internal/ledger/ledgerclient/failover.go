@@ -98,6 +98,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 			runningCount--
 			if !apierror.IsRetryable(result.err) {
 				if result.responseHeader != nil {
+					client.nodes.announcement.readHeader(result.responseHeader)
 					hint, _ := readHint(result.responseHeader)
 					client.nodes.recordAnswer(call.request, result.earlierNodes, result.node, hint)
 					client.setDownError(client.nodes.findGroup(call.request), nil)

@@ -23,11 +23,16 @@ const maxLearnedNodeCount = 4096
 // index into addresses.
 type nodeSelector struct {
 	maxNodeCount int
+	announcement *announcement
 
 	mutex sync.Mutex // guards the fields below
 	// addresses only grows. A node that has left stays suspected.
 	addresses []string
 	health    []nodeHealth
+	// announced is the last announcement that addresses includes. spareNodes has the nodes that only an announcement
+	// has named. They may be unreachable from this process's network, so the other unsuspected nodes precede them.
+	announced  *[]string
+	spareNodes map[int]bool
 	// defaultNode receives the calls whose leader is unknown. It starts at random,
 	// which spreads clients over the nodes, and changes only after a failure.
 	defaultNode    int
@@ -42,11 +47,13 @@ type nodeHealth struct {
 
 func newNodeSelector(addresses []string) *nodeSelector {
 	return &nodeSelector{
-		maxNodeCount:   len(addresses) + maxLearnedNodeCount,
+		maxNodeCount:   len(addresses),
+		announcement:   &announcement{},
 		addresses:      slices.Clone(addresses),
 		health:         make([]nodeHealth, len(addresses)),
 		defaultNode:    rand.N(max(len(addresses), 1)),
 		leadersByGroup: map[sharding.GroupID]int{},
+		spareNodes:     map[int]bool{},
 	}
 }
 
@@ -69,21 +76,39 @@ func (selector *nodeSelector) orderNodes(request any) []int {
 	now := time.Now()
 	selector.mutex.Lock()
 	defer selector.mutex.Unlock()
+	if announced := selector.announcement.addresses.Load(); announced != selector.announced {
+		selector.announced = announced
+		for _, address := range *announced {
+			if selector.addNodeLocked(address) {
+				selector.spareNodes[len(selector.addresses)-1] = true
+			}
+		}
+	}
 	firstNode, found := selector.leadersByGroup[selector.layout.FindGroup(request)]
 	if !found {
 		firstNode = selector.defaultNode
 	}
 	order := make([]int, 0, len(selector.addresses))
-	var suspected []int
+	var spare, suspected []int
 	for offset := range selector.addresses {
 		node := (firstNode + offset) % len(selector.addresses)
 		if now.Before(selector.health[node].suspicionEndTime) {
 			suspected = append(suspected, node)
+		} else if selector.spareNodes[node] {
+			spare = append(spare, node)
 		} else {
 			order = append(order, node)
 		}
 	}
-	return append(order, suspected...)
+	return append(append(order, spare...), suspected...)
+}
+
+func (selector *nodeSelector) addNodeLocked(address string) (isAdded bool) {
+	if address == "" || len(selector.addresses) >= selector.maxNodeCount || slices.Contains(selector.addresses, address) {
+		return false
+	}
+	selector.addresses, selector.health = append(selector.addresses, address), append(selector.health, nodeHealth{})
+	return true
 }
 
 // recordAnswer notes that answeringNode answered request, and that
@@ -100,11 +125,10 @@ func (selector *nodeSelector) recordAnswer(request any, earlierNodes []int, answ
 	if selector.health[selector.defaultNode] != (nodeHealth{}) {
 		selector.defaultNode = answeringNode
 	}
-	if hint.LeaderAddress != "" && len(selector.addresses) < selector.maxNodeCount &&
-		!slices.Contains(selector.addresses, hint.LeaderAddress) {
-		selector.addresses, selector.health = append(selector.addresses, hint.LeaderAddress), append(selector.health, nodeHealth{})
-	}
+	delete(selector.spareNodes, answeringNode)
+	selector.addNodeLocked(hint.LeaderAddress)
 	if leader := slices.Index(selector.addresses, hint.LeaderAddress); leader >= 0 {
+		delete(selector.spareNodes, leader)
 		selector.layout = hint.Layout
 		if group := hint.Layout.FindGroup(request); group != 0 {
 			selector.leadersByGroup[group] = leader

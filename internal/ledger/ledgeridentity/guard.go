@@ -179,7 +179,7 @@ func (guard *Guard) saveConfirmation(nonces map[uint64]uint64) error {
 	for _, nonce := range nonces {
 		initial.LedgerId ^= nonce
 	}
-	if err := guard.placements.MergePlacement(initial); err != nil {
+	if err := errors.Join(guard.placements.MergePlacement(initial), guard.placements.Flush()); err != nil {
 		return err
 	}
 	if err := writeRecord(guard.configuration, record); err != nil {

@@ -16,19 +16,24 @@ const warningInterval = 30 * time.Second
 
 // runPlanner is the work of the catalog's leader.
 func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ uint64) {
+	var known reachability
 	for isInitialized := false; ctx.Err() == nil; {
 		current, changed := manager.Placements.WatchPlacement()
 		var command *statev1.CatalogCommand
+		var retry <-chan time.Time
 		if !isInitialized && current.Version > 0 {
 			command = &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_InitializePlacement{InitializePlacement: current}}
 		} else if current.Rebalancing {
-			if plan := placement.PlanMoves(current); len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
+			retry = time.After(surveyInterval)
+			plan := placement.PlanMoves(current, manager.listUnreachableNodes(ctx, &known)...)
+			if len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
 				command = &statev1.CatalogCommand{
 					Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: current.Version, Groups: plan}},
 				}
 			}
+		} else {
+			known = reachability{}
 		}
-		var retry <-chan time.Time
 		if command != nil {
 			_, err := manager.proposeChange(ctx, command)
 			isInitialized = isInitialized || err == nil

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -37,6 +39,10 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 			return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 		}
 	}
+	addedNodes, err := completeZones(manager.Placements.GetPlacement(), request)
+	if err != nil {
+		return nil, err
+	}
 	var checks errgroup.Group
 	for _, node := range request.AddedNodes {
 		checks.Go(func() error { return manager.checkNode(ctx, node) })
@@ -45,7 +51,7 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 		return nil, err
 	}
 	update := &statev1.UpdateNodes{
-		AddedNodes:     request.AddedNodes,
+		AddedNodes:     addedNodes,
 		DrainedNodeIds: request.DrainedNodeIds,
 		RemovedNodeIds: request.RemovedNodeIds,
 		BaseVersion:    request.BaseVersion,
@@ -55,6 +61,24 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 		return nil, err
 	}
 	return &pomonav1.UpdateNodesResponse{PlacementVersion: updated.Version}, nil
+}
+
+// completeZones returns the added nodes, of which a known one keeps its zone by default. It refuses a new node
+// that would have no zone beside nodes that have one, because the planner would count it as a further zone.
+func completeZones(current *statev1.Placement, request *pomonav1.UpdateNodesRequest) (addedNodes []*pomonav1.LedgerNode, err error) {
+	hasZones := slices.ContainsFunc(current.Nodes, func(node *pomonav1.LedgerNode) bool {
+		return node.State == placement.Active && node.Zone != ""
+	})
+	isReplacement := len(request.AddedNodes) == 1 && len(request.RemovedNodeIds) == 1
+	for _, added := range request.AddedNodes {
+		known := placement.FindNode(current.Nodes, added.Id)
+		if added.Zone == "" && hasZones && known == nil && !isReplacement {
+			return nil, apierror.New(apierror.InvalidArgument,
+				"node %d has no zone, but other nodes have one: add it as %d=%s@ZONE", added.Id, added.Id, added.Address)
+		}
+		addedNodes = append(addedNodes, &pomonav1.LedgerNode{Id: added.Id, Address: added.Address, Zone: cmp.Or(added.Zone, known.GetZone())})
+	}
+	return addedNodes, nil
 }
 
 // describeNode succeeds if node answers with its own certificate, whatever its version.

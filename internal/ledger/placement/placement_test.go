@@ -235,6 +235,43 @@ func TestDoublingAndReplacingMoveLittle(t *testing.T) {
 	})
 }
 
+// A move to the unreachable node never finishes. The planner learns of that node after its first plan.
+func TestRemovalFinishesWhileAnotherNodeIsUnreachable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodeCount := rapid.IntRange(5, 9).Draw(t, "nodeCount")
+		model := newModel(t, nodeCount, rapid.IntRange(1, 4).Draw(t, "zoneCount"), 3, sharding.Layout{ShardCount: 12, DecisionGroupCount: 4})
+		unreachableID := rapid.Uint64Range(2, uint64(nodeCount)).Draw(t, "unreachableID")
+		model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{1}})
+		model.planMoves()
+		for planCount := 0; model.current.Rebalancing; planCount++ {
+			if err := model.applyPlan(model.current.Version, PlanMoves(model.current, unreachableID)); err != nil || planCount == 100 {
+				t.Fatalf("plan %d returned %v for the placement %v", planCount, err, model.current)
+			}
+			for _, group := range model.current.Groups {
+				if IsMoving(group) && group.Incoming != unreachableID {
+					model.finishMove(group)
+				}
+			}
+		}
+		if state := model.current.Nodes[0].State; state != Removed {
+			t.Fatalf("node 1 is %v, expected %v", state, Removed)
+		}
+	})
+}
+
+func TestUnreachableNodeIsAwaitedIfNoOtherCanTakeReplica(t *testing.T) {
+	model := newModel(t, 4, 1, 3, sharding.Layout{ShardCount: 2, DecisionGroupCount: 1})
+	model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{1}})
+	for range 3 {
+		model.applyPlan(model.current.Version, PlanMoves(model.current, 4))
+	}
+	for _, group := range model.current.Groups {
+		if !slices.Contains(group.Voters, 4) || !model.current.Rebalancing {
+			t.Errorf("group is %v and rebalancing is %t, expected a move to node 4", group, model.current.Rebalancing)
+		}
+	}
+}
+
 func TestDoublingBalancesLeaders(t *testing.T) {
 	model := newModel(t, 5, 5, 5, sharding.Layout{ShardCount: 40, DecisionGroupCount: 10})
 	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(5)})

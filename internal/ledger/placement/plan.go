@@ -44,6 +44,14 @@ type plannedNode struct {
 	replicas, leaders nodeLoad
 	// moveCount is the number of moving groups that are being copied to this node.
 	moveCount int
+	// hasReplica is true if the node is a voter of a group that is not being copied to it.
+	hasReplica, isUnreachable bool
+}
+
+// isAvoided reports whether a move should not go to the node. An unreachable node that has no replica yet is still
+// awaited for its share, because nothing would move to it later.
+func (node *plannedNode) isAvoided(isRequired bool) bool {
+	return node.isUnreachable && (isRequired || node.hasReplica)
 }
 
 // move replaces a group's voter at index by destination.
@@ -67,8 +75,14 @@ func getKind(group *statev1.GroupPlacement) pomonav1.GroupKind {
 // PlanMoves returns new voters for the groups that should change next, one
 // replica of each. When no replica is left to start moving, it balances the
 // preferred leaders. The caller repeats it after each change of the placement.
-func PlanMoves(current *statev1.Placement) []*statev1.GroupPlacement {
+// It avoids the nodes of unreachableIDs as destinations.
+func PlanMoves(current *statev1.Placement, unreachableIDs ...uint64) []*statev1.GroupPlacement {
 	planner := newPlanner(current)
+	for _, nodeID := range unreachableIDs {
+		if node := planner.nodesByID[nodeID]; node != nil {
+			node.isUnreachable = true
+		}
+	}
 	if plan := planner.planReplicas(current.Groups); len(plan) > 0 {
 		return plan
 	}
@@ -92,7 +106,9 @@ func newPlanner(current *statev1.Placement) *planner {
 	for _, group := range current.Groups {
 		planner.nodesByID[group.Voters[0]].leaders.add(getKind(group), 1)
 		for _, nodeID := range group.Voters {
-			planner.nodesByID[nodeID].replicas.add(getKind(group), 1)
+			node := planner.nodesByID[nodeID]
+			node.replicas.add(getKind(group), 1)
+			node.hasReplica = node.hasReplica || !IsMoving(group) || nodeID != group.Incoming
 		}
 		if IsMoving(group) {
 			planner.nodesByID[group.Incoming].moveCount++
@@ -136,11 +152,26 @@ func (planner *planner) planReplicas(groups []*statev1.GroupPlacement) (plan []*
 }
 
 // findBestMove returns the zero move if none has a positive gain. A group that
-// is moving changes again only if its incoming node is no longer active.
-func (planner *planner) findBestMove(group *statev1.GroupPlacement) (best move) {
-	if IsMoving(group) && planner.nodesByID[group.Incoming].State == Active {
-		return best
+// is moving changes again only if its incoming node is no longer active, or is avoided.
+func (planner *planner) findBestMove(group *statev1.GroupPlacement) move {
+	isInactive := func(nodeID uint64) bool { return planner.nodesByID[nodeID].State != Active }
+	// A required move takes a replica off an inactive node.
+	isRequired := slices.ContainsFunc(ListHosts(group), isInactive)
+	if IsMoving(group) && !isInactive(group.Incoming) {
+		if !planner.nodesByID[group.Incoming].isAvoided(isRequired) {
+			return move{}
+		}
+		return planner.findBestMoveTo(group, func(destination *plannedNode) bool { return !destination.isUnreachable })
 	}
+	best := planner.findBestMoveTo(group, func(destination *plannedNode) bool { return !destination.isAvoided(isRequired) })
+	if isRequired && best.gain[0] == 0 {
+		return planner.findBestMoveTo(group, func(*plannedNode) bool { return true })
+	}
+	return best
+}
+
+// findBestMoveTo replaces the incoming node if the group is moving.
+func (planner *planner) findBestMoveTo(group *statev1.GroupPlacement, isAllowed func(destination *plannedNode) bool) (best move) {
 	for _, nodeID := range group.Voters {
 		planner.zoneCounts[planner.nodesByID[nodeID].zoneIndex]++
 	}
@@ -157,14 +188,14 @@ func (planner *planner) findBestMove(group *statev1.GroupPlacement) (best move) 
 				planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex],
 				computeBalanceGain(&source.replicas, &destination.replicas, getKind(group)),
 			}
-			if source.State != Active {
+			if source.State != Active || IsMoving(group) {
 				candidate[0] = 1
 			}
 			order := candidate.compare(best.gain)
 			if best.destination != nil {
 				order = cmp.Or(order, best.destination.moveCount-destination.moveCount)
 			}
-			if order > 0 && !slices.Contains(group.Voters, destination.Id) {
+			if order > 0 && !slices.Contains(group.Voters, destination.Id) && isAllowed(destination) {
 				best = move{index, destination, candidate}
 			}
 		}

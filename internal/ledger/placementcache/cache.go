@@ -27,7 +27,7 @@ const formatVersion = 1
 
 // Cache is safe for concurrent use. What it returns must not be modified.
 type Cache struct {
-	path   string
+	writer *cachefile.Writer
 	layout sharding.Layout
 	// configuredNodes are in order of ID.
 	configuredNodes []*pomonav1.LedgerNode
@@ -48,7 +48,7 @@ type snapshot struct {
 // Open reads the file at path. Without a valid one, the placement has version 0,
 // configuredNodes and no groups. configuredNodes must be in order of ID.
 func Open(path string, layout sharding.Layout, configuredNodes []*pomonav1.LedgerNode, logger *slog.Logger) *Cache {
-	cache := &Cache{path: path, layout: layout, configuredNodes: configuredNodes}
+	cache := &Cache{writer: cachefile.NewWriter(path, logger), layout: layout, configuredNodes: configuredNodes}
 	var record statev1.PlacementCacheRecord
 	err := cachefile.Read(path, formatVersion, &record)
 	if err == nil {
@@ -115,11 +115,23 @@ func (cache *Cache) ListNodes() []*pomonav1.LedgerNode {
 		func(node *pomonav1.LedgerNode) bool { return node.State == placement.Removed })
 }
 
+// ListNewestAddresses returns the addresses of up to count active nodes, those with the highest IDs.
+func (cache *Cache) ListNewestAddresses(count int) (addresses []string) {
+	for _, node := range slices.Backward(cache.current.Load().nodes) {
+		if len(addresses) == count {
+			break
+		} else if node.State == placement.Active {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
 // ListConfiguredNodes returns the nodes of the configuration file.
 func (cache *Cache) ListConfiguredNodes() []*pomonav1.LedgerNode { return cache.configuredNodes }
 
-// MergePlacement adopts candidate if it is newer and of the same ledger, even if the file cannot be
-// written. candidate may be nil.
+// MergePlacement adopts candidate if it is newer and of the same ledger, and starts to write
+// the file. candidate may be nil.
 func (cache *Cache) MergePlacement(candidate *statev1.Placement) error {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -130,8 +142,11 @@ func (cache *Cache) MergePlacement(candidate *statev1.Placement) error {
 	if err := cache.checkLayout(candidate); err != nil {
 		return err
 	}
-	err := cachefile.Write(cache.path, &statev1.PlacementCacheRecord{FormatVersion: formatVersion, Placement: candidate})
+	cache.writer.SaveRecord(&statev1.PlacementCacheRecord{FormatVersion: formatVersion, Placement: candidate})
 	cache.current.Store(cache.newSnapshot(candidate))
 	close(previous.replaced)
-	return err
+	return nil
 }
+
+// Flush waits until the file has the merged placement.
+func (cache *Cache) Flush() error { return cache.writer.Flush() }

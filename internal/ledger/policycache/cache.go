@@ -38,9 +38,8 @@ const (
 // Cache is safe for concurrent use. The policies that it returns are in order of
 // ID, and must not be modified.
 type Cache struct {
-	path   string
+	writer *cachefile.Writer
 	router *router.Router
-	logger *slog.Logger
 
 	// mutex serializes the writers of the file and of policies.
 	mutex    sync.Mutex
@@ -51,7 +50,7 @@ type Cache struct {
 
 // Open reads the file at path, which need not exist.
 func Open(path string, router *router.Router, logger *slog.Logger) *Cache {
-	cache := &Cache{path: path, router: router, logger: logger, changed: make(chan struct{})}
+	cache := &Cache{writer: cachefile.NewWriter(path, logger), router: router, changed: make(chan struct{})}
 	var record statev1.PolicyCacheRecord
 	err := cachefile.Read(path, formatVersion, &record)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -180,8 +179,9 @@ func (cache *Cache) MergePolicies(policies []*pomonav1.Policy) []*pomonav1.Polic
 	cache.policies.Store(&policies)
 	close(cache.changed)
 	cache.changed = make(chan struct{})
-	if err := cachefile.Write(cache.path, &statev1.PolicyCacheRecord{FormatVersion: formatVersion, Policies: policies}); err != nil {
-		cache.logger.Error("cannot save the policy cache", "path", cache.path, "error", err)
-	}
+	cache.writer.SaveRecord(&statev1.PolicyCacheRecord{FormatVersion: formatVersion, Policies: policies})
 	return policies
 }
+
+// Flush waits until the file has the merged policies.
+func (cache *Cache) Flush() error { return cache.writer.Flush() }

@@ -26,6 +26,9 @@ func TestMergePoliciesKeepsTheLatestCeiling(t *testing.T) {
 	cache.MergePolicies(created)
 	cache.MergePolicies([]*pomonav1.Policy{{MaxAllowanceShare: 0.1, UpdateCount: 1}})
 	cache.MergePolicies(created)
+	if err := cache.Flush(); err != nil {
+		t.Fatal(err)
+	}
 	if share := Open(path, nil, slog.Default()).GetPolicies()[0].MaxAllowanceShare; share != 0.1 {
 		t.Errorf("max_allowance_share is %v, expected 0.1", share)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
@@ -110,6 +111,8 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		service.recordRoundCost(request.Any(), cost)
 		if leader, found := service.router.FindLeader(group); found {
 			ledgerclient.Hint{Layout: service.layout, LeaderAddress: leader.Address}.WriteHeader(response.Header())
+		} else if _, isPoll := request.Any().(*pomonav1.GetManifestRequest); isPoll {
+			ledgerclient.WriteAnnouncement(response.Header(), service.members.Placements.ListNewestAddresses(ledgerclient.MaxAnnouncedCount))
 		}
 		return response, nil
 	}

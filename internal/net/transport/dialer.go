@@ -58,6 +58,11 @@ func NewDialer(local *identity.Identity, proxyURL *url.URL) *Dialer {
 	return &Dialer{local: local, proxyURL: proxyURL}
 }
 
+// GetDeploymentID returns the deployment whose servers the dialer accepts.
+func (dialer *Dialer) GetDeploymentID() identity.DeploymentID {
+	return dialer.local.GetManifest().DeploymentID
+}
+
 // DialTLS returns a connection to the expected peer at host:port, on which a Server expects
 // HTTP/1.1. ctx and a 10 s timeout bound only the connection's setup.
 func (dialer *Dialer) DialTLS(ctx context.Context, address string, expected Peer) (net.Conn, error) {

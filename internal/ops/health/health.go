@@ -102,9 +102,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 				report.addProblem("the replica of %s on node %d has diverged and stopped: "+
 					"restart the node with an empty data directory, or replace it", group.Name, replica.NodeID)
 			}
-			if !replica.IsLeaving {
-				replicaCounts[replica.NodeID]++
-			}
+			replicaCounts[replica.NodeID]++
 		}
 		if group.LeaderNodeID == 0 {
 			report.addRoundProblem("%s has no leader", group.Name)

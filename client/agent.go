@@ -18,6 +18,10 @@ var ErrTrainerTooSlow = agent.ErrTrainerTooSlow
 // Nobody was charged.
 var ErrRehearsalRequired = agent.ErrRehearsalRequired
 
+// ErrTrainerFailing means that the trainer failed or was late in five consecutive attempts, from which the agent dropped out
+// uncharged, or that most sampled patients had no finite result in three or more charged rounds.
+var ErrTrainerFailing = agent.ErrTrainerFailing
+
 // Agent is one training client. It is safe for concurrent use, and can take part in any number of
 // studies at once. Run at most one Agent for each client certificate.
 type Agent struct{ agent *agent.Agent }
@@ -56,7 +60,8 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 //
 // If trainer fails or is late, the error is logged and the agent drops out of that attempt. If the
 // study's sampling rate is below 1 it uploads noise instead, because a dropout could reveal who was
-// sampled. Calls of trainer never overlap.
+// sampled. Calls of trainer never overlap, and the agent joins no attempt while one is running. If trainer keeps
+// failing, as a whole or for most patients, Run returns [ErrTrainerFailing].
 //
 // So that a late trainer spends no allowance, such a study requires [WithRehearsal], and an evaluator requires
 // [WithEvaluationRehearsal], unless the shortest training window leaves a second for each patient of the largest
@@ -103,14 +108,15 @@ func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
 }
 
 // SetTrainingTime declares how long the trainer and the evaluator each need, by a measurement that uses no
-// patient's records and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves that long. With a sampling
-// rate below 1, so does the Join of each later attempt that leaves less, and nobody is charged.
+// patient's records and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves a quarter more than that.
+// So does each later attempt that leaves less, in Join if the sampling rate is below 1 and otherwise in AddGradients,
+// and nobody is charged.
 func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 	return study.study.SetTrainingTime(trainingTime)
 }
 
 // RehearseTraining calls rehearsal, which must do the trainer's work on synthetic records, and makes its
-// duration the training time of training rounds. The model has synthetic weights, and the update is of round 0, with
+// duration, with a margin, the training time of training rounds. The model has synthetic weights, and the update is of round 0, with
 // the largest likely sample of patientCount patients. Their indexes count from 0, and identify nobody.
 // It fails unless rehearsal adds a finite gradient for each of them in time.
 func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
@@ -127,8 +133,8 @@ func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, re
 func (study *Study) Connect(ctx context.Context) error { return study.study.Connect(ctx) }
 
 // AwaitAttempt blocks until an attempt that this Study has not returned before is open for joining.
-// It follows the study from one aggregator to the next and waits while it is paused. It fails with
-// [ErrStudyEnded] after the last round.
+// It follows the study from one aggregator to the next and waits while it is paused. It also waits
+// for a late trainer to return. It fails with [ErrStudyEnded] after the last round, and with [ErrTrainerFailing].
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.study.AwaitAttempt(ctx)
 	if err != nil {

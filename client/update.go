@@ -32,13 +32,15 @@ func (update *Update) AddGradient(patient PatientIndex, gradient []float32) erro
 	return update.update.AddGradient(patient, gradient)
 }
 
-// AddGradients calls computeGradient for each sampled patient, from GOMAXPROCS goroutines, and adds the
-// results. Each call has an equal share of the training window. A patient whose call fails, panics, is
+// AddGradients calls computeGradient for each sampled patient, from at least 16 and at least GOMAXPROCS goroutines,
+// and adds the results. Each call has an equal share of the training window. A patient whose call fails, panics, is
 // late or returns the wrong length is left out, and counted in the log. So no patient's records can make
-// the trainer fail or miss its deadline. A late call is abandoned, and should return when its ctx ends.
+// the trainer fail or miss its deadline. A late call is abandoned, and must return when its ctx ends. Until it
+// does, its patient is left out of later rounds. The timeouts allow for four such calls that keep computing.
 //
-// A computeGradient that always fails would go unnoticed. So at a sampling rate of 1, AddGradients fails with
-// [ErrRehearsalRequired] unless a rehearsal has passed or [Study.SetTrainingTime] was called.
+// A computeGradient that always fails is noticed only after charged rounds. So at a sampling rate of 1, AddGradients
+// fails with [ErrRehearsalRequired] unless a rehearsal has passed or [Study.SetTrainingTime] was called, and with
+// [ErrTrainerTooSlow] if less time is left than that showed to be necessary.
 func (update *Update) AddGradients(
 	ctx context.Context, computeGradient func(ctx context.Context, patient PatientIndex) ([]float32, error),
 ) error {

@@ -81,7 +81,9 @@ func trainStudy(script *testscript.TestScript, _ bool, arguments []string) {
 		group.Go(func() error {
 			defer agent.Close()
 			approval := client.Approval{Study: arguments[0], SpecHash: [32]byte(hash)}
-			return agent.Run(ctx, approval, patients, func(context.Context, *client.Model, *client.Update) error { return nil })
+			return agent.Run(ctx, approval, patients, func(_ context.Context, _ *client.Model, update *client.Update) error {
+				return update.AddClippedSumAt(0, nil, len(update.GetSampledPatients()))
+			})
 		})
 	}
 }

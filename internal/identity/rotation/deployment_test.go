@@ -83,7 +83,10 @@ func (consortium *consortium) startAgent(hospital string) {
 			t.Context(),
 			consortium.approval,
 			enrolled.Patients,
-			func(ctx context.Context, _ *client.Model, _ *client.Update) error {
+			func(ctx context.Context, _ *client.Model, update *client.Update) error {
+				if err := update.AddClippedSumAt(0, nil, len(update.GetSampledPatients())); err != nil {
+					return err
+				}
 				return transport.Sleep(ctx, 200*time.Millisecond)
 			},
 		)

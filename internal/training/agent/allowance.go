@@ -42,14 +42,18 @@ func (attempt *Attempt) omitExhaustedPatients(ctx context.Context, patients []pa
 	return attempt.agent.account.SelectPatients(ctx, attempt.describeForAccount(), patients)
 }
 
+// computeMaxNoiseMultiplier returns the sum's noise multiplier if the whole roster survives. No charge is for a higher one.
+func computeMaxNoiseMultiplier(assignment *secagg.Assignment) (float64, error) {
+	context := &assignment.Context
+	return context.Parameters.ComputeEffectiveNoiseMultiplier(int(context.ClientCount - context.LargestHospitalSize))
+}
+
 // holdAllowance records the admitted patients in the agent's account.
 func (attempt *Attempt) holdAllowance(assignment *secagg.Assignment, admitted []patient.Index) (account.Hold, error) {
 	if attempt.agent.account == nil {
 		return account.Hold{Patients: admitted}, nil
 	}
-	context := &assignment.Context
-	maxHonestSurvivorCount := int(context.ClientCount - context.LargestHospitalSize)
-	maxNoiseMultiplier, err := context.Parameters.ComputeEffectiveNoiseMultiplier(maxHonestSurvivorCount)
+	maxNoiseMultiplier, err := computeMaxNoiseMultiplier(assignment)
 	if err != nil {
 		return account.Hold{}, err
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,9 +33,8 @@ type Study struct {
 	agent *Agent
 	feed  *feed
 	// returned is the announcement that AwaitAttempt returned last.
-	returned atomic.Pointer[announcement]
-	// trainingTime and evaluationTime are each a time.Duration that was declared or rehearsed, or else zero.
-	trainingTime, evaluationTime atomic.Int64
+	returned           atomic.Pointer[announcement]
+	trainer, evaluator trainerState
 }
 
 // GetSpec returns the approved specification, which the caller must not modify.
@@ -75,24 +75,39 @@ func (study *Study) Connect(ctx context.Context) error {
 	)
 }
 
-// AwaitAttempt blocks until a new attempt is open for joining.
+// AwaitAttempt blocks until no late trainer is running and a new attempt is open for joining.
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
+	attempt, err := study.awaitJoinableAttempt(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
+	}
+	return attempt, nil
+}
+
+func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) {
+	if err := cmp.Or(study.waitUntilReady(ctx, &study.trainer), study.waitUntilReady(ctx, &study.evaluator)); err != nil {
+		return nil, err
+	}
 	for {
 		previous := study.returned.Load()
 		latest := study.feed.getLatest()
 		isJoinable := latest != previous && time.Now().Before(latest.joinDeadline) && latest.holder.tenure.Err() == nil
 		if !isJoinable {
 			if err := study.feed.waitForChange(ctx, latest); err != nil {
-				return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
+				return nil, err
 			}
 		} else if study.returned.CompareAndSwap(previous, latest) {
 			attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: latest}
 			attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
-			attempt.trainingTime = time.Duration(study.selectTrainingTime(attempt.isEvaluation).Load())
+			attempt.trainer = study.selectTrainer(attempt.isEvaluation)
+			attempt.trainerTiming = *cmp.Or(attempt.trainer.timing.Load(), &trainerTiming{})
 			if latest.relay.isUsable() {
 				attempt.relay = latest.relay
 			}
-			return attempt, nil
+			return attempt, cmp.Or(
+				attempt.checkPatientFailures(ctx, &study.trainer.failures),
+				attempt.checkPatientFailures(ctx, &study.evaluator.failures),
+			)
 		}
 	}
 }
@@ -103,8 +118,9 @@ type Attempt struct {
 	feed         *feed
 	announcement *announcement
 	isEvaluation bool
-	// trainingTime is the study's value for this kind of round, which may be zero.
-	trainingTime time.Duration
+	// trainer and trainerTiming are the study's values for this kind of round. The timing may be zero.
+	trainer *trainerState
+	trainerTiming
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }
@@ -222,6 +238,9 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	}
 	admitted := admittedMask.AppendSelected(make([]patient.Index, 0, len(patients)), patients)
 	if err := attempt.addNeighborKeys(ctx, key.client, assignment.Neighbors); err != nil {
+		return nil, err
+	}
+	if err := runGuard(ctx, Guard.CheckAdmission); err != nil {
 		return nil, err
 	}
 	return newUpdate(attempt, session, assignment, admitted, uploadDeadline)

@@ -255,7 +255,8 @@ func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest)
 	fixture.joinedKeys.Store(key.ID, nil)
 	context := secagg.Context{
 		Study: secagg.Study{Name: testStudyName, SpecificationHash: fixture.spec.Hash, Settings: fixture.spec.GetEncodingSettings()},
-		Round: 1, Attempt: 1, Epoch: key.Epoch, WeightsHash: secagg.Hash(fixture.announcement.GetModel().GetSha256()),
+		Round: request.GetAttempt().GetRound(), Attempt: request.GetAttempt().GetAttempt(), Epoch: key.Epoch,
+		WeightsHash:   secagg.Hash(fixture.announcement.GetModel().GetSha256()),
 		TrusteeNonces: []secagg.Nonce{{1}, {2}, {3}, {4}},
 	}
 	entries := []secagg.RosterEntry{{Key: key, JoinNonce: secagg.Nonce(request.GetJoinNonce())}}

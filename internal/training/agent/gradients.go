@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +16,21 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
-// computeFraction is the share of the training window that AddGradients divides among the patients.
-// The rest is for clipping and adding.
-const computeFraction = 0.8
+const (
+	// ComputeFraction is the share of the training window that AddGradients divides among the patients.
+	// The rest is for clipping and adding.
+	ComputeFraction = 0.8
+	// A call that ignores its context cannot be stopped, and competes with the others. With minWorkerCount concurrent
+	// calls, even on one processor, it slows them by at most a sixteenth. callTimeMargin absorbs four such calls.
+	minWorkerCount = 16
+	callTimeMargin = 1.25
+)
+
+// callTimes describes one run of addEachPatient.
+type callTimes struct {
+	// requiredTime is the window in which 99% of the calls have callTimeMargin times their duration.
+	requiredTime, elapsedTime time.Duration
+}
 
 // GradientFunction returns the gradient over all of one patient's records.
 type GradientFunction = func(ctx context.Context, index patient.Index) ([]float32, error)
@@ -50,21 +64,29 @@ func addEachPatient[Result any](
 	isValid func(Result) bool,
 	addResult func(patient.Index, Result) error,
 ) error {
-	// Only a rehearsal can refuse a computeResult that fails for everybody: the count of failures depends on records. With a
-	// secret sample it is too late to refuse, and the update of a rehearsal has no session.
+	// Only a rehearsal can refuse, uncharged, a computeResult that fails for everybody: the count of failures depends on
+	// records. With a secret sample it is too late to refuse, and the update of a rehearsal has no session.
 	if update.attempt.trainingTime == 0 && !update.isSampleSecret && update.session != nil {
 		return fmt.Errorf("the patients would be charged even if the call for each one failed: %w", ErrRehearsalRequired)
 	}
-	workerCount := runtime.GOMAXPROCS(0)
-	callsPerWorker := max(1, (update.maxSampleSize+workerCount-1)/workerCount)
-	timeout := time.Duration(computeFraction * float64(time.Until(update.trainingDeadline)) / float64(callsPerWorker))
+	startTime, timeLeft := time.Now(), time.Until(update.trainingDeadline)
+	// With a secret sample, checkTrainingWindow has made this check before the sample was drawn.
+	if requiredTime := update.attempt.patientCallTime; timeLeft < requiredTime && !update.isSampleSecret {
+		return fmt.Errorf("%v is left for the patients' calls, expected at least %v: %w", timeLeft, requiredTime, ErrTrainerTooSlow)
+	}
+	update.hasTrainer.Store(true)
+	workerCount, callsPerWorker := planWorkers(update.maxSampleSize, runtime.GOMAXPROCS(0))
+	timeout := time.Duration(ComputeFraction * float64(timeLeft) / float64(callsPerWorker))
 
 	var failedCount, lateCount atomic.Int64
 	var workers errgroup.Group
 	workers.SetLimit(workerCount)
-	for _, index := range update.sampled {
+	durations := make([]time.Duration, len(update.sampled))
+	for position, index := range update.sampled {
 		workers.Go(func() error {
-			result, err := callWithTimeout(ctx, timeout, index, computeResult)
+			callTime := time.Now()
+			result, err := callWithTimeout(ctx, timeout, &update.attempt.trainer.runningPatients, index, computeResult)
+			durations[position] = time.Since(callTime)
 			switch {
 			case ctx.Err() != nil:
 				return ctx.Err()
@@ -79,6 +101,13 @@ func addEachPatient[Result any](
 		})
 	}
 	err := workers.Wait()
+	if update.session == nil && len(durations) > 0 {
+		slices.Sort(durations)
+		requiredTime := callTimeMargin / ComputeFraction * float64(callsPerWorker) * float64(durations[len(durations)*99/100])
+		update.mutex.Lock()
+		update.rehearsedCalls = callTimes{time.Duration(requiredTime), time.Since(startTime)}
+		update.mutex.Unlock()
+	}
 	if failedCount.Load()+lateCount.Load() > 0 {
 		// The errors are omitted, because they may quote records. A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn("patients were left out of the sum; these counts must not leave the hospital",
@@ -87,18 +116,34 @@ func addEachPatient[Result any](
 	return err
 }
 
-// callWithTimeout abandons a call that outlasts timeout, and starts none once ctx has ended.
+// planWorkers divides callCount calls evenly among at least minWorkerCount workers, if there are that many calls.
+func planWorkers(callCount, processorCount int) (workerCount, callsPerWorker int) {
+	callsPerWorker = max(1, callCount/max(processorCount, minWorkerCount))
+	return max(1, (callCount+callsPerWorker-1)/callsPerWorker), callsPerWorker
+}
+
+// callWithTimeout abandons a call that outlasts timeout. It starts none once ctx has ended, or while runningPatients has
+// an earlier call for index, so that one patient's abandoned calls cannot accumulate.
 func callWithTimeout[Result any](
-	ctx context.Context, timeout time.Duration, index patient.Index, computeResult func(context.Context, patient.Index) (Result, error),
+	ctx context.Context, timeout time.Duration, runningPatients *sync.Map, index patient.Index,
+	computeResult func(context.Context, patient.Index) (Result, error),
 ) (zero Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := ctx.Err(); err != nil {
 		return zero, err
 	}
+	if _, isRunning := runningPatients.LoadOrStore(index, nil); isRunning {
+		return zero, context.DeadlineExceeded
+	}
 	var result Result
+	call := func() (err error) {
+		defer runningPatients.Delete(index)
+		result, err = computeResult(ctx, index)
+		return err
+	}
 	select {
-	case err := <-startCall(func() (err error) { result, err = computeResult(ctx, index); return err }):
+	case err := <-startCall(call):
 		return result, err
 	case <-ctx.Done():
 		return zero, ctx.Err()

@@ -1,12 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -47,29 +47,23 @@ func computeTrainingWindow(spec *pomonav1.StudySpec) (shortest, longest time.Dur
 	return time.Duration(fraction * float64(uploadTimeout-joinTimeout)), time.Duration(fraction * float64(uploadTimeout))
 }
 
-// SetTrainingTime declares how long the trainer and the evaluator each need. It fails if no attempt leaves that long.
+// SetTrainingTime declares how long the trainer and the evaluator each need. It fails unless that fits in ComputeFraction
+// of some attempt's window, which is what AddGradients gives the patients.
 func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 	if trainingTime <= 0 {
 		return fmt.Errorf("trainingTime is %v, expected more than 0", trainingTime)
 	}
-	if err := study.storeTrainingTime(false, trainingTime); err != nil {
-		return err
-	}
-	return study.storeTrainingTime(true, trainingTime)
+	// The upper bound keeps the conversion from overflowing.
+	requiredTime := time.Duration(min(float64(trainingTime)/ComputeFraction, 1<<62))
+	timing := trainerTiming{requiredTime, requiredTime}
+	return cmp.Or(study.storeTiming(false, timing), study.storeTiming(true, timing))
 }
 
-func (study *Study) selectTrainingTime(isEvaluation bool) *atomic.Int64 {
-	if isEvaluation {
-		return &study.evaluationTime
+func (study *Study) storeTiming(isEvaluation bool, timing trainerTiming) error {
+	if _, longest := study.GetTrainingWindow(); timing.trainingTime > longest {
+		return fmt.Errorf("the training time with its margin is %v, expected at most %v: %w", timing.trainingTime, longest, ErrTrainerTooSlow)
 	}
-	return &study.trainingTime
-}
-
-func (study *Study) storeTrainingTime(isEvaluation bool, trainingTime time.Duration) error {
-	if _, longest := study.GetTrainingWindow(); trainingTime > longest {
-		return fmt.Errorf("the training time is %v, expected at most %v: %w", trainingTime, longest, ErrTrainerTooSlow)
-	}
-	study.selectTrainingTime(isEvaluation).Store(int64(trainingTime))
+	study.selectTrainer(isEvaluation).timing.Store(&timing)
 	return nil
 }
 
@@ -143,7 +137,11 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 		return fmt.Errorf("the rehearsal added %d finite results, expected %d",
 			update.countFiniteGradients(), sampleSize)
 	}
-	return study.storeTrainingTime(isEvaluation, max(time.Since(startTime), time.Nanosecond))
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	calls := update.rehearsedCalls
+	trainingTime := time.Since(startTime) + max(0, calls.requiredTime-calls.elapsedTime)
+	return study.storeTiming(isEvaluation, trainerTiming{max(trainingTime, time.Nanosecond), calls.requiredTime})
 }
 
 // newRehearsalUpdate returns an update of round 0. It has no session, so it cannot be sealed.
@@ -151,7 +149,9 @@ func (study *Study) newRehearsalUpdate(isEvaluation bool, patients []patient.Ind
 	message := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Study: study.GetSpec().GetName()}}
 	announced := &announcement{AttemptAnnouncement: message}
 	return &Update{
-		attempt:          &Attempt{agent: study.agent, feed: study.feed, announcement: announced, isEvaluation: isEvaluation},
+		attempt: &Attempt{
+			agent: study.agent, feed: study.feed, announcement: announced, isEvaluation: isEvaluation, trainer: &trainerState{},
+		},
 		assignment:       &secagg.Assignment{},
 		admitted:         patients,
 		sampled:          patients,

@@ -46,8 +46,7 @@ func (agent *Agent) Run(
 	}
 	patients, evaluationPatients := sortPatients(patients), sortPatients(options.EvaluationPatients)
 
-	// With a secret sample a late trainer outlives its attempt. The next join must not wait for
-	// it, so the next call of trainer does.
+	// A late rehearsal, or a late trainer with a secret sample, outlives the call that started it.
 	trainerLock := semaphore.NewWeighted(1)
 	defer func() { _ = trainerLock.Acquire(context.WithoutCancel(ctx), 1) }()
 	makeExclusive := func(trainer Trainer) Trainer {
@@ -98,7 +97,7 @@ func (agent *Agent) Run(
 			return ctx.Err()
 		case errors.Is(err, ErrStudyEnded):
 			return nil
-		case IsPermanent(err), errors.Is(err, ErrRehearsalRequired):
+		case IsPermanent(err), errors.Is(err, ErrRehearsalRequired), errors.Is(err, ErrTrainerFailing):
 			return err
 		}
 		agent.logger.Warn("missed an attempt", "error", err)

@@ -63,6 +63,9 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 		return nil, err
 	}
 	update.stage = stageSealed
+	if err := update.recordFailures(); err != nil {
+		return nil, err
+	}
 	if count := update.accumulator.GetNonFiniteCount(); count > 0 {
 		// A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn("gradients were not finite, and counted as zero", "patient_count", count)

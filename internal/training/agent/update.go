@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -54,6 +56,10 @@ type Update struct {
 	accumulator *quantization.Accumulator
 	// added marks the positions in sampled whose gradient is in the sum.
 	added roundwire.PositionMask
+	// hasTrainer is false if the caller only calls AddGradient and the like, and so sees each failure itself.
+	hasTrainer atomic.Bool
+	// rehearsedCalls is set by AddGradients or AddEvaluations in a rehearsal.
+	rehearsedCalls callTimes
 }
 
 type updateStage int
@@ -205,13 +211,22 @@ func (update *Update) Train(ctx context.Context, model *model.Model, trainer Tra
 }
 
 func (update *Update) runTrainer(ctx context.Context, model *model.Model, trainer Trainer) error {
+	update.hasTrainer.Store(true)
 	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
 	defer cancel()
 	if !update.isSampleSecret {
-		return update.attempt.wrapError("train", trainer(trainerCtx, model, update))
+		err := trainer(trainerCtx, model, update)
+		if ctx.Err() == nil {
+			update.attempt.trainer.failures.recordTrainerResult(cmp.Or(err, trainerCtx.Err()))
+		}
+		return update.attempt.wrapError("train", err)
 	}
 
-	result := startCall(func() error { return trainer(trainerCtx, model, update) })
+	returned := make(chan struct{})
+	result := startCall(func() error {
+		defer close(returned)
+		return trainer(trainerCtx, model, update)
+	})
 	if err := transport.Sleep(ctx, time.Until(update.trainingDeadline)); err != nil {
 		return err
 	}
@@ -219,6 +234,7 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	select {
 	case trainerErr = <-result:
 	default:
+		update.attempt.trainer.lateCall.Store(&returned)
 	}
 
 	update.mutex.Lock()

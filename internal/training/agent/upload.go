@@ -83,6 +83,9 @@ func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt,
 	if request.ContentLength <= maxSmallUploadBytes {
 		defer server.vectors.acquireSmallUploadLock(ctx, server.address, upload.attempt.GetUploadDeadline())()
 	}
+	if err := runGuard(ctx, Guard.CheckUpload); err != nil {
+		return nil, err
+	}
 	defer guardBody(request).revokeAccess()
 	response, err := roundwire.SendUpload(server.vectors.Client, request)
 	clientIndex := upload.header.GetContributors()[0].GetClientIndex()

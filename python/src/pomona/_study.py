@@ -56,6 +56,17 @@ def check_token_order(argument_name: str, tokens: Iterable[str]) -> None:
         raise TypeError(f"{argument_name} is a {type(tokens).__name__}, expected a sequence in the order of the rows")
 
 
+def _encode_tokens(argument_name: str, tokens: Iterable[str]) -> bytes:
+    """Return the payload of a resolve request."""
+    check_token_order(argument_name, tokens)
+    lines = bytearray()
+    for position, token in enumerate(tokens):
+        if not isinstance(token, str):
+            raise TypeError(f"{argument_name}[{position}] is a {type(token).__name__}, expected a str")
+        lines += token.replace("\n", " ").encode(errors="replace") + b"\n"
+    return bytes(lines)
+
+
 class _Cohort:
     """The rows of a table, grouped by the ledger's patient index."""
 
@@ -172,12 +183,18 @@ class Study:
         # A sampling_rate below 1 requires it, unless min_training_seconds leaves a second for each sampled patient.
         self.training_seconds = 0.0
         self._socket_path, self._reconnect_timeout = path, timeout
+        # Each connection resolves the tokens again, because a restore of the ledger can change their indexes.
+        self._token_lines = {"tokens": _encode_tokens("tokens", tokens)}
+        if evaluation_tokens is not None:
+            self._token_lines["evaluation_tokens"] = _encode_tokens("evaluation_tokens", evaluation_tokens)
+        self._is_started = self._is_closed = False
         self._connection = Connection(path)
         try:
             self._description = self._open_study()
-            self._training_cohort = self._evaluation_cohort = self._resolve_tokens("tokens", tokens)
-            if evaluation_tokens is not None:
-                self._evaluation_cohort = self._resolve_tokens("evaluation_tokens", evaluation_tokens)
+            try:
+                self._resolve_cohorts()
+            except AgentUnavailableError as error:
+                self._reconnect(error)
         except BaseException:
             self.close()
             raise
@@ -221,6 +238,7 @@ class Study:
         self.close()
 
     def close(self) -> None:
+        self._is_closed = True
         self._connection.close()
 
     def check_shapes(self, shapes: Mapping[str, Sequence[int]]) -> None:
@@ -237,7 +255,11 @@ class Study:
             raise ValueError(f"the tensors differ from those of study {self.name!r}: " + "; ".join(problems[:10]))
 
     def __iter__(self) -> Iterator[Round]:
-        self._start_training()
+        self._is_started = True
+        try:
+            self._start_training()
+        except AgentUnavailableError as error:
+            self._reconnect(error)
         submitted_attempt_count = 0
         try:
             while "end" not in (response := self._await_round())[0]:
@@ -260,18 +282,15 @@ class Study:
     def _open_study(self) -> Header:
         return self._connection.send_request("open", protocol_version=PROTOCOL_VERSION, study=self.name)[0]
 
-    def _resolve_tokens(self, argument_name: str, tokens: Iterable[str]) -> _Cohort:
+    def _resolve_cohorts(self) -> None:
         """The agent decodes the tokens, so two spellings of one are the same patient."""
-        check_token_order(argument_name, tokens)
-        lines = bytearray()
-        for position, token in enumerate(tokens):
-            if not isinstance(token, str):
-                raise TypeError(f"{argument_name}[{position}] is a {type(token).__name__}, expected a str")
-            lines += token.replace("\n", " ").encode(errors="replace") + b"\n"
-        try:
-            return _Cohort(np.frombuffer(self._connection.send_request("resolve", bytes(lines))[1], "<u4"))
-        except AgentError as error:
-            raise type(error)(f"{argument_name}: {error}") from None
+        cohorts = []
+        for argument_name, lines in self._token_lines.items():
+            try:
+                cohorts.append(_Cohort(np.frombuffer(self._connection.send_request("resolve", lines)[1], "<u4")))
+            except AgentError as error:
+                raise type(error)(f"{argument_name}: {error}") from None
+        self._training_cohort, self._evaluation_cohort = cohorts[0], cohorts[-1]
 
     def _start_training(self) -> None:
         training, evaluation = self._training_cohort.ledger_indexes, self._evaluation_cohort.ledger_indexes
@@ -294,19 +313,23 @@ class Study:
                     _logger.warning("%s: waiting for the next attempt: %s", self.name, header["missed"])
                     reported_cause = cause
             except AgentUnavailableError as error:
-                _logger.warning("%s: %s; reconnecting", self.name, error)
-                self._reconnect()
+                self._reconnect(error)
 
-    def _reconnect(self) -> None:
+    def _reconnect(self, cause: AgentUnavailableError) -> None:
+        if self._is_closed:
+            raise cause
+        _logger.warning("%s: %s; reconnecting", self.name, cause)
         deadline = time.monotonic() + self._reconnect_timeout
         while True:
-            self.close()
+            self._connection.close()
             time.sleep(_RECONNECT_DELAY_SECONDS)
             try:
                 self._connection = Connection(self._socket_path)
                 if self._open_study() != self._description:
                     raise AgentError(f"the agent now has a different study named {self.name!r}")
-                self._start_training()
+                self._resolve_cohorts()
+                if self._is_started:
+                    self._start_training()
                 return
             except AgentUnavailableError:
                 if time.monotonic() >= deadline:

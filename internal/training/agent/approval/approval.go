@@ -186,23 +186,32 @@ func (store *Store) RevokeStudy(study string) (Record, error) {
 	})
 }
 
-// UseRound durably counts round against the limit. The agent may join the round only if it succeeds.
+// UseRound durably counts round against the limit. The agent may train in the round only if it succeeds.
 func (store *Store) UseRound(study string, hash Hash, round uint64) error {
-	_, err := store.replaceRecord(func() (Record, error) {
-		record, err := store.CheckApproval(study, hash)
-		if err != nil {
-			return Record{}, err
-		}
-		// An earlier round counts again, so no sequence of announcements gets more than the limit.
-		if round != record.LastRound {
-			record.UsedRoundCount, record.LastRound = record.UsedRoundCount+1, round
-		}
-		if record.UsedRoundCount > record.RoundLimit {
-			return Record{}, fmt.Errorf("study %q has round_limit %d: %w", study, record.RoundLimit, ErrRoundLimit)
-		}
-		return record, nil
-	})
+	_, err := store.replaceRecord(func() (Record, error) { return store.countRound(study, hash, round) })
 	return err
+}
+
+// CheckRound returns the error that UseRound would, and counts nothing.
+func (store *Store) CheckRound(study string, hash Hash, round uint64) error {
+	_, err := store.countRound(study, hash, round)
+	return err
+}
+
+// countRound returns the study's record with round counted.
+func (store *Store) countRound(study string, hash Hash, round uint64) (Record, error) {
+	record, err := store.CheckApproval(study, hash)
+	if err != nil {
+		return Record{}, err
+	}
+	// An earlier round counts again, so no sequence of announcements gets more than the limit.
+	if round != record.LastRound {
+		record.UsedRoundCount, record.LastRound = record.UsedRoundCount+1, round
+	}
+	if record.UsedRoundCount > record.RoundLimit {
+		return Record{}, fmt.Errorf("study %q has round_limit %d: %w", study, record.RoundLimit, ErrRoundLimit)
+	}
+	return record, nil
 }
 
 // replaceRecord calls computeRecord and stores its result, under the lock.

@@ -1,9 +1,9 @@
 // Package daemon is "pomona agent": a hospital's training client, which takes gradients from programs
 // on a local socket. Keys, sampling, noise, masks and approvals stay in this process.
 //
-// Each connection is a session for one study. Once started, the session's runner joins attempts on its
-// own schedule and offers each to the session. So with a secret sample, a program that is slow or has
-// died changes neither whether nor when the attempt's upload is sent.
+// Each connection is a session for one study. The session's runner joins an attempt only after the program has
+// asked for one, and then keeps its own schedule. So once a secret sample is drawn, a program that is slow or
+// has died changes neither whether nor when the attempt's upload is sent.
 package daemon
 
 import (

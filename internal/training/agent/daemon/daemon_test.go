@@ -95,10 +95,18 @@ func (session testSession) sendRequest(sent request, expectedMessage string) (ma
 	return header, payload
 }
 
+// requestRound sends "next" on each session without waiting, because joining closes only once all have asked.
+func requestRound(sessions []testSession) {
+	for _, session := range sessions {
+		testutil.RequireNoError(session.t, writeFrame(session, request{Operation: "next"}, nil))
+	}
+}
+
+// waitForPatients reads the answer to requestRound.
 func (session testSession) waitForPatients() []client.PatientIndex {
 	session.t.Helper()
-	header, payload := session.sendRequest(request{Operation: "next"}, "")
-	if header["end"] != nil {
+	header, payload := session.readResponse()
+	if header["round"] == nil {
 		session.t.Fatalf("response is %v, expected a round", header)
 	}
 	patients, err := decodeValues[client.PatientIndex](payload[4*parameterCount:])
@@ -229,6 +237,9 @@ func TestDaemon(t *testing.T) {
 	t.Run("round limit", cluster.testRoundLimit)
 	t.Run("revocation", cluster.testRevocation)
 	t.Run("secret sample", cluster.testDisconnectionWithSecretSample)
+	t.Run("stalled program", cluster.testStalledProgram)
+	t.Run("restart while joining", cluster.testRestartWhileJoining)
+	t.Run("failing program", cluster.testFailingProgram)
 	t.Run("socket", cluster.testSocket)
 	t.Run("proxy", cluster.testProxy)
 }
@@ -243,6 +254,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	sessions := cluster.startSessions(t, "train")
 	gradient := make([]float32, parameterCount)
 	gradient[0] = 1000
+	requestRound(sessions)
 	for _, session := range sessions {
 		add := request{Operation: "add_gradient", payload: appendValues(nil, gradient)}
 		for position, patient := range session.waitForPatients() {
@@ -258,6 +270,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 		)
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
+	requestRound(sessions)
 	for _, session := range sessions {
 		var rows []evaluatedRow
 		for _, patient := range session.waitForPatients() {
@@ -333,6 +346,7 @@ func (cluster *testCluster) testRoundLimit(t *testing.T) {
 	_, err := agent.approvals.ApproveStudy("limit", hash, 1)
 	testutil.RequireNoError(t, err)
 	sessions := cluster.startSessions(t, "limit")
+	requestRound(sessions)
 	finishEmptyRound(sessions)
 	sessions[0].expectEnd("round_limit")
 	agent.stop()
@@ -342,6 +356,7 @@ func (cluster *testCluster) testRoundLimit(t *testing.T) {
 	_, err = agent.approvals.ApproveStudy("limit", hash, 2)
 	testutil.RequireNoError(t, err)
 	sessions[0] = agent.startSession(t, "limit", "")
+	requestRound(sessions)
 	finishEmptyRound(sessions)
 	sessions[0].expectEnd("study_ended")
 }
@@ -349,6 +364,7 @@ func (cluster *testCluster) testRoundLimit(t *testing.T) {
 func (cluster *testCluster) testRevocation(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "revoke", RoundCount: 1}, 4*time.Second, 5*time.Second)
 	sessions := cluster.startSessions(t, "revoke")
+	requestRound(sessions)
 	sessions[0].waitForPatients()
 	_, err := cluster.agents[0].approvals.RevokeStudy("revoke")
 	testutil.RequireNoError(t, err)
@@ -366,6 +382,7 @@ func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	undeclared.sendRequest(request{Operation: "open", ProtocolVersion: protocolVersion, Study: "sampled"}, "")
 	undeclared.sendRequest(request{Operation: "start", payload: make([]byte, 4*patientsPerHospital)}, "require training_seconds")
 	sessions := cluster.startSessions(t, "sampled")
+	requestRound(sessions)
 	if count := len(sessions[0].waitForPatients()); count < 15 || count > 85 {
 		t.Errorf("%d patients were sampled, expected about 50", count)
 	}

@@ -32,7 +32,9 @@ type runner struct {
 	logger                               *slog.Logger
 	sessionCtx                           context.Context
 
-	offers chan *offer
+	// requests is ready to receive from while the session waits in "next".
+	requests chan struct{}
+	offers   chan *offer
 	// misses buffers the error of one missed attempt that the session has not reported.
 	misses chan error
 	// result is set before stopped is closed.
@@ -62,18 +64,23 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 			}
 		}
 	}()
-	// The end of the session stops the next attempt, but not one that is already joined.
+	// The end of the session stops the next attempt, but not one whose sample is drawn.
 	idleCtx, cancelIdle := context.WithCancelCause(ctx)
 	defer cancelIdle(nil)
 	defer context.AfterFunc(runner.sessionCtx, func() { cancelIdle(errSessionClosed) })()
 
 	for {
+		select {
+		case <-runner.requests:
+		case <-idleCtx.Done():
+			return context.Cause(idleCtx)
+		}
 		attempt, err := runner.study.AwaitAttempt(idleCtx)
 		if idleCtx.Err() != nil {
 			return context.Cause(idleCtx)
 		}
 		if err == nil {
-			if err := runner.approvals.UseRound(runner.approved.Study, runner.approved.Hash, attempt.GetID().GetRound()); err != nil {
+			if err := runner.approvals.CheckRound(runner.approved.Study, runner.approved.Hash, attempt.GetID().GetRound()); err != nil {
 				return err
 			}
 			err = runner.contributeUpdate(ctx, attempt)
@@ -84,7 +91,7 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 			runner.logger.Info("uploaded", "round", attempt.GetID().GetRound(), "attempt", attempt.GetID().GetAttempt())
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case errors.Is(err, client.ErrStudyEnded), agent.IsPermanent(err):
+		case errors.Is(err, client.ErrStudyEnded), errors.Is(err, client.ErrTrainerFailing), agent.IsPermanent(err):
 			return err
 		default:
 			missCounter.Inc()
@@ -105,7 +112,31 @@ func (runner *runner) checkApproval() error {
 	return err
 }
 
+// attemptGuard implements agent.Guard for one attempt.
+type attemptGuard struct {
+	runner *runner
+	round  uint64
+	// detachSession keeps the end of the session from canceling the attempt. It reports false if it already has.
+	detachSession func() bool
+}
+
+func (guard attemptGuard) CheckAdmission() error {
+	if !guard.detachSession() {
+		return errSessionClosed
+	}
+	approved := guard.runner.approved
+	return guard.runner.approvals.UseRound(approved.Study, approved.Hash, guard.round)
+}
+
+func (guard attemptGuard) CheckUpload() error { return guard.runner.checkApproval() }
+
 func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	detachSession := context.AfterFunc(runner.sessionCtx, cancel)
+	defer detachSession()
+	ctx = agent.WithGuard(ctx, attemptGuard{runner, attempt.GetID().GetRound(), detachSession})
+
 	isEvaluation, contribute, patients := attempt.IsEvaluation(), attempt.ContributeUpdate, runner.trainingPatients
 	if isEvaluation {
 		contribute, patients = attempt.ContributeEvaluation, runner.evaluationPatients
@@ -116,7 +147,7 @@ func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Atte
 			select {
 			case offers <- offered:
 			case err := <-offered.result:
-				return errors.Join(err, runner.checkApproval())
+				return err
 			case <-ctx.Done():
 				return ctx.Err()
 			case <-runner.sessionCtx.Done():

@@ -186,7 +186,7 @@ func (session *session) startTraining(request *request) error {
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx,
-		offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
+		requests: make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
 		return err
@@ -201,8 +201,10 @@ func (session *session) setTrainingTime(seconds float64, patientCount int) error
 	case seconds < 0:
 		return fmt.Errorf("training_seconds is %v, expected at least 0", seconds)
 	case seconds > 0:
-		// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
-		return session.study.SetTrainingTime(max(time.Duration(min(seconds, 1e9)*float64(time.Second)), time.Nanosecond))
+		// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout. A program may use the
+		// whole window, because it does not call AddGradients, whose margin SetTrainingTime adds.
+		trainingTime := time.Duration(agent.ComputeFraction * min(seconds, 1e9) * float64(time.Second))
+		return session.study.SetTrainingTime(max(trainingTime, time.Nanosecond))
 	case agent.CheckDefaultTrainingTime(spec, patientCount) != nil:
 		return fmt.Errorf("%d patients at sampling_rate %v require training_seconds, because a late round is charged: "+
 			"time a round on synthetic rows, and set study.training_seconds before the loop", patientCount, spec.GetSamplingRate())
@@ -218,20 +220,16 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 	if reportsMisses {
 		misses = session.runner.misses
 	}
-	select {
-	case err := <-misses:
-		return response{header: map[string]string{"missed": err.Error()}}, nil
-	case session.offer = <-session.runner.offers:
-	case <-session.ctx.Done():
-		return response{}, session.ctx.Err()
-	case <-session.runner.stopped:
-		switch err := session.runner.result; {
-		case errors.Is(err, client.ErrStudyEnded):
-			return response{header: map[string]string{"end": "study_ended"}}, nil
-		case errors.Is(err, approval.ErrRoundLimit):
-			return response{header: map[string]string{"end": "round_limit"}}, nil
-		default:
-			return response{}, err
+	for session.offer == nil {
+		select {
+		case session.runner.requests <- struct{}{}:
+		case err := <-misses:
+			return response{header: map[string]string{"missed": err.Error()}}, nil
+		case session.offer = <-session.runner.offers:
+		case <-session.ctx.Done():
+			return response{}, session.ctx.Err()
+		case <-session.runner.stopped:
+			return describeEnd(session.runner.result)
 		}
 	}
 	offer := session.offer
@@ -246,6 +244,18 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 		},
 		payload: appendValues(appendValues(nil, offer.model.GetWeights()), offer.update.GetSampledPatients()),
 	}, nil
+}
+
+// describeEnd answers "next" with the reason for which the runner stopped.
+func describeEnd(err error) (response, error) {
+	switch {
+	case errors.Is(err, client.ErrStudyEnded):
+		return response{header: map[string]string{"end": "study_ended"}}, nil
+	case errors.Is(err, approval.ErrRoundLimit):
+		return response{header: map[string]string{"end": "round_limit"}}, nil
+	default:
+		return response{}, err
+	}
 }
 
 // isExpired also reads the clock, because the update may close just before ctx ends.

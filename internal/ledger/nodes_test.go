@@ -70,6 +70,20 @@ func TestStandbyReportsLeadersAtItsFirstCall(t *testing.T) {
 	}
 }
 
+func TestChangedAddressOverridesConfiguredOne(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Initialize(t, localcluster.Topology{StandbyNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
+	cluster.StartNodes(1, 2, 3)
+	cluster.WaitForLeaders()
+	cluster.StopNodes(3)
+	// The standby never runs, so its address is free.
+	cluster.Addresses[2], cluster.Configs[2].Server.ListenAddress = cluster.Addresses[3], cluster.Configs[3].Server.ListenAddress
+	cluster.StartNodes(3)
+	updateNodes(t, cluster.NewClient("operator/admin", 1),
+		&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: 3, Address: cluster.Addresses[2]}}})
+	cluster.WaitForLeaders()
+}
+
 func TestAddedNodeNeedsZoneIfOthersHaveOne(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, localcluster.Topology{StandbyNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})

@@ -18,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -56,6 +57,8 @@ func (manager *Manager) UpdateNodes(ctx context.Context, request *pomonav1.Updat
 		RemovedNodeIds: request.RemovedNodeIds,
 		BaseVersion:    request.BaseVersion,
 	}
+	// A change of the nodes must not wait for the cluster version, which cannot rise while a node is unreachable.
+	update.RecordsFormerAddresses = manager.Placements.GetClusterVersion() >= clusterversion.Third
 	updated, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_UpdateNodes{UpdateNodes: update}})
 	if err != nil {
 		return nil, err

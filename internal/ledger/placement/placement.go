@@ -42,6 +42,12 @@ func FindNode(nodes []*pomonav1.LedgerNode, nodeID uint64) *pomonav1.LedgerNode 
 	return nil
 }
 
+// IsFormerAddress reports whether the operator has moved a node away from address.
+func IsFormerAddress(placement *statev1.Placement, nodeID uint64, address string) bool {
+	return slices.ContainsFunc(placement.FormerAddresses,
+		func(former *pomonav1.LedgerNode) bool { return former.Id == nodeID && former.Address == address })
+}
+
 // FindGroup returns a group's placement, or nil.
 func FindGroup(placement *statev1.Placement, groupID uint32) *statev1.GroupPlacement {
 	groups := placement.GetGroups()
@@ -132,6 +138,10 @@ func updateNodes(next *statev1.Placement, request *statev1.UpdateNodes) *pomonav
 			return apierror.NewDetail(apierror.Conflict, "node %d was removed, and its ID cannot be used again", added.Id)
 		case found:
 			node.Zone = cmp.Or(node.Zone, next.Nodes[index].Zone)
+			if former := next.Nodes[index].Address; request.GetRecordsFormerAddresses() && former != node.Address &&
+				!IsFormerAddress(next, node.Id, former) {
+				next.FormerAddresses = append(next.FormerAddresses, &pomonav1.LedgerNode{Id: node.Id, Address: former})
+			}
 			next.Nodes[index] = node
 		case len(next.Nodes) == MaxNodeCount:
 			return apierror.NewDetail(apierror.InvalidArgument, "node %d would exceed the limit of %d nodes", added.Id, MaxNodeCount)

@@ -39,7 +39,7 @@ type Cache struct {
 
 type snapshot struct {
 	placement *statev1.Placement
-	// nodes are the placement's, at their configured addresses where they have one.
+	// nodes are the placement's, at their configured addresses where they have one that they have not left.
 	nodes []*pomonav1.LedgerNode
 	// replaced is closed when current changes.
 	replaced chan struct{}
@@ -78,7 +78,8 @@ func (cache *Cache) checkLayout(candidate *statev1.Placement) error {
 func (cache *Cache) newSnapshot(next *statev1.Placement) *snapshot {
 	result := &snapshot{placement: next, replaced: make(chan struct{})}
 	for _, node := range next.Nodes {
-		if configured := placement.FindNode(cache.configuredNodes, node.Id); configured != nil {
+		if configured := placement.FindNode(cache.configuredNodes, node.Id); configured != nil &&
+			!placement.IsFormerAddress(next, node.Id, configured.Address) {
 			node = &pomonav1.LedgerNode{Id: node.Id, Address: configured.Address, Zone: node.Zone, State: node.State}
 		}
 		result.nodes = append(result.nodes, node)

@@ -722,8 +722,11 @@ type UpdateNodes struct {
 	DrainedNodeIds []uint64               `protobuf:"varint,2,rep,packed,name=drained_node_ids,json=drainedNodeIds,proto3" json:"drained_node_ids,omitempty"`
 	RemovedNodeIds []uint64               `protobuf:"varint,3,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
 	BaseVersion    uint64                 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Adds each address that added_nodes replaces to the placement's
+	// former_addresses.
+	RecordsFormerAddresses bool `protobuf:"varint,5,opt,name=records_former_addresses,json=recordsFormerAddresses,proto3" json:"records_former_addresses,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *UpdateNodes) Reset() {
@@ -782,6 +785,13 @@ func (x *UpdateNodes) GetBaseVersion() uint64 {
 		return x.BaseVersion
 	}
 	return 0
+}
+
+func (x *UpdateNodes) GetRecordsFormerAddresses() bool {
+	if x != nil {
+		return x.RecordsFormerAddresses
+	}
+	return false
 }
 
 // CatalogRecord is the stored state of the catalog.
@@ -1145,9 +1155,12 @@ type Placement struct {
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Random, and never changed. Zero until the catalog has entered version 3. A
 	// restored catalog has no placement, and so gets a new ID.
-	LedgerId      uint64 `protobuf:"fixed64,7,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LedgerId uint64 `protobuf:"fixed64,7,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	// The id and address of each node that has left an address. A configuration
+	// file that still lists it no longer overrides the node's address.
+	FormerAddresses []*v1.LedgerNode `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -1227,6 +1240,13 @@ func (x *Placement) GetLedgerId() uint64 {
 		return x.LedgerId
 	}
 	return 0
+}
+
+func (x *Placement) GetFormerAddresses() []*v1.LedgerNode {
+	if x != nil {
+		return x.FormerAddresses
+	}
+	return nil
 }
 
 // RaiseClusterVersion is stale unless the placement is at base_version, whose
@@ -1758,13 +1778,14 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x05delta\x18\x04 \x01(\x01R\x05delta\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\rR\x05order\x12.\n" +
 	"\x13max_allowance_share\x18\x06 \x01(\x01R\x11maxAllowanceShareB\v\n" +
-	"\tallowance\"\xbc\x01\n" +
+	"\tallowance\"\xf6\x01\n" +
 	"\vUpdateNodes\x126\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x15.pomona.v1.LedgerNodeR\n" +
 	"addedNodes\x12(\n" +
 	"\x10drained_node_ids\x18\x02 \x03(\x04R\x0edrainedNodeIds\x12(\n" +
 	"\x10removed_node_ids\x18\x03 \x03(\x04R\x0eremovedNodeIds\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\xbe\x02\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x128\n" +
+	"\x18records_former_addresses\x18\x05 \x01(\bR\x16recordsFormerAddresses\"\xbe\x02\n" +
 	"\rCatalogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1d.pomona.state.v1.CreatePolicyR\bpolicies\x128\n" +
@@ -1784,7 +1805,7 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\x98\x02\n" +
+	"\fGetPlacement\"\xda\x02\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
@@ -1792,7 +1813,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\vrebalancing\x18\x04 \x01(\bR\vrebalancing\x12#\n" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
-	"\tledger_id\x18\a \x01(\x06R\bledgerId\"a\n" +
+	"\tledger_id\x18\a \x01(\x06R\bledgerId\x12@\n" +
+	"\x10former_addresses\x18\b \x03(\v2\x15.pomona.v1.LedgerNodeR\x0fformerAddresses\"a\n" +
 	"\x13RaiseClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +
@@ -1895,13 +1917,14 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	13, // 26: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
 	26, // 27: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
 	15, // 28: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	15, // 29: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	27, // 30: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 29: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	15, // 30: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	27, // 31: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }

@@ -29,9 +29,26 @@ func TestEnrollmentRefusesUnreadSpendColumns(t *testing.T) {
 		"epsilon_spent", "Epsilon Spent", "EPSILONSPENT", "epsSpent", "spent_eps", "ε", "epsilon", "budget_used",
 		"privacy_loss", "PrivacyCost", "rdp", "rho_spent", "Rényi spend", "already_spent", "prior", "prior_spent",
 		"prior_spend_units", "remaining_budget", "spend_to_date", "DP cost", "used allowance",
+		"prior_spend_all_time", "Epsilon spent (last 5 years)", "LifeTimeEpsilon", "eps_30_days", "spent_all_time",
 	} {
 		checkRefusal(t, "token,"+name+"\n$A,1\n", name, "would be ignored")
 		checkRefusal(t, "token,prior_spend,"+name+"\n$A,0.5,1\n$B,,1\n", name, "line 3: prior_spend is empty or 0")
+	}
+}
+
+func TestEnrollmentIgnoresPriorSpendColumnByExactName(t *testing.T) {
+	checkRefusal(t, "token,Prior Spend ($)\n$A,1.5\n", "Prior Spend ($)", "has a unit")
+	options := hexOptions
+	options.IgnoredColumns = []string{"Prior Spend ($)"}
+	for text, expectedUnits := range map[string]uint64{
+		"token,Prior Spend ($)\n$A,1.5\n": 0, "token,Prior Spend ($),prior_spend\n$A,1.5,0.5\n": 5e14,
+	} {
+		if rows, err := readRows(expandTokens(text), options); err != nil || rows[0].PriorSpendUnits != expectedUnits {
+			t.Errorf("file %q: rows %v, error %v; expected %d units", text, rows, err, expectedUnits)
+		}
+	}
+	if _, err := readRows(expandTokens("token,prior_spend\n$A,1\n"), options); err == nil || !strings.Contains(err.Error(), "exact name") {
+		t.Errorf("error %v, expected a refusal of the inexact name", err)
 	}
 }
 

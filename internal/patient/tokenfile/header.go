@@ -2,11 +2,9 @@ package tokenfile
 
 import (
 	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -26,16 +24,15 @@ const (
 	maxRecordColumnCount = 8
 )
 
-// tokenLikePattern finds a token of either encoding within other text.
-var tokenLikePattern = regexp.MustCompile(`[0-9a-fA-F]{64}|[\w+/-]{43}=`)
-
 // header describes the rows of a file.
 type header struct {
-	delimiter rune
+	delimiter byte
+	// fieldCount includes the unnamed cells at the end of the header line.
+	fieldCount int
 	// names are normalized. A file without a header line has the token column alone.
 	names      []string
 	tokenIndex int
-	// priorSpendIndex is -1 without that column.
+	// priorSpendIndex is -1 without that column, and outside an enrollment.
 	priorSpendIndex int
 	// An enrollment checks the columns that may state spend in another form, that identify a person's record, and
 	// that name the linkage rule which derived the token.
@@ -56,11 +53,11 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				line,
 			)
 		}
-		for _, delimiter := range delimiters {
-			fields, _ := newCSVReader(strings.NewReader(text), delimiter).Read()
+		for _, delimiter := range []byte(delimiters) {
+			fields := splitLine(text, delimiter)
 			if len(fields) == 1 && isBlank {
 				if _, err := ParseToken(fields[0], options.Encoding); err == nil {
-					return &header{delimiter: delimiter, names: []string{tokenName}, priorSpendIndex: -1}, line, text, nil
+					return &header{delimiter: delimiter, fieldCount: 1, names: []string{tokenName}, priorSpendIndex: -1}, line, text, nil
 				}
 			}
 			if names := normalizeNames(fields); slices.Contains(names, tokenName) &&
@@ -72,7 +69,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				return found, line, text, nil
 			}
 		}
-		if tokenLikePattern.MatchString(text) {
+		if containsToken(text, options.Encoding) {
 			return nil, 0, "", fmt.Errorf(
 				"line %d has a token, but no header above it has a column named %q: add a header, or name the column with --column",
 				line, options.TokenColumn,
@@ -87,19 +84,21 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 		maxHeaderLine, options.TokenColumn)
 }
 
-func newHeader(fields []string, delimiter rune, options Options) (*header, error) {
+func newHeader(fields []string, delimiter byte, options Options) (*header, error) {
 	names, ignored := normalizeNames(fields), normalizeNames(options.IgnoredColumns)
 	tokenName, priorSpendName := normalizeName(options.TokenColumn), normalizeName(PriorSpendColumn)
+	priorSpendIndex, err := findPriorSpendColumn(fields, options)
+	if err != nil {
+		return nil, err
+	}
 	found := &header{
-		delimiter: delimiter, names: names,
-		tokenIndex: slices.Index(names, tokenName), priorSpendIndex: slices.Index(names, priorSpendName),
+		delimiter: delimiter, fieldCount: len(fields), names: names,
+		tokenIndex: slices.Index(names, tokenName), priorSpendIndex: priorSpendIndex,
 	}
 	for index, name := range names {
 		switch {
 		case name == tokenName && index != found.tokenIndex:
 			return nil, fmt.Errorf("columns %d and %d are both the token column", found.tokenIndex+1, index+1)
-		case name == priorSpendName && index != found.priorSpendIndex:
-			return nil, fmt.Errorf("columns %d and %d are both named %s", found.priorSpendIndex+1, index+1, PriorSpendColumn)
 		case name == tokenName || name == priorSpendName || options.CapacityUnits == nil || slices.Contains(ignored, name):
 		case isSpendName(fields[index]):
 			// Ignoring the column would grant allowance that is already spent.
@@ -151,14 +150,4 @@ func normalizeNames(fields []string) []string {
 		names[index] = normalizeName(field)
 	}
 	return names
-}
-
-func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(input)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	// Most TSV writers do not escape quotes. parseRow refuses a quote that encloses other rows.
-	reader.LazyQuotes = true
-	// encoding/csv would also trim a tab that delimits an empty field.
-	reader.TrimLeadingSpace = delimiter != '\t'
-	return reader
 }

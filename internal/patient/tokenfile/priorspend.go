@@ -3,6 +3,7 @@ package tokenfile
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,38 @@ import (
 // maxQuotedLength keeps a token in the wrong column out of an error message.
 const maxQuotedLength = 24
 
-var groupedThousandsPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
+var (
+	groupedThousandsPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
+	unitSymbolPattern       = regexp.MustCompile(`[%\p{Sc}]`)
+)
+
+// findPriorSpendColumn returns the index of the header's column that an enrollment reads as prior spend, or -1.
+// Ignoring that column takes its exact name, because "Prior Spend ($)" and "prior_spend" are equal once normalized.
+func findPriorSpendColumn(fields []string, options Options) (int, error) {
+	foundIndex, ignoredCount, name := -1, 0, normalizeName(PriorSpendColumn)
+	for index, field := range fields {
+		isExactName := func(ignored string) bool {
+			return strings.EqualFold(strings.TrimSpace(ignored), strings.TrimSpace(field))
+		}
+		switch {
+		case options.CapacityUnits == nil || normalizeName(field) != name:
+		case slices.ContainsFunc(options.IgnoredColumns, isExactName):
+			ignoredCount++
+		case unitSymbolPattern.MatchString(field):
+			return 0, fmt.Errorf("column %d (%.24q) has a unit, but %s is a Rényi value: rename the column, %s",
+				index+1, field, PriorSpendColumn, ignoreColumnRemedy)
+		case foundIndex >= 0:
+			return 0, fmt.Errorf("columns %d and %d are both named %s", foundIndex+1, index+1, PriorSpendColumn)
+		default:
+			foundIndex = index
+		}
+	}
+	if foundIndex >= 0 && ignoredCount == 0 && slices.Contains(normalizeNames(options.IgnoredColumns), name) {
+		return 0, fmt.Errorf("column %d (%.24q) is read as %s: to ignore it, pass its exact name to --ignore-column",
+			foundIndex+1, fields[foundIndex], PriorSpendColumn)
+	}
+	return foundIndex, nil
+}
 
 // parsePriorSpend converts a Rényi value to ledger units, rounded up. An empty cell is zero.
 func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {

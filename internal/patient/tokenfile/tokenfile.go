@@ -42,7 +42,7 @@ type Options struct {
 	// CapacityUnits is the largest valid prior spend. It is set for an enrollment; if it is nil, only the token
 	// column is read.
 	CapacityUnits *uint64
-	// IgnoredColumns names the columns that an enrollment does not check, whatever their names suggest.
+	// IgnoredColumns names the columns that an enrollment neither reads nor checks, whatever their names suggest.
 	IgnoredColumns []string
 }
 
@@ -93,29 +93,32 @@ func scanFields(input io.Reader, options Options, visit func(header *header, row
 		return err
 	}
 
-	reader := newCSVReader(io.MultiReader(strings.NewReader(firstText), buffered), header.delimiter)
+	reader := rowReader{
+		input: bufio.NewReader(io.MultiReader(strings.NewReader(firstText), buffered)), delimiter: header.delimiter,
+		lineCount: firstLine - 1,
+	}
 	var problems Problems
 	hasRow := false
 	for line := firstLine; ; {
 		limiter.byteCount = 0
-		fields, err := reader.Read()
+		nextLine := reader.lineCount + 1
+		raw, err := reader.readRow()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", line, err)
 		}
-		relativeLine, _ := reader.FieldPos(0)
-		if line = firstLine + relativeLine - 1; line > MaxLineCount {
+		if line = nextLine; line > MaxLineCount {
 			return fmt.Errorf("the file has more than %d lines: split it", MaxLineCount)
 		}
-		row, err := header.parseRow(fields, options)
+		row, err := header.parseRow(raw, options)
 		switch {
 		case err == nil && problems.count == 0:
 			row.Line, hasRow = line, true
-			if err := visit(header, row, fields); err != nil {
+			if err := visit(header, row, raw.fields); err != nil {
 				return err
 			}
-		case err != nil && !isBlankRow(fields) && !header.isRepeatedBy(fields):
+		case err != nil && !isBlankRow(raw.fields) && !header.isRepeatedBy(raw.fields):
 			problems.Add(line, err)
 		}
 	}
@@ -125,24 +128,20 @@ func scanFields(input io.Reader, options Options, visit func(header *header, row
 	return problems.ToError()
 }
 
-func (header *header) parseRow(fields []string, options Options) (row Row, err error) {
-	for index, field := range fields {
-		if lineEnd := strings.IndexByte(field, '\n'); lineEnd >= 0 && tokenLikePattern.MatchString(field[lineEnd:]) {
-			return Row{}, fmt.Errorf("column %d extends over rows with other tokens: close its quote", index+1)
-		}
-	}
-	// An unquoted delimiter shifts the later columns, or cuts a decimal comma's number in two.
-	if columnCount := len(header.names); len(fields) > columnCount && !isBlankRow(fields[columnCount:]) {
-		return Row{}, fmt.Errorf("row has %d columns, expected %d: quote each value that contains %q",
-			len(fields), columnCount, header.delimiter)
-	}
-	if row.Token, err = ParseToken(getField(fields, header.tokenIndex), options.Encoding); err != nil {
+func (header *header) parseRow(raw rawRow, options Options) (row Row, err error) {
+	if err := header.checkRowBounds(raw, options.Encoding); err != nil {
 		return Row{}, err
 	}
-	if row.HasPriorSpend = header.priorSpendIndex >= 0 && options.CapacityUnits != nil; row.HasPriorSpend {
-		row.PriorSpendUnits, err = parsePriorSpend(getField(fields, header.priorSpendIndex), *options.CapacityUnits)
+	if row.Token, err = ParseToken(getField(raw.fields, header.tokenIndex), options.Encoding); err != nil {
+		return Row{}, err
+	}
+	if row.HasPriorSpend = header.priorSpendIndex >= 0; row.HasPriorSpend {
+		if err := header.checkPriorSpendPosition(raw); err != nil {
+			return Row{}, err
+		}
+		row.PriorSpendUnits, err = parsePriorSpend(getField(raw.fields, header.priorSpendIndex), *options.CapacityUnits)
 		if err == nil && row.PriorSpendUnits == 0 {
-			err = header.checkOtherSpends(fields)
+			err = header.checkOtherSpends(raw.fields)
 		}
 	}
 	return row, err
@@ -160,7 +159,7 @@ func isBlankRow(fields []string) bool {
 	return !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" })
 }
 
-// rowLimiter bounds the memory of encoding/csv, which buffers a whole row. Scan resets byteCount
+// rowLimiter bounds the memory of rowReader, which buffers a whole row. Scan resets byteCount
 // before each row.
 type rowLimiter struct {
 	input     io.Reader
@@ -177,7 +176,7 @@ func (limiter *rowLimiter) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
-// lineEndNormalizer replaces each CR that no LF follows with LF, the only line end of encoding/csv.
+// lineEndNormalizer replaces each CR that no LF follows with LF, the only line end of rowReader.
 type lineEndNormalizer struct{ transform.NopResetter }
 
 // Transform implements [transform.Transformer].

@@ -58,6 +58,9 @@ func TestScanAcceptsExportVariants(t *testing.T) {
 		"tabs":                {"id\tnote\ttoken\n\t5'11\"\t$A\n2\t\t$B\n", 2, 3},
 		"pipes":               {"token|id\n$A|1\n$B|2\n", 2, 3},
 		"quotes":              {"\"note\", \"token\"\n\"two\nlines, \"\"quoted\"\"\", \"$A\"\nx,\"$B\"\n", 2, 4},
+		"unescaped quotes":    {"note\ttoken\n\"no research\" by phone\t$A\nwrote \"stop\"\t$B\n", 2, 3},
+		"second hash column":  {"id,token,note,hash\n1,$A,\"a,\nb\",$B\n2,$B,,$A\n", 2, 4},
+		"inner quotes":        {"note,token\n\"Doe, \\\"Bob\\\" Jr\",$A\n\"5'11\" tall\",$B\n", 2, 3},
 		"blank rows":          {"id,token\n\n1,$A\n,\n \n2,$B\n,,\n", 3, 6},
 		"title":               {"sep=;\n\"Token export, May;;\n;;\nid;token;\n1;$A;\n2;$B;\n", 5, 6},
 		"trailing delimiter":  {"token;\n$A;\n$B;\n", 2, 3},
@@ -98,6 +101,15 @@ func TestValidateRefusesInvalidFiles(t *testing.T) {
 		{"token\n#NAME?", "line 2: token is a spreadsheet's error value"},
 		{"token\n" + FormatToken(tokenA, identity.TokenEncodingBase64), "token is in base64, but the manifest's token_encoding is hex"},
 		{"token,note\n$A,\"open\n$B,x\n", "line 2: column 2 extends over rows with other tokens"},
+		{"note\ttoken\n\"open\t$A\n5'11\"\t$B\n", "line 2: column 1 extends over rows with other tokens"},
+		{"token,note\n$A,\"open\n", "line 2: column 2 extends to the end of the file"},
+		{"a,token,b,c,d\n,$A,\"open,,\nx\",$B,,,\n", "line 2: column 3 extends over rows with other tokens"},
+		{"a,token,b,c,d\n,$A,\"open,,\nx\",$B,\"y,,z\"\n", "line 2: column 3 extends over rows with other tokens"},
+		{"token,note\n$A,x$B,\n", "line 2: row has 3 columns, expected 2"},
+		{"token,prior_spend,comment\n$A,0,75,\n", "line 2: row has 4 columns, expected 3"},
+		{"token,name,site,prior_spend,comment\n$A,Doe, J,,0.5,\n", "line 2: row has 6 columns, expected 5"},
+		{"token,site,prior_spend\n$A,0.5\n", "line 2: row has 2 columns, expected 3"},
+		{"token,site,prior_spend\n$A,nor", "line 2: row has 2 columns, expected 3"},
 		{"token\n$A,$B\n", "line 2: row has 2 columns, expected 1"},
 		{"token,prior_spend\n$A,0,5\n", "line 2: row has 3 columns, expected 2"},
 		{"token;prior_spend\n$A;1,234\n", `line 2: prior_spend is "1,234", in which the comma may separate`},
@@ -129,6 +141,28 @@ func TestScanReadsPriorSpend(t *testing.T) {
 	}
 	if expected := []uint64{5e14, 0, 5e14, 2e15, 1}; err != nil || !slices.Equal(units, expected) || !rows[1].HasPriorSpend {
 		t.Errorf("units %v, error %v; expected %v", units, err, expected)
+	}
+}
+
+func TestScanReadsPriorSpendOfUnambiguousRaggedRows(t *testing.T) {
+	for _, text := range []string{
+		"token,site,prior_spend,note\n$A,north,0.5\n$B,north\n", "token,prior_spend\n$A,0.5,\n$B\n",
+		"token,site,prior_spend,\n$A,7,0.5,\n$B,7,\n",
+	} {
+		if rows, err := readRows(expandTokens(text), hexOptions); err != nil || rows[0].PriorSpendUnits != 5e14 || rows[1].PriorSpendUnits != 0 {
+			t.Errorf("file %q: rows %v, error %v; expected prior spends 0.5 and 0", text, rows, err)
+		}
+	}
+}
+
+func TestScanRefusesUnpaddedTokenAboveHeader(t *testing.T) {
+	options, token := Options{Encoding: identity.TokenEncodingBase64}, base64.RawURLEncoding.EncodeToString(tokenA[:])
+	table := "\nid,token\n2," + token
+	if _, err := readRows("1,"+token+table, options); err == nil || !strings.Contains(err.Error(), "line 1 has a token") {
+		t.Errorf("error %v, expected a refusal of line 1", err)
+	}
+	if _, err := readRows(strings.Repeat("-", len(token))+table, options); err != nil {
+		t.Errorf("title of dashes: %v", err)
 	}
 }
 

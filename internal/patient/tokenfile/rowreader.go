@@ -1,0 +1,98 @@
+package tokenfile
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// rowReader splits delimited text into cells. It reads RFC 4180 as encoding/csv does, and also the exports of
+// databases that do not escape quotes. With LazyQuotes, encoding/csv continues a cell such as `"no" by phone` over
+// the following cells and rows.
+type rowReader struct {
+	input     *bufio.Reader
+	delimiter byte
+	// lineCount is the number of lines that have been read.
+	lineCount int
+	row       rawRow
+}
+
+// rawRow is one row's cells, without their enclosing quotes. They may have white space around them.
+type rawRow struct {
+	fields []string
+	// hasOpenQuote is true if the input ends inside the last cell's quotes.
+	hasOpenQuote bool
+	hasLineEnd   bool
+}
+
+// splitLine returns the cells of one line.
+func splitLine(text string, delimiter byte) []string {
+	reader := rowReader{input: bufio.NewReader(strings.NewReader(text)), delimiter: delimiter}
+	row, _ := reader.readRow()
+	return row.fields
+}
+
+// readRow returns the next row, which is valid until the next call, or io.EOF.
+func (reader *rowReader) readRow() (rawRow, error) {
+	rest, err := reader.readLine()
+	if err != nil {
+		return rawRow{}, err
+	}
+	reader.row.fields, reader.row.hasOpenQuote = reader.row.fields[:0], false
+	for hasNext := true; hasNext; {
+		var field string
+		field, rest, hasNext = strings.Cut(rest, string(rune(reader.delimiter)))
+		if reader.delimiter != '\t' {
+			field = strings.TrimLeftFunc(field, unicode.IsSpace)
+		}
+		if strings.HasPrefix(field, `"`) {
+			if field, rest, hasNext, err = reader.readQuotedField(field, rest, hasNext); err != nil {
+				return rawRow{}, err
+			}
+		}
+		reader.row.fields = append(reader.row.fields, field)
+	}
+	return reader.row, nil
+}
+
+// readLine returns the next line without its line end, or io.EOF.
+func (reader *rowReader) readLine() (string, error) {
+	text, err := reader.input.ReadString('\n')
+	if err != nil && (text == "" || !errors.Is(err, io.EOF)) {
+		return "", err
+	}
+	reader.lineCount++
+	text, reader.row.hasLineEnd = strings.CutSuffix(text, "\n")
+	return strings.TrimSuffix(text, "\r"), nil
+}
+
+// readQuotedField completes a cell that starts with a quote. Its parameters and results are those of [strings.Cut].
+// The cell ends at the first delimiter or line end that follows an even number of quotes, or an unpaired quote.
+func (reader *rowReader) readQuotedField(segment, rest string, hasNext bool) (_, _ string, _ bool, err error) {
+	var content strings.Builder
+	isQuoteOpen := true
+	for segment = segment[1:]; ; {
+		content.WriteString(segment)
+		isQuoteOpen = isQuoteOpen == (strings.Count(segment, `"`)%2 == 0)
+		trimmed := strings.TrimRightFunc(segment, unicode.IsSpace)
+		if trailingQuoteCount := len(trimmed) - len(strings.TrimRight(trimmed, `"`)); trailingQuoteCount%2 == 1 {
+			text := content.String()
+			return strings.ReplaceAll(text[:strings.LastIndexByte(text, '"')], `""`, `"`), rest, hasNext, nil
+		}
+		if !isQuoteOpen {
+			return `"` + content.String(), rest, hasNext, nil
+		}
+		if hasNext {
+			content.WriteByte(reader.delimiter)
+		} else if rest, err = reader.readLine(); err == nil {
+			content.WriteByte('\n')
+		} else if reader.row.hasOpenQuote = errors.Is(err, io.EOF); reader.row.hasOpenQuote {
+			return content.String(), "", false, nil
+		} else {
+			return "", "", false, err
+		}
+		segment, rest, hasNext = strings.Cut(rest, string(rune(reader.delimiter)))
+	}
+}

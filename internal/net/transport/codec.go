@@ -98,5 +98,5 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if bytes.Count(data, []byte("{")) > maxElementCount || bytes.Count(data, []byte(",")) > maxJSONValueCount {
 		return fmt.Errorf("message has too many elements, expected at most %d objects and %d values", maxElementCount, maxJSONValueCount)
 	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message.(proto.Message))
+	return unmarshalJSONRequest(data, message.(proto.Message))
 }

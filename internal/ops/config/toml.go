@@ -2,10 +2,13 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -39,7 +42,36 @@ func DecodeTOML(data []byte, target any) error {
 		}
 		return fmt.Errorf("line %d: %s", line, message)
 	}
-	return err
+	var root map[string]any
+	if err = cmp.Or(err, toml.Unmarshal(data, &root)); err != nil {
+		return err
+	}
+	return checkKeysAreDistinct(root, "")
+}
+
+// checkKeysAreDistinct refuses two keys of a table that differ only in letter case. go-toml assigns both to one
+// struct field, and keeps the last. prefix is the dotted path of value.
+func checkKeysAreDistinct(value any, prefix string) error {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			if err := checkKeysAreDistinct(element, prefix); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		keysByLowerCase := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, found := keysByLowerCase[strings.ToLower(key)]; found {
+				return fmt.Errorf("keys %q and %q differ only in letter case: write both in lower case, or remove one", prefix+other, prefix+key)
+			}
+			keysByLowerCase[strings.ToLower(key)] = key
+			if err := checkKeysAreDistinct(value[key], prefix+key+"."); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // EncodeTOML returns the text of the configuration file.

@@ -33,9 +33,11 @@ its patients by index. Only an auditor may run this command.`,
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
 			var token []byte
 			if len(arguments) == 1 {
-				if token, err = session.parseTokenArgument("TOKEN", arguments[0]); err != nil {
+				tokens, err := session.parseTokenArguments(ctx, arguments, "TOKEN")
+				if err != nil {
 					return err
 				}
+				token = tokens[0]
 			}
 			writer := bufio.NewWriter(app.stdout)
 			err = audit.FetchAccessLog(ctx, session, token, func(record *pomonav1.AccessRecord) error {

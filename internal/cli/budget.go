@@ -87,11 +87,11 @@ Rényi values add up; epsilons do not. The read is recorded in the access log.`,
   pomona budget show -   # reads the token from standard input, so that no process list shows it`,
 		Args: requireArguments("TOKEN"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			token, err := session.parseTokenArgument("TOKEN", arguments[0])
+			tokens, err := session.parseTokenArguments(ctx, arguments, "TOKEN")
 			if err != nil {
 				return err
 			}
-			budget, err := session.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token, IncludeStatement: true})
+			budget, err := session.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: tokens[0], IncludeStatement: true})
 			if err != nil {
 				return err
 			}

@@ -49,13 +49,12 @@ exits with code 1 if the merged spend exceeds the allowance or has no upper boun
 		Example: `  pomona patients merge "$KEPT_TOKEN" "$DUPLICATE_TOKEN"
   pomona patients merge - -   # reads both from standard input, so that no process list shows them`,
 		Args: requireArguments("KEPT_TOKEN", "DUPLICATE_TOKEN"),
-		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
-			if request.KeptToken, err = session.parseTokenArgument("KEPT_TOKEN", arguments[0]); err != nil {
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
+			tokens, err := session.parseTokenArguments(ctx, arguments, "KEPT_TOKEN", "DUPLICATE_TOKEN")
+			if err != nil {
 				return err
 			}
-			if request.DuplicateToken, err = session.parseTokenArgument("DUPLICATE_TOKEN", arguments[1]); err != nil {
-				return err
-			}
+			request.KeptToken, request.DuplicateToken = tokens[0], tokens[1]
 			return app.mergePatients(ctx, session, request)
 		}),
 	}

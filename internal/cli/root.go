@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -44,10 +45,14 @@ func Run(arguments []string) int {
 	app := &application{stdout: os.Stdout, stderr: os.Stderr}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
+	enableStrictFlags(root)
 	hasStarted := false
 	visitCommands(root, func(command *cobra.Command) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
+				if index := slices.IndexFunc(arguments, isBlank); index >= 0 {
+					return newUsageError("argument %d is empty, as from an unset shell variable", index+1)
+				}
 				hasStarted = true
 				slog.SetDefault(app.newLogger())
 				return run(command, arguments)

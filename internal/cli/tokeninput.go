@@ -49,7 +49,7 @@ func openTokenInput(
 		}
 		input.name = path
 	}
-	if input.reader, err = makeRewindable(input.file); err == nil {
+	if input.reader, err = makeRewindable(ctx, input.file); err == nil {
 		input.rowCount, err = tokenfile.Validate(input.reader, options, func(rowCount int) error {
 			if rowCount%resolveBatchLength != 0 {
 				return nil
@@ -65,11 +65,11 @@ func openTokenInput(
 	return input, nil
 }
 
-func makeRewindable(file *os.File) (io.ReadSeeker, error) {
+func makeRewindable(ctx context.Context, file *os.File) (io.ReadSeeker, error) {
 	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && file != os.Stdin {
 		return file, nil
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxPipeBytes+1))
+	content, err := readWithContext(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(file, maxPipeBytes+1)) })
 	if len(content) > maxPipeBytes {
 		return nil, fmt.Errorf("input is longer than the limit of %d bytes for a pipe: pass a file's path", maxPipeBytes)
 	}
@@ -161,20 +161,4 @@ func (session *session) resolveTokenFile(
 
 func selectPatientSet(patients *patient.Set) *pomonav1.PatientSelection {
 	return &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(patients)}}
-}
-
-// parseTokenArgument decodes the argument called name in the manifest's encoding. For "-" it reads the next word of
-// standard input, which keeps the token out of the process list and the shell's history.
-func (session *session) parseTokenArgument(name, text string) ([]byte, error) {
-	if text == "-" {
-		const maxInputBytes = 1 << 10
-		if _, err := fmt.Fscan(io.LimitReader(os.Stdin, maxInputBytes), &text); err != nil {
-			return nil, newUsageError("argument %s is -, but standard input has no token: %w", name, err)
-		}
-	}
-	token, err := tokenfile.ParseToken(text, session.manifest.TokenEncoding)
-	if err != nil {
-		return nil, newUsageError("argument %s: %w", name, err)
-	}
-	return token[:], nil
 }

@@ -79,8 +79,9 @@ func (app *application) newBudgetReserveCommand() *cobra.Command {
 		Long: `Hold the cost of one Gaussian release on each patient of a token file whose budget covers it, and print
 it for each policy. A policy's patients are denied if the cost exceeds its max_allowance_share.
 
-Use only the admitted patients' data: --admitted writes their tokens, and without it the result lists the
-lines of the denied ones. Publish nothing before "budget commit KEY" succeeds.
+Use only the admitted patients' data: --admitted writes their tokens. Without it, the command lists the
+lines of denied patients, and exits with code 1 if there is one. The reservation is held in both cases.
+Publish nothing before "budget commit KEY" succeeds.
 
 Without a commit, the reservation expires at no cost. KEY makes retries safe: the same request gets the same
 answer until the transaction ends, and an error afterwards. Another request with that key is refused.`,
@@ -147,7 +148,11 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 	if result.Costs, err = computeTransactionCosts(policies, mechanism, response.GetTransaction()); err != nil {
 		return err
 	}
-	return app.printTransaction(result)
+	if err := app.printTransaction(result); err != nil || len(result.DeniedLines) == 0 {
+		return err
+	}
+	return fmt.Errorf("the patients of %s are denied, so the file must not be used whole: "+
+		"repeat the command with --admitted FILE, or run 'pomona budget release'", formatCount(len(result.DeniedLines), "row"))
 }
 
 func listDeniedLines(rows []resolvedRow, admitted *patient.Set) (lines []int) {

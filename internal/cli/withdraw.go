@@ -43,11 +43,11 @@ A reservation that already holds the patient's allowance may still be charged.`,
 			if tokensPath != "" {
 				return app.withdrawTokenFile(ctx, session, tokensPath, column)
 			}
-			token, err := session.parseTokenArgument("TOKEN", arguments[0])
+			tokens, err := session.parseTokenArguments(ctx, arguments, "TOKEN")
 			if err != nil {
 				return err
 			}
-			if _, err := session.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: token}); err != nil {
+			if _, err := session.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: tokens[0]}); err != nil {
 				return err
 			}
 			return app.printResult(map[string]bool{"consent_withdrawn": true}, func(writer io.Writer) {

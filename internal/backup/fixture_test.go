@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,8 +103,11 @@ func (cluster *fixture) createBackup() (id string) {
 
 func (cluster *fixture) prepareRestore(flags ...string) (report backup.Report, err error) {
 	testutil.RequireNoError(cluster.t, os.MkdirAll(filepath.Join(cluster.Directory, "receipts", "hospital-0"), 0o700))
+	if !strings.Contains(strings.Join(flags, " "), "--unrecorded-patients") {
+		flags = append(flags, "--unrecorded-patients=100")
+	}
 	output, err := cluster.runOnRepository("admin", append([]string{
-		"restore", "prepare", "--unrecorded-patients=100", "--receipts", filepath.Join(cluster.Directory, "receipts"),
+		"restore", "prepare", "--receipts", filepath.Join(cluster.Directory, "receipts"),
 		"--no-receipts-from=_operator,hospital-1,hospital-2,hospital-3,hospital-4,hospital-5",
 	}, flags...)...)
 	if err != nil {

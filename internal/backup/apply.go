@@ -41,6 +41,10 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 		return fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the backup's %d and %d",
 			settings.ShardCount, settings.DecisionGroupCount, index.ShardCount, index.DecisionGroupCount)
 	}
+	if settings, err = selectRestoredNodes(settings, index.LostNodes); err != nil {
+		return err
+	}
+	configuration.Ledger = settings
 	witness := formatWitness(settings)
 	if err := checkRestoreUnused(ctx, source, index.Id, witness); err != nil {
 		return err

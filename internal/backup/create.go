@@ -131,16 +131,17 @@ func (creation *Creation) writeBackup(
 		if err != nil {
 			return err
 		}
-		settings := configuration.Ledger
+		settings, clock := configuration.Ledger, &startClock{localStartTime: time.Now()}
 		creation.Index = &statev1.BackupIndex{
 			Id: id, DeploymentId: configuration.Identity.GetManifest().DeploymentID.String(),
-			StartTimeUnixMs: time.Now().UnixMilli(),
-			ShardCount:      uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
+			ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
 			Manifest: configuration.Identity.GetManifest().EncodeGzip(),
 		}
 		copier := groupCopier{
 			writer: target.NewWriter(creation.Index, parent), nodes: ledger.ListKnownNodes(configuration),
-			client: keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID},
+			client: keyspaceexport.Client{
+				Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID, ReportNodeTime: clock.recordNodeTime,
+			},
 		}
 		if err := copier.copyLedger(ctx, getLayout(creation.Index)); err != nil {
 			return err
@@ -154,6 +155,7 @@ func (creation *Creation) writeBackup(
 				return err
 			}
 		}
+		creation.Index.StartTimeUnixMs = clock.getStartTime().UnixMilli()
 		creation.UploadedBytes, err = copier.writer.Commit(ctx)
 		return err
 	})

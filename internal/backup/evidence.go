@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
@@ -26,6 +27,8 @@ type auditTail struct {
 	path    string
 	head    *pomonav1.AuditHead
 	records []*pomonav1.AuditRecord
+	// exportUnixMs is the earliest time in any head of the copy, so that one node's fast clock does not shorten the gap.
+	exportUnixMs int64
 }
 
 // readAuditTails verifies a copy of the audit log, and returns each group's records after its first recordCounts.
@@ -52,6 +55,12 @@ func readAuditTails(path string, manifest *identity.Manifest, recordCounts []uin
 	})
 	if _, finishErr := verifier.Finish(); cmp.Or(err, finishErr) != nil {
 		return nil, fmt.Errorf("%s: %w", path, cmp.Or(err, finishErr))
+	}
+	earliest := slices.MinFunc(tails, func(first, second auditTail) int {
+		return cmp.Compare(first.head.Attestation.TimeUnixMs, second.head.Attestation.TimeUnixMs)
+	})
+	for position := range tails {
+		tails[position].exportUnixMs = earliest.head.Attestation.TimeUnixMs
 	}
 	return tails, nil
 }

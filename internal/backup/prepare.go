@@ -59,6 +59,7 @@ type Report struct {
 type preparation struct {
 	backup    snapshot
 	worstCase WorstCase
+	prepared  *statev1.BackupIndex
 	writer    *repository.Writer
 	// caller is the actor of the replayed withdrawals in the access log.
 	caller  *statev1.Caller
@@ -111,7 +112,7 @@ func writeRestore(
 		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount, Manifest: manifest.EncodeGzip(),
 	}
 	state := &preparation{
-		backup: backup, worstCase: worstCase, writer: source.NewWriter(prepared, index),
+		backup: backup, worstCase: worstCase, prepared: prepared, writer: source.NewWriter(prepared, index),
 		caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
 		report: Report{
 			RestoreID: prepared.Id, BackupID: index.Id,
@@ -177,7 +178,11 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		}
 		policies, lostNodes := opened.PrepareRestore()
 		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
-		if err := checkNodesStopped(ctx, configuration, lostNodes); err != nil {
+		// A backup that is itself a prepared restore has no placement.
+		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 {
+			state.prepared.LostNodes = state.backup.index.LostNodes
+		}
+		if err := checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
 			return err
 		}
 		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
@@ -272,7 +277,7 @@ func (state *preparation) prepareDecisionGroup(
 		if err := state.appendTail(restorer, tail); err != nil {
 			return fmt.Errorf("%s: %w", tail.path, err)
 		}
-		recordedUnixMs = max(recordedUnixMs, tail.head.Attestation.TimeUnixMs)
+		recordedUnixMs = max(recordedUnixMs, tail.exportUnixMs)
 	}
 	recordedTime := time.UnixMilli(recordedUnixMs)
 	if state.worstCase.LossTime.Before(recordedTime) {

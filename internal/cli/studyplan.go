@@ -205,12 +205,21 @@ func (session *session) visitBudgets(ctx context.Context, visit func(policyID ui
 			if err != nil {
 				return fmt.Errorf("withdrawn_patient_set of shard %d: %w", shard, err)
 			}
+			retired := patient.NewSet()
+			if encoded := page.GetRetiredPatientSet(); len(encoded) > 0 {
+				if retired, err = patient.DecodeSet(encoded); err != nil {
+					return fmt.Errorf("retired_patient_set of shard %d: %w", shard, err)
+				}
+			}
 			for position, policyID := range page.GetPolicyIds() {
+				index := patient.MakeIndex(shard, firstSlot+uint32(position))
 				remainingUnits := page.GetRemainingUnits()[position]
-				if withdrawn.Contains(patient.MakeIndex(shard, firstSlot+uint32(position))) {
+				if withdrawn.Contains(index) {
 					remainingUnits = 0
 				}
-				visit(policyID, remainingUnits)
+				if !retired.Contains(index) {
+					visit(policyID, remainingUnits)
+				}
 			}
 			firstSlot, patientCount = firstSlot+uint32(len(page.GetPolicyIds())), page.GetPatientCount()
 		}

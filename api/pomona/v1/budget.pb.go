@@ -1405,8 +1405,11 @@ type ListBudgetsResponse struct {
 	HoldCount uint32 `protobuf:"varint,5,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
 	// A patient set: the listed patients whom every reservation denies, whatever their remaining_units.
 	WithdrawnPatientSet []byte `protobuf:"bytes,6,opt,name=withdrawn_patient_set,json=withdrawnPatientSet,proto3" json:"withdrawn_patient_set,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A patient set, or empty: the listed indexes that a restore has retired. They name no patient, although
+	// patient_count includes them.
+	RetiredPatientSet []byte `protobuf:"bytes,7,opt,name=retired_patient_set,json=retiredPatientSet,proto3" json:"retired_patient_set,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListBudgetsResponse) Reset() {
@@ -1477,6 +1480,13 @@ func (x *ListBudgetsResponse) GetHoldCount() uint32 {
 func (x *ListBudgetsResponse) GetWithdrawnPatientSet() []byte {
 	if x != nil {
 		return x.WithdrawnPatientSet
+	}
+	return nil
+}
+
+func (x *ListBudgetsResponse) GetRetiredPatientSet() []byte {
+	if x != nil {
+		return x.RetiredPatientSet
 	}
 	return nil
 }
@@ -2682,7 +2692,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xf4\x01\n" +
+	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xa4\x02\n" +
 	"\x13ListBudgetsResponse\x12\x1d\n" +
 	"\n" +
 	"policy_ids\x18\x01 \x01(\fR\tpolicyIds\x12'\n" +
@@ -2692,7 +2702,8 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\rpatient_count\x18\x04 \x01(\rR\fpatientCount\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x05 \x01(\rR\tholdCount\x122\n" +
-	"\x15withdrawn_patient_set\x18\x06 \x01(\fR\x13withdrawnPatientSet\"x\n" +
+	"\x15withdrawn_patient_set\x18\x06 \x01(\fR\x13withdrawnPatientSet\x12.\n" +
+	"\x13retired_patient_set\x18\a \x01(\fR\x11retiredPatientSet\"x\n" +
 	"\x14GetEnrollmentRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12.\n" +

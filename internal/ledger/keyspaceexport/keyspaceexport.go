@@ -55,7 +55,11 @@ func (handler Handler) ensureSaltKey(ctx context.Context, id sharding.GroupID) e
 	if err := handler.Host.Read(ctx, uint32(id), func(statestore.StateMachine) {}); err != nil {
 		return err
 	}
-	return service.ProposeSaltKey(ctx, handler.Router, id)
+	// A cluster at version 1 refuses the command, and must still be backed up.
+	if err := service.ProposeSaltKey(ctx, handler.Router, id); err != nil {
+		handler.Logger.Warn("exporting a decision group that may have no salt key", "group", id, "error", err)
+	}
+	return nil
 }
 
 // ServeHTTP implements [http.Handler].
@@ -96,6 +100,8 @@ func (handler Handler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 type Client struct {
 	Dialer    *transport.Dialer
 	RestoreID string
+	// ReportNodeTime receives the clock of each node that starts an export, to the second.
+	ReportNodeTime func(time.Time)
 }
 
 // FetchKeySpace passes each pair of a group that node leads to visit, in ascending order of key.
@@ -120,6 +126,9 @@ func (client Client) FetchKeySpace(
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		return transport.ReadError(response)
+	}
+	if nodeTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		client.ReportNodeTime(nodeTime)
 	}
 	return readPages(response.Body, func() { idleTimer.Reset(pageTimeout) }, visit)
 }

@@ -7,6 +7,7 @@
 package statev1
 
 import (
+	v1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -133,7 +134,9 @@ type BackupIndex struct {
 	// Set only for a prepared restore: the backup whose gap it covers.
 	SourceId string `protobuf:"bytes,8,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// The newest manifest file that the writer knew, in gzip, or empty.
-	Manifest      []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// Set only for a prepared restore: the nodes of the lost ledger, removed ones included.
+	LostNodes     []*v1.LedgerNode `protobuf:"bytes,36,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +230,13 @@ func (x *BackupIndex) GetSourceId() string {
 func (x *BackupIndex) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
+	}
+	return nil
+}
+
+func (x *BackupIndex) GetLostNodes() []*v1.LedgerNode {
+	if x != nil {
+		return x.LostNodes
 	}
 	return nil
 }
@@ -576,12 +586,12 @@ var File_pomona_state_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\"C\n" +
+	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x14pomona/v1/node.proto\"C\n" +
 	"\fKeySpacePage\x123\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\"6\n" +
 	"\fKeyValuePair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd8\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x03\n" +
 	"\vBackupIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12#\n" +
@@ -592,7 +602,9 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\x12start_time_unix_ms\x18\x06 \x01(\x03R\x0fstartTimeUnixMs\x124\n" +
 	"\x06groups\x18\a \x03(\v2\x1c.pomona.state.v1.GroupBackupR\x06groups\x12\x1b\n" +
 	"\tsource_id\x18\b \x01(\tR\bsourceId\x12\x1a\n" +
-	"\bmanifest\x18# \x01(\fR\bmanifest\"a\n" +
+	"\bmanifest\x18# \x01(\fR\bmanifest\x124\n" +
+	"\n" +
+	"lost_nodes\x18$ \x03(\v2\x15.pomona.v1.LedgerNodeR\tlostNodes\"a\n" +
 	"\vGroupBackup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x127\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1f.pomona.state.v1.ChunkReferenceR\x06chunks\"\x81\x01\n" +
@@ -641,24 +653,26 @@ var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*GapHistoryRecord)(nil),  // 5: pomona.state.v1.GapHistoryRecord
 	(*GapRecord)(nil),         // 6: pomona.state.v1.GapRecord
 	(*LostPatientRecord)(nil), // 7: pomona.state.v1.LostPatientRecord
-	(*MergeState)(nil),        // 8: pomona.state.v1.MergeState
-	(*Caller)(nil),            // 9: pomona.state.v1.Caller
-	(*PriorSpendValue)(nil),   // 10: pomona.state.v1.PriorSpendValue
+	(*v1.LedgerNode)(nil),     // 8: pomona.v1.LedgerNode
+	(*MergeState)(nil),        // 9: pomona.state.v1.MergeState
+	(*Caller)(nil),            // 10: pomona.state.v1.Caller
+	(*PriorSpendValue)(nil),   // 11: pomona.state.v1.PriorSpendValue
 }
 var file_pomona_state_v1_backup_proto_depIdxs = []int32{
 	1,  // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
 	3,  // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
-	4,  // 2: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
-	6,  // 3: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
-	8,  // 4: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
-	9,  // 5: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
-	10, // 6: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
-	9,  // 7: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 2: pomona.state.v1.BackupIndex.lost_nodes:type_name -> pomona.v1.LedgerNode
+	4,  // 3: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
+	6,  // 4: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
+	9,  // 5: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
+	10, // 6: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
+	11, // 7: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
+	10, // 8: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_backup_proto_init() }

@@ -86,6 +86,7 @@ func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.Sha
 		HoldCount:      uint32(shard.holds.Len()),
 
 		WithdrawnPatientSet: patient.EncodeSet(withdrawn),
+		RetiredPatientSet:   shard.encodeRetiredSet(firstSlot, endSlot),
 	}}
 }
 

@@ -241,6 +241,19 @@ func (shard *Shard) iteratePatientSlots(yield func(slot uint32) bool) {
 	}
 }
 
+// encodeRetiredSet returns the retired indexes from firstSlot to endSlot, or nil if there is none.
+func (shard *Shard) encodeRetiredSet(firstSlot, endSlot uint32) []byte {
+	retired, firstIndex := patient.NewSet(), uint64(patient.MakeIndex(shard.id, 0))
+	for _, gap := range shard.readGaps() {
+		start, end := max(firstSlot, gap.FirstRetiredSlot), min(endSlot, gap.FirstRetiredSlot+gap.RetiredSlotCount)
+		retired.AddRange(firstIndex+uint64(start), firstIndex+uint64(max(start, end)))
+	}
+	if retired.IsEmpty() {
+		return nil
+	}
+	return patient.EncodeSet(retired)
+}
+
 func (shard *Shard) readGaps() []*statev1.GapRecord {
 	var history statev1.GapHistoryRecord
 	if encoded, _ := shard.store.Get([]byte(gapHistoryKey)); proto.Unmarshal(encoded, &history) != nil {

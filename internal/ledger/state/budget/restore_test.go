@@ -34,6 +34,10 @@ func TestLostPatientsKeepTheirSlotsAndPolicies(t *testing.T) {
 	shard.restart()
 	shard.mustApply(makeEnroll("north", first, []int{3, 2, 1}, nil))
 	shard.expectRemaining(100-10, 0, 100-10-5, 50-20-2, 0, 100-40)
+	page := shard.listBudgets(&pomonav1.ListBudgetsRequest{FirstSlot: 2}).Budgets
+	if retired := testutil.Must(patient.DecodeSet(page.RetiredPatientSet)); !retired.Equals(patient.NewSet(patient.MakeIndex(testShardID, 4))) {
+		t.Errorf("the retired indexes from slot 2 are %v, expected that of slot 4", retired)
+	}
 	if patientCount := shard.CountPatients(); patientCount != 4 {
 		t.Errorf("the shard has %d patients, expected 4", patientCount)
 	}

@@ -11,6 +11,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -33,11 +35,18 @@ type Restorer struct {
 	group *Group
 	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
 	unreleasedByStudy map[string]*pomonav1.AuditRecord
+	// separatorPositions are those of the appended separators.
+	separatorPositions []uint64
+	// startsSalted is set if the backup has no record, and is of a version that sets the salt key before the first.
+	startsSalted bool
 }
 
 // NewRestorer returns a restorer that modifies group.
 func NewRestorer(group *Group) *Restorer {
-	return &Restorer{group: group, unreleasedByStudy: map[string]*pomonav1.AuditRecord{}}
+	return &Restorer{
+		group: group, unreleasedByStudy: map[string]*pomonav1.AuditRecord{},
+		startsSalted: group.historyLength == 0 && versioned.HasEntered(group.store, clusterversion.First+1),
+	}
 }
 
 // AppendRecord continues the audit log with a record of the lost ledger, so that the log still extends every copy and
@@ -65,6 +74,9 @@ func (restorer *Restorer) AppendRecord(record *pomonav1.AuditRecord) (isNew bool
 	}
 	if outcome.GetAttempt() != nil {
 		restorer.replayAttempt(record)
+	}
+	if outcome.GetSubject() == nil && outcome.GetReason() == separatorReason {
+		restorer.separatorPositions = append(restorer.separatorPositions, record.Position)
 	}
 	if restorerecord.IsStop(outcome) {
 		restorer.StopStudy(outcome.Detail)
@@ -151,7 +163,7 @@ type BoundRoundsFunc func(study *pomonav1.Study) (roundCount uint64, costUnits [
 // empties the queues of decisions, for which the shards charge their holds. saltKey has [SaltKeySize] random bytes.
 func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds BoundRoundsFunc) error {
 	group := restorer.group
-	group.setSaltKey(&statev1.SetSaltKey{Key: saltKey})
+	restorer.restoreSalt(saltKey)
 	for _, transaction := range group.transactions.SelectAll() {
 		group.endWithoutCharge(transaction, stateExpired, restorerecord.UnknownOutcomeReason)
 		group.recordAccess(transaction, nil, nil)
@@ -182,6 +194,23 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 	}
 	group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewMarker(restoreID)})
 	return nil
+}
+
+// restoreSalt restricts the records that the lost ledger restricted. saltKey replaces a key that the backup lacks.
+func (restorer *Restorer) restoreSalt(saltKey []byte) {
+	group, separators := restorer.group, restorer.separatorPositions
+	switch {
+	case group.salt != nil:
+	case len(separators) > 0:
+		group.salt = &statev1.SaltRecord{Key: saltKey, UnsaltedCount: separators[0]}
+	case restorer.startsSalted:
+		group.salt = &statev1.SaltRecord{Key: saltKey}
+	default:
+		group.setSaltKey(&statev1.SetSaltKey{Key: saltKey})
+	}
+	if len(separators) > 0 {
+		group.salt.RestrictedCount = separators[len(separators)-1] + 1
+	}
 }
 
 // StopStudy repeats a stop, if the group has the study. For a stop that is not in the audit log it follows

@@ -73,3 +73,15 @@ func TestRestoreReservesTheNameOfALostStudy(t *testing.T) {
 	creation := &statev1.CreateStudy{Name: testStudy, RoundCount: 1, RetainedVersionCount: 1}
 	group.expectRejection(creation, apierror.Conflict, "a restore lost")
 }
+
+func TestRestoreRestrictsOnlyWhatTheLostLedgerRestricted(t *testing.T) {
+	lost := newStudyGroup(t, 100)
+	group := lost.takeBackup()
+	lost.mustApply(lost.makeRelease(lost.commitRound(1)))
+	lost.mustApply(&statev1.SetSaltKey{Key: make([]byte, SaltKeySize)})
+	lost.mustApply(lost.makeRelease(lost.commitRound(1)))
+	group.restoreFrom(t, lost)
+	if count, expected := group.salt.RestrictedCount, lost.salt.RestrictedCount; count != expected || expected == 0 {
+		t.Errorf("restricted_count is %d, expected %d", count, expected)
+	}
+}

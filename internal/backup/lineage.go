@@ -70,7 +70,7 @@ func formatWitness(settings *config.Ledger) string {
 // witness's cluster has applied.
 func checkRestoreUnused(ctx context.Context, source repository.Repository, restoreID, witness string) error {
 	clusterName, _, _ := strings.Cut(witness, "-")
-	isConflict := func(other string) bool { return other == witness || !strings.HasPrefix(other, clusterName) }
+	isOtherCluster := func(other string) bool { return !strings.HasPrefix(other, clusterName) }
 	const advice = "If the other nodes are running, start this one empty with 'pomona ledger run'. " +
 		"After another loss, run 'pomona restore prepare', and set the restore_id that it prints"
 	ids, listErr := source.ListIDs(ctx)
@@ -81,10 +81,12 @@ func checkRestoreUnused(ctx context.Context, source repository.Repository, resto
 	case len(ids) > 0 && ids[len(ids)-1] != restoreID:
 		return fmt.Errorf("ledger.restore_id is %q, but the repository has the newer %s, so it could roll the ledger back. %s",
 			restoreID, ids[len(ids)-1], advice)
-	case slices.ContainsFunc(witnessesByID[restoreID], isConflict):
-		return fmt.Errorf("ledger.restore_id is %q, which this node or another cluster has already applied, "+
-			"so it could roll the ledger back. %s",
+	case slices.Contains(witnessesByID[restoreID], witness):
+		return fmt.Errorf("ledger.restore_id is %q, which this node has already applied, so it could roll the ledger back. %s",
 			restoreID, advice)
+	case slices.ContainsFunc(witnessesByID[restoreID], isOtherCluster):
+		return fmt.Errorf("ledger.restore_id is %q, which a node with other first nodes in ledger.nodes has applied, so this would "+
+			"be a second ledger: use that node's list, and add any further node afterwards with 'pomona node add'. %s", restoreID, advice)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -131,9 +132,14 @@ func (guard *Guard) WaitForConfirmation(ctx context.Context) bool {
 func (guard *Guard) collectNonces(ctx context.Context) (map[uint64]uint64, error) {
 	nodeID, record := guard.configuration.Ledger.NodeID, guard.record.Load()
 	var peerIDs []uint64
+	nodes := slices.Clone(guard.configuration.Ledger.Nodes)
 	for _, node := range guard.placements.GetPlacement().Nodes {
 		if node.Id != nodeID {
 			peerIDs = append(peerIDs, node.Id)
+		}
+		// A restore can place nodes that the configuration lacks.
+		if _, isListed := guard.configuration.Ledger.FindNode(node.Id); !isListed {
+			nodes = append(nodes, config.LedgerNode{ID: node.Id, Address: node.Address})
 		}
 	}
 	// Only a survey of all nodes confirms. While some are awaited, only those are asked.
@@ -141,7 +147,7 @@ func (guard *Guard) collectNonces(ctx context.Context) (map[uint64]uint64, error
 	hasConflict, warningTime := false, time.Now().Add(warningInterval)
 	for ctx.Err() == nil {
 		isComplete := len(reasons) == 0
-		answers := surveyNodes(ctx, guard.configuration, guard.dialer, func(peerID uint64) bool { return isComplete || reasons[peerID] != "" })
+		answers := surveyNodes(ctx, guard.configuration, nodes, guard.dialer, func(peerID uint64) bool { return isComplete || reasons[peerID] != "" })
 		if nonces := answers.findConfirmation(nodeID, record); nonces != nil {
 			return nonces, nil
 		}

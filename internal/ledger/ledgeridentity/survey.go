@@ -49,14 +49,15 @@ func fetchIdentity(
 // survey has the answers of the nodes with this node's restore_id, by node ID.
 type survey map[uint64]*peerv1.GetIdentityResponse
 
-// surveyNodes asks the configured nodes for which isIncluded is true.
+// surveyNodes asks those of nodes for which isIncluded is true.
 func surveyNodes(
-	ctx context.Context, configuration *config.Config, dialer *transport.Dialer, isIncluded func(nodeID uint64) bool,
+	ctx context.Context, configuration *config.Config, nodes []config.LedgerNode, dialer *transport.Dialer,
+	isIncluded func(nodeID uint64) bool,
 ) survey {
 	answers := survey{}
 	var mutex sync.Mutex
 	var running sync.WaitGroup
-	for _, node := range configuration.Ledger.Nodes {
+	for _, node := range nodes {
 		if node.ID == configuration.Ledger.NodeID || !isIncluded(node.ID) {
 			continue
 		}
@@ -74,7 +75,7 @@ func surveyNodes(
 }
 
 func surveyConfiguredNodes(configuration *config.Config) survey {
-	return surveyNodes(context.Background(), configuration, configuration.NewDialer(), func(uint64) bool { return true })
+	return surveyNodes(context.Background(), configuration, configuration.Ledger.Nodes, configuration.NewDialer(), func(uint64) bool { return true })
 }
 
 // findStartedNode returns zero if no node belongs to a ledger that has started.

@@ -13,6 +13,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -135,7 +136,7 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 		if restorerecord.IsMarker(outcome) && len(verifier.heads) == 1 {
 			verifier.summary.RestoreCount++
 		}
-		if !restorerecord.IsRoundSkip(outcome) {
+		if !restorerecord.IsRoundSkip(outcome) && (attempt == nil || outcome.GetReason() != evaluation.SkipReason) {
 			return nil
 		}
 		if latestRound := latest.GetAttempt().GetRound(); attempt.Round <= latestRound || isReleasePending {

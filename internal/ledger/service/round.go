@@ -156,6 +156,13 @@ func (service *Service) AbortAttempt(ctx context.Context, request *pomonav1.Abor
 		return nil, err
 	}
 	abort := &statev1.Abort{Subject: decision.MakeAttemptSubject(request.Attempt), Reason: request.Reason, Detail: request.Detail}
+	if round := request.Attempt.GetRound(); request.SkipsRound && !evaluation.IsEvaluationRound(study.StudySpec, round) {
+		return nil, apierror.New(apierror.InvalidArgument, "skips_round is true for round %d, expected an evaluation round", round)
+	} else if request.SkipsRound {
+		abort.SkipsRound, abort.Reason = true, evaluation.SkipReason
+	} else if request.Reason == evaluation.SkipReason {
+		return nil, apierror.New(apierror.InvalidArgument, "reason is %q, which requires skips_round", request.Reason)
+	}
 	_, err = service.router.ProposeDecision(ctx, study.group,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
 	return &pomonav1.AbortAttemptResponse{}, err

@@ -44,6 +44,10 @@ const (
 	regressionTask = pomonav1.EvaluationTask_EVALUATION_TASK_REGRESSION
 )
 
+// SkipReason is the reason of the aborted attempt that ends an evaluation round without a version. Verifiers of the
+// audit log recognize it, so it is a durable format.
+const SkipReason = "the evaluation round was skipped, because too few hospitals have an admitted patient for it"
+
 const taskPrefix = "EVALUATION_TASK_"
 
 // FormatTask returns a task's name in a study file, such as "binary".

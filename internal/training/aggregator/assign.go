@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	cryptorand "crypto/rand"
+	"math/bits"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -13,16 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
-
-// drawSecretOrder returns a permutation of lists that no client can predict.
-func drawSecretOrder(lists []*patientList) []*patientList {
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	lists = slices.Clone(lists)
-	rand.New(rand.NewChaCha8(seed)).Shuffle(len(lists),
-		func(first, second int) { lists[first], lists[second] = lists[second], lists[first] })
-	return lists
-}
 
 // collectPatients returns the eligible patients of lists.
 func collectPatients(lists []*patientList) *patient.Set {
@@ -43,20 +34,26 @@ func collectPatients(lists []*patientList) *patient.Set {
 	return collected
 }
 
-// assignPatients adds each eligible patient that is not in denied to the mask of the first list that
-// names it. A patient in k updates would cost k² times what the ledger charges. denied must be a
-// subset of collectPatients(lists).
+// assignPatients adds each eligible patient that is not in denied to the mask of one list that names it, because a
+// patient in k updates would cost k² times what the ledger charges. The choice is uniform, secret, and independent for
+// each patient, so that no client gets all patients that several hospitals share. denied must be a subset of
+// collectPatients(lists).
 func assignPatients(lists []*patientList, denied *patient.Set) {
 	// Adjacent runs of a list share a byte of its mask.
 	var masksMutex sync.Mutex
 	visitShards(lists, func(pass shardPass) {
+		var seed [32]byte
+		cryptorand.Read(seed[:])
+		random, namings := rand.New(rand.NewChaCha8(seed)), countNamings(pass)
 		for batch := range patient.IterateBatches(patient.SelectShard(denied, pass.shard)) {
-			pass.slots.addPatients(batch)
+			for _, index := range batch {
+				*namings.findCount(index) = 0
+			}
 		}
 		var claims []uint64
 		for _, run := range pass.runs {
 			for indexes := range slices.Chunk(run.getIndexes(), roundwire.MaxAddedPositionCount) {
-				claims = append(claims, pass.slots.claimPatients(indexes))
+				claims = append(claims, namings.claimPatients(indexes, random))
 			}
 		}
 		masksMutex.Lock()
@@ -68,6 +65,54 @@ func assignPatients(lists []*patientList, denied *patient.Set) {
 			}
 		}
 	})
+}
+
+// namingCounts has, for each patient of one shard, the number of lists that may still claim it.
+type namingCounts struct {
+	slots *slotSet
+	// firstRanks has, for each word of slots, the number of members before it.
+	firstRanks []uint32
+	// counts is indexed by a patient's rank in slots. studyspec.MaxClientCount fits its type.
+	counts []uint16
+}
+
+func countNamings(pass shardPass) *namingCounts {
+	for _, run := range pass.runs {
+		pass.slots.addPatients(run.getIndexes())
+	}
+	namings, patientCount := &namingCounts{slots: pass.slots, firstRanks: make([]uint32, pass.wordCount)}, 0
+	for wordIndex, word := range pass.slots[:pass.wordCount] {
+		namings.firstRanks[wordIndex] = uint32(patientCount)
+		patientCount += bits.OnesCount64(word)
+	}
+	namings.counts = make([]uint16, patientCount)
+	for _, run := range pass.runs {
+		for _, index := range run.getIndexes() {
+			*namings.findCount(index)++
+		}
+	}
+	return namings
+}
+
+// findCount requires that some list names index.
+func (namings *namingCounts) findCount(index patient.Index) *uint16 {
+	wordIndex := patient.GetSlot(index) / 64
+	return &namings.counts[int(namings.firstRanks[wordIndex])+bits.OnesCount64(namings.slots[wordIndex]&(1<<(index%64)-1))]
+}
+
+// claimPatients takes at most 64 indexes of one list. Bit i of the result is set if that list gets indexes[i].
+func (namings *namingCounts) claimPatients(indexes []patient.Index, random *rand.Rand) (claimedBits uint64) {
+	for position, index := range indexes {
+		switch count := namings.findCount(index); {
+		case *count == 0:
+		case *count == 1 || random.IntN(int(*count)) == 0:
+			*count = 0
+			claimedBits |= 1 << position
+		default:
+			*count--
+		}
+	}
+	return claimedBits
 }
 
 // collectAssigned returns the patients in the lists' masks.
@@ -93,7 +138,7 @@ type shardPass struct {
 
 var freeSlotSets memory.FreeList[*slotSet]
 
-// patientsPerWorker is about 4 ms of a pass. Every client of the attempt waits for two passes.
+// patientsPerWorker is about 4 ms of a pass. Every client of the attempt waits for all passes.
 const patientsPerWorker = 1 << 20
 
 // visitShards calls visit, possibly concurrently, for each shard on which lists have an eligible patient.
@@ -134,25 +179,11 @@ func visitShards(lists []*patientList, visit func(shardPass)) {
 // slotSet has one bit for each slot of a shard. A random access costs a Roaring bitmap two binary searches.
 type slotSet [patient.MaxSlotCount / 64]uint64
 
-// addPatients and claimPatients are not inlined, because their loops would then spill registers.
+// addPatients is not inlined, because its loop would then spill registers.
 //
 //go:noinline
 func (slots *slotSet) addPatients(indexes []patient.Index) {
 	for _, index := range indexes {
 		slots[patient.GetSlot(index)/64] |= 1 << (index % 64)
 	}
-}
-
-// claimPatients adds at most 64 indexes. Bit i of the result is set if indexes[i] was not a member.
-//
-//go:noinline
-func (slots *slotSet) claimPatients(indexes []patient.Index) (claimedBits uint64) {
-	for _, index := range indexes {
-		word := &slots[patient.GetSlot(index)/64]
-		updated := *word | 1<<(index%64)
-		// The difference is zero or minus the added bit, so its sign tells without a branch.
-		claimedBits = claimedBits>>1 | (*word-updated)&(1<<63)
-		*word = updated
-	}
-	return claimedBits >> (64 - len(indexes))
 }

@@ -58,7 +58,7 @@ func TestEachAdmittedPatientHasExactlyOneClient(t *testing.T) {
 		}
 		admitted := named.Clone()
 		admitted.AndNot(drawSet(t, "denied"))
-		assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
+		assignPatients(lists, roaring.AndNot(named, admitted))
 		releaseIndexes(lists)
 
 		var allAssigned []patient.Index
@@ -84,7 +84,7 @@ func TestSharedPatientRotatesAmongClients(t *testing.T) {
 		for index := range lists {
 			lists[index] = newPatientList([]patient.Index{5}, []patient.Index{5})
 		}
-		assignPatients(drawSecretOrder(lists), patient.NewSet())
+		assignPatients(lists, patient.NewSet())
 		for index, list := range lists {
 			winCounts[index] += len(listAssigned(list))
 		}
@@ -116,19 +116,37 @@ func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
 }
 
 // The lists span several workers and many calls of claimPatients, and give bitmap containers on every shard.
-func TestLongListsMatchASequentialAssignment(t *testing.T) {
+func TestLongListsGiveEachAdmittedPatientToOneClient(t *testing.T) {
 	cohort := drawCohort(22, 100_000)
 	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
 	named := collectPatients(lists)
 	assignPatients(lists, claimed)
-	for client, indexes := range cohort {
-		expected := slices.DeleteFunc(indexes, func(index patient.Index) bool { return !claimed.CheckedAdd(index) })
-		if assigned := listAssigned(lists[client]); !slices.Equal(assigned, expected) {
-			t.Errorf("client %d has %d patients, which differ from the %d expected", client, len(assigned), len(expected))
+	for client, list := range lists {
+		for _, index := range listAssigned(list) {
+			if !claimed.CheckedAdd(index) {
+				t.Fatalf("client %d has patient %d, which is denied or has another client", client, index)
+			}
 		}
 	}
-	if !named.Equals(claimed) {
-		t.Errorf("named set has %d patients, which differ from the %d expected", named.GetCardinality(), claimed.GetCardinality())
+	expected := patient.NewSet(slices.Concat(cohort...)...)
+	if !named.Equals(expected) || !claimed.Equals(expected) {
+		t.Errorf("%d patients are named and %d are assigned or denied, expected the same %d",
+			named.GetCardinality(), claimed.GetCardinality(), expected.GetCardinality())
+	}
+}
+
+// Each count has mean 1,000 and standard deviation 27.
+func TestCommonPatientsAreSpreadOverTheClients(t *testing.T) {
+	indexes := make([]patient.Index, 4000)
+	for slot := range indexes {
+		indexes[slot] = patient.Index(slot)
+	}
+	lists := newPatientLists(slices.Repeat([][]patient.Index{indexes}, 4))
+	assignPatients(lists, patient.NewSet())
+	for client, list := range lists {
+		if count := len(listAssigned(list)); count < 800 || count > 1200 {
+			t.Errorf("client %d has %d of 4,000 common patients, expected 800 to 1,200", client, count)
+		}
 	}
 }
 
@@ -150,6 +168,6 @@ func BenchmarkAssignPatients(b *testing.B) {
 	denied := collectPatients(lists[:20])
 	for b.Loop() {
 		collectPatients(lists)
-		assignPatients(drawSecretOrder(lists), denied)
+		assignPatients(lists, denied)
 	}
 }

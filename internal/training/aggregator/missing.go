@@ -33,16 +33,20 @@ func (runner *studyRunner) refuseRoster(attempt *attempt, joined []*member, caus
 	return refusal{reason, addMissingHospitals(cause, label, expectedCounts, countMembersByHospital(joined))}
 }
 
-// refuseSurvivors names the hospitals whose clients joined and did not upload.
-func (admission *admission) refuseSurvivors(cause error) error {
-	var survivors []*member
+// listSurvivors closes the uploads, and returns the members that have uploaded.
+func (admission *admission) listSurvivors() (survivors []*member) {
 	for clientIndex, hasSurvived := range admission.round.FixSurvivors() {
 		if hasSurvived {
 			survivors = append(survivors, admission.members[clientIndex])
 		}
 	}
+	return survivors
+}
+
+// refuseSurvivors names the hospitals whose clients joined and did not upload.
+func (admission *admission) refuseSurvivors(cause error) error {
 	return refusal{reasonTooManyDropouts, addMissingHospitals(
-		cause, "that did not upload", countMembersByHospital(admission.members), countMembersByHospital(survivors))}
+		cause, "that did not upload", countMembersByHospital(admission.members), countMembersByHospital(admission.listSurvivors()))}
 }
 
 // addMissingHospitals appends to cause each hospital that has fewer clients than expected.

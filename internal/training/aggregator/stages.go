@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -173,6 +174,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		lists[index] = member.patients
 	}
 	defer releaseIndexes(lists)
+	attempt.hasUnavailableShard = slices.ContainsFunc(lists, (*patientList).hasIneligiblePatient)
 	named := collectPatients(lists)
 	if named.IsEmpty() {
 		return refusal{reasonNoneNamed, errors.New("the clients named no patient on a reachable shard")}
@@ -201,7 +203,11 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		return refusal{reasonCohortTooLarge, err}
 	}
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
-	assignPatients(drawSecretOrder(lists), roaring.AndNot(named, admitted))
+	attempt.hasUnavailableShard = attempt.hasUnavailableShard || len(reserved.GetUnavailableShards()) > 0
+	assignPatients(lists, roaring.AndNot(named, admitted))
+	if err := checkHospitalCount(members); err != nil {
+		return refusal{reasonTooFewHospitals, err}
+	}
 	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(),
 		"unavailable_shards", reserved.GetUnavailableShards())
 	return nil
@@ -221,6 +227,9 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 		if hasTrainingTime {
 			runner.backoff.recordAbort(attempt.plan.slot)
 		}
+		return nil, admission.refuseSurvivors(err)
+	}
+	if err := checkHospitalCount(admission.listSurvivors()); err != nil {
 		return nil, admission.refuseSurvivors(err)
 	}
 	attempt.log.logStage("upload", "honest_survivor_count", closed.HonestSurvivorCount)

@@ -45,8 +45,11 @@ type studyRunner struct {
 	latestModel *modelVersion
 	// excludedClients sealed bad shares in an earlier attempt of the current round.
 	excludedClients map[identity.Principal]bool
-	retryDelay      time.Duration
-	backoff         *slotBackoff
+	// evaluationRefusalCount attempts of refusedEvaluationRound had the patients of too few hospitals.
+	refusedEvaluationRound uint64
+	evaluationRefusalCount int
+	retryDelay             time.Duration
+	backoff                *slotBackoff
 	// pendingAbort is set from an attempt's failure until confirmAbort.
 	pendingAbort *pomonav1.AbortAttemptRequest
 	// memoryExpiry is running while the study holds memory for its next round.

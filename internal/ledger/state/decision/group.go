@@ -133,6 +133,9 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 	case *statev1.DecisionCommand_Commit:
 		return group.commitTransaction(operation.Commit)
 	case *statev1.DecisionCommand_Abort:
+		if operation.Abort.GetSkipsRound() {
+			return group.skipRound(operation.Abort)
+		}
 		return group.abortTransaction(operation.Abort)
 	case *statev1.DecisionCommand_ConfirmSettlement:
 		return group.confirmSettlement(operation.ConfirmSettlement)

@@ -154,8 +154,26 @@ func (group *Group) endRound(study *statev1.StudyRecord, updateOutcome func(*pom
 		group.restrictHistory()
 	}
 	group.deleteBlobs(getSealedSumBlobs(study.CommittedRound)...)
+	group.startNextRound(study)
+	return &statev1.DecisionResult{Outcome: record.Outcome}
+}
 
-	study.CommittedRound, study.LatestAttempt = nil, 0
+// skipRound aborts an attempt and, if it was undecided, ends its round without a charge or a version.
+func (group *Group) skipRound(command *statev1.Abort) *statev1.DecisionResult {
+	study, rejection := group.findStudy(command.Subject.GetAttempt().GetStudy())
+	if rejection != nil {
+		return rejection
+	}
+	isUndecided := group.findUndecidedAttempt(study) != nil && proto.Equal(command.Subject.GetAttempt(), getLatestAttemptID(study))
+	result := group.abortTransaction(command)
+	if isUndecided {
+		group.startNextRound(study)
+	}
+	return result
+}
+
+func (group *Group) startNextRound(study *statev1.StudyRecord) {
+	study.CommittedRound, study.LatestAttempt, study.NoiseCheckReset = nil, 0, false
 	study.CurrentRound++
 	if study.CurrentRound > study.Definition.RoundCount && study.State != studyStopped {
 		study.State, study.StateReason = studyComplete, ""
@@ -164,5 +182,4 @@ func (group *Group) endRound(study *statev1.StudyRecord, updateOutcome func(*pom
 		study.Incarnation = 0
 	}
 	group.saveStudy(study)
-	return &statev1.DecisionResult{Outcome: record.Outcome}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/training/secagg/secaggtest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -187,6 +188,16 @@ func TestOperatorCannotSignAnImpossibleHistory(t *testing.T) {
 		ledger.outcomesByGroup[0] = edit(ledger.outcomesByGroup[0])
 		_, err := audit.VerifyCluster(t.Context(), ledger, ledger.Deployment.GetManifest())
 		expectErrorText(t, err, expectedText)
+	}
+}
+
+func TestSkippedEvaluationRoundNeedsNoCharge(t *testing.T) {
+	ledger := newFakeLedger(t)
+	outcomes := ledger.outcomesByGroup[0]
+	skip := &pomonav1.Outcome{Subject: outcomes[0].Subject, State: pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, Reason: evaluation.SkipReason}
+	ledger.outcomesByGroup[0] = append([]*pomonav1.Outcome{skip}, outcomes[2:]...)
+	if _, err := audit.VerifyCluster(t.Context(), ledger, ledger.Deployment.GetManifest()); err != nil {
+		t.Error(err)
 	}
 }
 

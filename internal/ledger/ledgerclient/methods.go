@@ -305,7 +305,7 @@ func (client *Client) GetCommittedRound(
 
 // ReleaseModel calls LedgerService.ReleaseModel.
 func (client *Client) ReleaseModel(ctx context.Context, request *pomonav1.ReleaseModelRequest) (*pomonav1.ReleaseModelResponse, error) {
-	return callLedger(ctx, client, stub.ReleaseModel, request, largeCall)
+	return callLedger(ctx, client, sendRelease, request, largeCall)
 }
 
 // FailRound calls LedgerService.FailRound.

@@ -31,7 +31,7 @@ var largeBodyBuffers memory.FreeList[[]byte]
 // withholdLargeBodies needs decodeLargeBody before every interceptor of next that reads the message.
 func withholdLargeBodies(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if size := request.ContentLength; size >= minLargeBodyBytes && size <= transport.MaxMessageBytes &&
+		if size := request.ContentLength; size >= minLargeBodyBytes && size <= transport.GetMaxRequestBytes(request.URL.Path) &&
 			request.Header.Get("Content-Type") == "application/proto" && request.Header.Get("Content-Encoding") == "" {
 			request = request.WithContext(context.WithValue(request.Context(), largeBodyKey{}, largeBody{request.Body, int(size)}))
 			request.Body = http.NoBody

@@ -39,39 +39,49 @@ func (service *Service) GetModel(
 	}
 	response := result.Model
 	study.redactModel(ctx, response.Model)
+	stateRange := request
 	if !request.MetadataOnly {
-		if response.Weights, err = service.readWeights(ctx, study, request, result); err != nil {
+		if response.Weights, err = service.readRange(ctx, study, request, response.Weights, result.Weights); err != nil {
 			return nil, err
 		}
+		stateRange = nil
 	}
-	if blob := result.OptimizerState; blob != nil {
-		response.OptimizerState, err = service.coordinator.ReadBlob(ctx, study.group, blob, 0, blob.SizeBytes)
+	if request.IncludeOptimizerState {
+		response.OptimizerState, err = service.readRange(ctx, study, stateRange, response.OptimizerState, result.OptimizerState)
 	}
 	return response, err
 }
 
-// countRequestedBytes estimates the length of the weights that request selects.
+// countRequestedBytes estimates the length of the weights and the optimizer state that request selects.
 func (definition *studyDefinition) countRequestedBytes(request *pomonav1.GetModelRequest) int {
-	if request.MaxBytes == 0 {
-		return definition.countWeightBytes()
+	rangedBytes, otherBytes := definition.countWeightBytes(), 0
+	if request.IncludeOptimizerState {
+		// Adam has two values for each parameter.
+		otherBytes = 2 * definition.countWeightBytes()
+		if request.MetadataOnly {
+			rangedBytes, otherBytes = otherBytes, 0
+		}
 	}
-	// A shorter range still reads a whole chunk.
-	return int(min(max(request.MaxBytes, decision.ChunkSize), uint64(definition.countWeightBytes())))
+	if request.MaxBytes != 0 {
+		// A shorter range still reads a whole chunk.
+		rangedBytes = int(min(max(request.MaxBytes, decision.ChunkSize), uint64(rangedBytes)))
+	}
+	return rangedBytes + otherBytes
 }
 
-// readWeights returns the range that request selects of the version in result.
-func (service *Service) readWeights(
-	ctx context.Context, study *studyDefinition, request *pomonav1.GetModelRequest, result *statev1.DecisionResult,
+// readRange returns the range that request selects of blob, or of value if blob is nil. A nil request selects all.
+func (service *Service) readRange(
+	ctx context.Context, study *studyDefinition, request *pomonav1.GetModelRequest, value []byte, blob *statev1.Blob,
 ) ([]byte, error) {
-	start, end := request.OffsetBytes, result.Model.Model.SizeBytes
+	start, end := request.GetOffsetBytes(), max(uint64(len(value)), blob.GetSizeBytes())
 	if start > end {
 		return nil, apierror.New(apierror.InvalidArgument, "offset_bytes is %d, expected at most size_bytes %d", start, end)
 	}
-	if request.MaxBytes != 0 {
+	if request.GetMaxBytes() != 0 {
 		end = start + min(request.MaxBytes, end-start)
 	}
-	if result.Weights == nil {
-		return result.Model.Weights[start:end], nil
+	if blob == nil {
+		return value[start:end], nil
 	}
-	return service.coordinator.ReadBlob(ctx, study.group, result.Weights, start, end)
+	return service.coordinator.ReadBlob(ctx, study.group, blob, start, end)
 }

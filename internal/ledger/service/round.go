@@ -60,6 +60,14 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 	if _, isDefined := pomonav1.LeaseMode_name[int32(request.Mode)]; !isDefined {
 		return nil, apierror.New(apierror.InvalidArgument, "mode is %d, which is not defined", request.Mode)
 	}
+	if err := checkLength("stalled_studies", len(request.StalledStudies), 0, decision.MaxStudyCount); err != nil {
+		return nil, err
+	}
+	for _, name := range request.StalledStudies {
+		if err := studyspec.ValidateName(name); err != nil {
+			return nil, asInvalidArgument(err)
+		}
+	}
 	renewal := &statev1.RenewLease{AggregatorName: transport.GetPrincipal(ctx).Name, Request: &statev1.LeaseRenewal{
 		DecisionGroup:         request.DecisionGroup,
 		Incarnation:           request.Incarnation,
@@ -68,6 +76,7 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		OtherLoad:             request.OtherLoad,
 		DefersMoves:           request.DefersMoves,
 		AcceptsUnstartedStudy: !request.DefersMoves,
+		StalledStudies:        request.StalledStudies,
 	}}
 	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
@@ -311,10 +320,11 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	requestDigest := hashRoundRequest(request, &request.Weights, &request.OptimizerState)
 	staging := coordinator.Staging{RequestDigest: append(requestDigest, weightsHash[:]...)}
 	release := &statev1.ReleaseModel{
-		Attempt:        request.Attempt,
+		Attempt: request.Attempt,
+		// The first value must not expire while the second is staged, so the second is no longer than the commit's sum.
+		OptimizerState: staging.AddBlob(request.OptimizerState),
 		Weights:        staging.AddBlob(request.Weights),
 		WeightsSha256:  weightsHash[:],
-		OptimizerState: staging.AddBlob(request.OptimizerState),
 		SumSha256:      request.SumSha256,
 		Evaluation:     request.Evaluation,
 		Timings:        request.Timings,

@@ -57,7 +57,8 @@ func (authorizer *authorizer) ServeHTTP(writer http.ResponseWriter, request *htt
 	next, bodyBytes := authorizer.next, request.ContentLength
 	// checkRequest has bounded a declared length, which each protocol enforces.
 	if request.ContentLength < 0 {
-		next, bodyBytes = http.MaxBytesHandler(next, authorizer.maxBodyBytes), authorizer.maxBodyBytes
+		bodyBytes = authorizer.getMaxBodyBytes(pattern)
+		next = http.MaxBytesHandler(next, bodyBytes)
 	}
 	conn.entry.limiter.serveRequest(writer, request, pattern, bodyBytes, next)
 }
@@ -79,9 +80,13 @@ func (authorizer *authorizer) checkRequest(peer *identity.Certificate, request *
 		return apierror.New(apierror.PermissionDenied, "%s may not call %s: role is %s, expected one of %v",
 			peer.Principal, pattern, peer.Principal.Role, roles)
 	}
-	if request.ContentLength > authorizer.maxBodyBytes {
+	if maxBytes := authorizer.getMaxBodyBytes(pattern); request.ContentLength > maxBytes {
 		return connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("request body has %d bytes, expected at most %d", request.ContentLength, authorizer.maxBodyBytes))
+			fmt.Errorf("request body has %d bytes, expected at most %d", request.ContentLength, maxBytes))
 	}
 	return nil
+}
+
+func (authorizer *authorizer) getMaxBodyBytes(pattern string) int64 {
+	return authorizer.maxBodyBytes + GetMaxRequestBytes(pattern) - MaxMessageBytes
 }

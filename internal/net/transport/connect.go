@@ -10,10 +10,24 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/anypb"
+
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 )
 
 // MaxMessageBytes bounds one Connect message. Larger data travels in chunks or as a plain body.
 const MaxMessageBytes = 64 << 20
+
+// MaxReleaseBytes bounds the request of ReleaseModel, which has up to 12 bytes for each of a model's 2²³ parameters,
+// and a header of up to 8 MiB. A charged round whose release did not fit could never end.
+const MaxReleaseBytes = 112 << 20
+
+// GetMaxRequestBytes returns the bound of the message that is sent to path.
+func GetMaxRequestBytes(path string) int64 {
+	if path == pomonav1connect.LedgerServiceReleaseModelProcedure {
+		return MaxReleaseBytes
+	}
+	return MaxMessageBytes
+}
 
 func newSizeOptions() connect.Option {
 	return connect.WithOptions(connect.WithReadMaxBytes(MaxMessageBytes), connect.WithSendMaxBytes(MaxMessageBytes))

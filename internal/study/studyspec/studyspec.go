@@ -51,7 +51,14 @@ func New(message *pomonav1.StudySpec) (*Spec, error) {
 	if err != nil {
 		return nil, fmt.Errorf("serialize study specification: %w", err)
 	}
-	return Parse(encoded)
+	spec, err := Parse(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := spec.checkFeasible(); err != nil {
+		return nil, err
+	}
+	return spec, nil
 }
 
 // Parse decodes and validates a stored specification, and retains encoded. It

@@ -90,6 +90,8 @@ func TestErrorsNameTheFieldAndItsValue(t *testing.T) {
 		"client_count is 20001":                 func(spec *message) { spec.ClientCount = MaxClientCount + 1 },
 		"period is -1s":                         func(spec *message) { spec.Period = durationpb.New(-time.Second) },
 		"start_time":                            func(spec *message) { spec.StartTime = &timestamppb.Timestamp{Nanos: -1} },
+		"expected the year 1900":                func(spec *message) { spec.StartTime = timestamppb.New(time.Time{}) },
+		"max_dropout 0.7 of 3 leaves none":      func(spec *message) { spec.ClientCount, spec.MaxDropout = 4, new(0.7) },
 		"upload_timeout is 3s":                  func(spec *message) { spec.UploadTimeout = durationpb.New(3 * time.Second) },
 		"learning_rate is 0":                    func(spec *message) { spec.Optimizer = nil },
 		"retained_version_count is 1001":        func(spec *message) { spec.RetainedVersionCount = 1001 },

@@ -3,6 +3,7 @@ package studyspec
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	MaxRetainedVersionCount = 1000
 	MaxPeriod               = 366 * 24 * time.Hour
 	MaxUploadTimeout        = time.Hour
+	// MinStartYear keeps the time since start_time within a time.Duration, which is 292 years.
+	MinStartYear = 1900
 )
 
 // ValidateName checks a study's name. A valid name needs no escaping in a URL or a file name.
@@ -95,6 +98,19 @@ func (spec *Spec) validateFields() error {
 		checkKnownFields("evaluation", spec.GetEvaluation()),
 		evaluation.ValidateSpec(spec.StudySpec, spec.ParameterCount),
 	)
+}
+
+// checkFeasible refuses a new study that could never finish. A stored one must still parse.
+func (spec *Spec) checkFeasible() error {
+	if startTime := spec.GetStartTime().AsTime(); startTime.Year() < MinStartYear {
+		return fmt.Errorf("start_time is %s, expected the year %d or later", startTime.Format(time.RFC3339), MinStartYear)
+	}
+	// No roster has more clients outside its largest hospital. Other errors may spare a smaller roster.
+	_, err := quantization.DeriveParameters(spec.GetEncodingSettings(), int(spec.GetClientCount()), 1)
+	if errors.Is(err, quantization.ErrTooFewSurvivors) {
+		return fmt.Errorf("client_count is %d: %w", spec.GetClientCount(), err)
+	}
+	return nil
 }
 
 func (spec *Spec) validateSchedule() error {

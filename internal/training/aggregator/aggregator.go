@@ -57,7 +57,7 @@ type aggregator struct {
 	clientKeys  *identity.ClientKeyCache
 	buffers     *roundwire.BufferPool
 	overload    overloadDetector
-	roundMemory roundMemory
+	roundMemory *roundMemory
 	refusals    shedding.Log
 
 	// runnersByStudy maps a study's name to its *studyRunner.

@@ -276,7 +276,8 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 	}
 	released := requireValue(study.cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: study.spec.GetName()}))(t)
 	if !slices.Equal(released.GetWeights(), weights.EncodeSafetensors()) {
-		t.Errorf("version %d differs from the expected weights %v", released.GetModel().GetVersion(), weights.GetWeights())
+		t.Errorf("version %d differs from the expected weights, which start with %v",
+			released.GetModel().GetVersion(), weights.GetWeights()[:smallParameterCount])
 	}
 }
 

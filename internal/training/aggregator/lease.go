@@ -55,7 +55,7 @@ func (lease *lease) holdLease(ctx, drainCtx context.Context) {
 	defer ticker.Stop()
 	for drainCtx.Err() == nil {
 		for _, study := range lease.renewLease(drainCtx, pomonav1.LeaseMode_LEASE_MODE_UNSPECIFIED) {
-			lease.startRunner(ctx, drainCtx, study.GetName())
+			lease.startRunner(ctx, drainCtx, study)
 		}
 		ticks, offerTurns := ticker.C, lease.set.offerTurns
 		if lease.isDeclined {
@@ -138,11 +138,14 @@ func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*
 // isConfirmed reports whether the last renewal is too recent for the lease to have expired.
 func (lease *lease) isConfirmed() bool { return time.Since(lease.lastRenewalTime) < leaseDuration }
 
-// retainRunners stops the runner of every study that is not in studies.
+// retainRunners stops the runner of every study that is not in studies, or that was lost and has returned. What such a
+// runner knows or waits for is out of date.
 func (lease *lease) retainRunners(studies []*pomonav1.Study) {
 	uncovered := maps.Clone(lease.runnersByStudy)
 	for _, study := range studies {
-		delete(uncovered, study.GetName())
+		if runner := uncovered[study.GetName()]; runner != nil && runner.assignmentNumber == study.GetAssignmentNumber() {
+			delete(uncovered, study.GetName())
+		}
 	}
 	for name, runner := range uncovered {
 		runner.cancel()
@@ -151,12 +154,14 @@ func (lease *lease) retainRunners(studies []*pomonav1.Study) {
 }
 
 // startRunner starts a study's runner, unless it has one.
-func (lease *lease) startRunner(ctx, drainCtx context.Context, study string) {
+func (lease *lease) startRunner(ctx, drainCtx context.Context, record *pomonav1.Study) {
+	study := record.GetName()
 	if lease.runnersByStudy[study] != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	runner := newStudyRunner(lease.aggregator, study, cancel)
+	runner.assignmentNumber = record.GetAssignmentNumber()
 	lease.runnersByStudy[study] = runner
 	lease.aggregator.runnersByStudy.Store(study, runner)
 	lease.runners.Go(func() {

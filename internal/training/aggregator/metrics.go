@@ -23,6 +23,8 @@ var resultsByReason = map[string]string{
 	reasonSlotMissed:        "slot_missed",
 	reasonRosterRefused:     "roster_refused",
 	reasonAwaitingApprovals: "roster_refused",
+	reasonDropoutTooHigh:    "roster_refused",
+	reasonNoEncoding:        "roster_refused",
 	reasonNoTrusteeQuorum:   "no_trustee_quorum",
 	reasonNoAdmission:       "no_admission",
 	reasonAllDenied:         "no_admission",

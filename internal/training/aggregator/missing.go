@@ -1,10 +1,14 @@
 package aggregator
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // The errors below become an outcome's detail, which the operator and auditors see, and researchers do not.
@@ -31,6 +35,18 @@ func (runner *studyRunner) refuseRoster(attempt *attempt, joined []*member, caus
 		}
 	}
 	return refusal{reason, addMissingHospitals(cause, label, expectedCounts, countMembersByHospital(joined))}
+}
+
+// checkEncoding refuses a roster for which the study's settings are infeasible, unless further clients may help.
+func checkEncoding(definition *studyDefinition, roster *secagg.Roster) error {
+	_, err := quantization.DeriveParameters(definition.study.Settings, roster.GetClientCount(), roster.GetLargestHospitalSize())
+	switch {
+	case err != nil && !errors.Is(err, quantization.ErrTooFewSurvivors):
+		return refusal{reasonNoEncoding, err}
+	case err != nil && roster.GetClientCount() == int(definition.spec.GetClientCount()):
+		return refusal{reasonDropoutTooHigh, err}
+	}
+	return nil
 }
 
 // listSurvivors closes the uploads, and returns the members that have uploaded.

@@ -36,15 +36,6 @@ func (runner *studyRunner) checkNoise(
 		return latest, nil
 	}
 
-	request := &pomonav1.GetModelRequest{Study: runner.name, Version: &version}
-	response, err := runner.aggregator.ledger.GetModel(ctx, request)
-	if err != nil {
-		return nil, fmt.Errorf("read last good version %d: %w", version, err)
-	}
-	weights, err := spec.ViewWeights(response.GetWeights())
-	if err != nil {
-		return nil, fmt.Errorf("last good version %d: %w", version, err)
-	}
 	// The latest optimizer state has accumulated the noise, and no older one is stored, so it restarts.
-	return newModelVersion(version, weights, response.GetWeights(), nil), nil
+	return runner.readModel(ctx, version, false)
 }

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -20,50 +21,23 @@ import (
 
 const reasonUnmaskFailed = "the sum does not unmask with any subset of the trustees' shares"
 
-// modelVersion is a released model, with the optimizer state that continues from it. It is immutable.
-type modelVersion struct {
-	// metadata has only the fields that clients may see.
-	metadata *pomonav1.ModelVersion
-	// weights shares the memory of a canonical file.
-	weights        *model.Model
-	file           []byte
-	hash           secagg.Hash
-	optimizerState []byte
-}
+// transferTimeout bounds a call that carries a charged round's sum or its version. A release has up to three times the
+// bytes of its commit, and must finish on any link that carried the commit.
+const transferTimeout = 10 * time.Minute
 
-func newModelVersion(version uint64, weights *model.Model, file, optimizerState []byte) *modelVersion {
-	hash := sha256.Sum256(file)
-	return &modelVersion{
-		metadata:       &pomonav1.ModelVersion{Version: version, Sha256: hash[:], SizeBytes: uint64(len(file))},
-		weights:        weights,
-		file:           file,
-		hash:           hash,
-		optimizerState: optimizerState,
-	}
-}
-
-// loadModel reads the latest version from the ledger, unless latestModel is already expectedVersion.
-func (runner *studyRunner) loadModel(ctx context.Context, expectedVersion uint64) error {
-	if runner.latestModel != nil && runner.latestModel.metadata.GetVersion() == expectedVersion {
-		return nil
-	}
-	response, err := runner.aggregator.ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: runner.name, IncludeOptimizerState: true})
+// resumeRound releases the round that the study's record shows as charged.
+func (runner *studyRunner) resumeRound(ctx context.Context, round uint64) error {
+	readCtx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	committed, err := runner.aggregator.ledger.GetCommittedRound(readCtx, &pomonav1.GetCommittedRoundRequest{Study: runner.name, Round: round})
 	if err != nil {
-		return fmt.Errorf("read model version %d: %w", expectedVersion, err)
+		return fmt.Errorf("read committed round %d: %w", round, err)
 	}
-	if version := response.GetModel().GetVersion(); version != expectedVersion {
-		return fmt.Errorf("the latest model version is %d, expected %d", version, expectedVersion)
-	}
-	weights, err := runner.definition.spec.ViewWeights(response.GetWeights())
-	if err != nil {
-		return fmt.Errorf("model version %d: %w", expectedVersion, err)
-	}
-	runner.latestModel = newModelVersion(expectedVersion, weights, response.GetWeights(), response.GetOptimizerState())
-	return nil
+	return runner.releaseRound(ctx, committed)
 }
 
-// releaseRound finishes a charged round from what its commit stored and from latestModel, so every
-// aggregator computes the same version. After an error the round is still pending, and is retried.
+// releaseRound finishes a charged round from what its commit stored and from latestModel.
+// After an error the round is still pending, and is retried.
 func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1.GetCommittedRoundResponse) error {
 	id := committed.GetAttempt()
 	log := runner.committedLog
@@ -74,9 +48,8 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err != nil {
 		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
-	if record.Context.WeightsHash != runner.latestModel.hash {
-		return fmt.Errorf("round %d trained from weights %x, expected the latest version's %x",
-			id.GetRound(), record.Context.WeightsHash, runner.latestModel.hash)
+	if err := runner.checkModelHash(record.Context.WeightsHash[:]); err != nil {
+		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
 	maskedSum, err := roundwire.DecodeWords(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
 	if err != nil {
@@ -101,6 +74,10 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err := refresh.Wait(); err != nil {
 		return err
 	}
+	if !study.GetReleasePending() || study.GetCurrentRound() != id.GetRound() {
+		// Another aggregator has ended the round.
+		return nil
+	}
 	runner.record = study
 	if errors.Is(err, secagg.ErrCheckFailed) {
 		return runner.failRound(ctx, log, id, reasonUnmaskFailed, err)
@@ -120,8 +97,17 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	sumHash := <-sumHashes
 	release.SumSha256 = sumHash[:]
 	release.Weights, release.OptimizerState, release.Timings = next.file, next.optimizerState, log.buildTimings()
-	if _, err := runner.aggregator.ledger.ReleaseModel(ctx, release); err != nil {
+	releaseCtx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	released, err := runner.aggregator.ledger.ReleaseModel(releaseCtx, release)
+	if err != nil {
 		return fmt.Errorf("release version %d: %w", id.GetRound(), err)
+	}
+	// The first release wins, and another may have had other settings for its noise check. The reason determines the
+	// optimizer state. The next step reads the ledger's version.
+	if outcome := released.GetOutcome(); !bytes.Equal(outcome.GetModelSha256(), next.hash[:]) || outcome.GetReason() != release.RejectionReason {
+		log.logger.Warn("another release of the round came first")
+		return nil
 	}
 	// Clients can fetch latestModel, so it changes only once the version is readable in the ledger.
 	runner.latestModel = next

@@ -256,6 +256,10 @@ func testRefusals(t *testing.T, cluster *testCluster) {
 	checkJoinsRefused(cluster.createStudy(t, "two-hospitals", []int{0, 0, 1, 1}, smallParameterCount, nil), reasonAwaitingApprovals)
 	checkJoinsRefused(cluster.createStudy(t, "large-cohort", threeHospitals, smallParameterCount,
 		func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = 3 }), reasonCohortTooLarge)
+	checkJoinsRefused(cluster.createStudy(t, "small-sigma", []int{0, 1, 2, 3}, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier, spec.MaxCohortSize = 0.4, 50_000_000 }), reasonNoEncoding)
+	checkJoinsRefused(cluster.createStudy(t, "high-dropout", []int{0, 0, 1, 2}, smallParameterCount,
+		func(spec *pomonav1.StudySpec) { spec.MaxDropout = new(0.6) }), reasonDropoutTooHigh)
 	// One round at this noise costs more than the whole allowance.
 	checkJoinsRefused(cluster.createStudy(t, "all-denied", threeHospitals, smallParameterCount,
 		func(spec *pomonav1.StudySpec) { spec.NoiseMultiplier = 0.5 }), reasonAllDenied)

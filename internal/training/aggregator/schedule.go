@@ -11,7 +11,13 @@ type schedule struct {
 	startTime time.Time
 	// period is zero for a study whose rounds run back to back.
 	period, joinTimeout, uploadTimeout time.Duration
+	isSampled                          bool
+	// slotOffset is added to the slots of this process's clock. See alignSlots.
+	slotOffset uint64
 }
+
+// maxReservationDelay exceeds a reservation's wait for a slow shard.
+const maxReservationDelay = 5 * time.Second
 
 // plan holds the times of one attempt. They carry the monotonic reading of the time that they were
 // computed from, so a later jump of the wall clock does not move them.
@@ -27,8 +33,14 @@ type plan struct {
 }
 
 func newSchedule(spec *studyspec.Spec) schedule {
+	startTime := spec.GetStartTime().AsTime()
+	if startTime.Year() < studyspec.MinStartYear {
+		// Only a stored study can start so early.
+		startTime = time.Unix(0, 0)
+	}
 	return schedule{
-		startTime:     spec.GetStartTime().AsTime(),
+		startTime:     startTime,
+		isSampled:     spec.GetSamplingRate() < 1,
 		period:        spec.GetPeriod().AsDuration(),
 		joinTimeout:   spec.GetJoinTimeout().AsDuration(),
 		uploadTimeout: spec.GetUploadTimeout().AsDuration(),
@@ -38,7 +50,21 @@ func newSchedule(spec *studyspec.Spec) schedule {
 // getMinTrainingTime returns the shortest time between admission and the upload deadline that is
 // worth an attempt.
 func (schedule schedule) getMinTrainingTime() time.Duration {
-	return (schedule.uploadTimeout - schedule.joinTimeout) / 2
+	trainingTime := schedule.uploadTimeout - schedule.joinTimeout
+	if schedule.isSampled {
+		// An agent with a secret sample requires half of trainingTime when the admission reaches it.
+		return trainingTime / 4 * 3
+	}
+	return trainingTime / 2
+}
+
+// alignSlots raises slotOffset if chargedSlot comes from a clock that was more than a period ahead of now. Slot numbers
+// then keep rising by one in each period, so no handover charges a slot again, and a clock that jumped costs at most two.
+func (schedule *schedule) alignSlots(now time.Time, chargedSlot uint64) {
+	if schedule.period > 0 {
+		nextSlot := uint64(max(now.Sub(schedule.startTime), 0)/schedule.period) + 2
+		schedule.slotOffset = max(schedule.slotOffset, chargedSlot-min(chargedSlot, nextSlot))
+	}
 }
 
 // planAttempt returns the plan of an attempt that opens at now. If none may, it returns the
@@ -53,12 +79,12 @@ func (schedule schedule) planAttempt(now time.Time, chargedSlot uint64) (plan, t
 			scheduledStart:       now,
 			joinDeadline:         now.Add(schedule.joinTimeout),
 			uploadDeadline:       uploadDeadline,
-			latestUploadDeadline: uploadDeadline,
+			latestUploadDeadline: uploadDeadline.Add(maxReservationDelay),
 		}, 0
 	}
 
 	sinceStart := now.Sub(schedule.startTime)
-	slot, sinceSlotStart := uint64(sinceStart/schedule.period)+1, sinceStart%schedule.period
+	slot, sinceSlotStart := uint64(sinceStart/schedule.period)+1+schedule.slotOffset, sinceStart%schedule.period
 	slotStart := now.Add(-sinceSlotStart)
 	// Deadlines that count from the slot's start keep the cadence, but an attempt that has missed
 	// half of that join window starts its own.
@@ -75,8 +101,8 @@ func (schedule schedule) planAttempt(now time.Time, chargedSlot uint64) (plan, t
 		latestUploadDeadline: latestUploadDeadline,
 		nextSlotStart:        slotStart.Add(schedule.period),
 	}
-	// The next slot can be the charged one if the previous lease holder's clock was ahead. A slot
-	// further ahead comes from a clock that jumped, and waiting for it could stop the study for good.
+	// The next slot can be the charged one if the previous lease holder's clock was ahead. After
+	// alignSlots, no later one can.
 	isCharged := chargedSlot == slot || chargedSlot == slot+1
 	if isCharged || planned.uploadDeadline.Sub(planned.joinDeadline) < schedule.getMinTrainingTime() {
 		return plan{}, schedule.period - sinceSlotStart

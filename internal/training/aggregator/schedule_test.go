@@ -7,6 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 
@@ -142,5 +146,66 @@ func TestJoiningStaysOpenWhileNewKeysArrive(t *testing.T) {
 				t.Errorf("%s: joining took %s with error %v, expected %s", name, duration, err, testCase.expectedDuration)
 			}
 		})
+	}
+}
+
+func TestSampledStudyKeepsAMarginAboveTheAgentsMinimum(t *testing.T) {
+	for _, period := range []time.Duration{testSchedule.period, 0} {
+		sampled := testSchedule
+		sampled.isSampled, sampled.period = true, period
+		planned, _ := sampled.planAttempt(getScheduleTime(0), 0)
+		for _, admissionTime := range []time.Time{getScheduleTime(10), getScheduleTime(12)} {
+			// Agents require 7.5 s.
+			if timeLeft := sampled.computeUploadDeadline(planned, admissionTime).Sub(admissionTime); timeLeft < 11*time.Second {
+				t.Errorf("with period %s, clients have %s, expected at least 11s", period, timeLeft)
+			}
+		}
+	}
+}
+
+func TestHandoversBetweenSkewedClocksChargeOneRoundInEachPeriod(t *testing.T) {
+	const periodCount = 20
+	for _, handoverSeconds := range []int{1, 45, 100} {
+		var holder schedule
+		var chargedSlot uint64
+		roundCount := 0
+		for second := range periodCount * 30 {
+			if second%handoverSeconds == 0 {
+				holder = testSchedule
+			}
+			now := getScheduleTime(float64(second))
+			if second/handoverSeconds%2 == 0 {
+				now = now.Add(100 * testSchedule.period)
+			}
+			holder.alignSlots(now, chargedSlot)
+			if planned, delay := holder.planAttempt(now, chargedSlot); delay == 0 {
+				if planned.slot <= chargedSlot {
+					t.Fatalf("slot is %d at %d s, expected more than the charged %d", planned.slot, second, chargedSlot)
+				}
+				chargedSlot, roundCount = planned.slot, roundCount+1
+			}
+		}
+		if roundCount > periodCount || roundCount < periodCount/2 {
+			t.Errorf("handovers every %d s: %d rounds in %d periods", handoverSeconds, roundCount, periodCount)
+		}
+	}
+}
+
+func TestSlotFromAClockThatJumpedDelaysAStudyByTwoPeriods(t *testing.T) {
+	aligned := testSchedule
+	aligned.alignSlots(getScheduleTime(60), 900)
+	if planned, delay := aligned.planAttempt(getScheduleTime(120), 900); delay != 0 || planned.slot != 901 {
+		t.Errorf("slot is %d with delay %s, expected 901 at once", planned.slot, delay)
+	}
+}
+
+func TestStoredStudyWithAnAncientStartTimeHasRisingSlots(t *testing.T) {
+	ancient := newSchedule(&studyspec.Spec{StudySpec: &pomonav1.StudySpec{
+		StartTime: timestamppb.New(time.Time{}), Period: durationpb.New(30 * time.Second), SamplingRate: 1,
+		JoinTimeout: durationpb.New(time.Second), UploadTimeout: durationpb.New(2 * time.Second),
+	}})
+	first, _ := ancient.planAttempt(time.Unix(3000, 0), 0)
+	if second, _ := ancient.planAttempt(time.Unix(3030, 0), first.slot); second.slot != first.slot+1 {
+		t.Errorf("slots are %d and %d, expected consecutive ones", first.slot, second.slot)
 	}
 }

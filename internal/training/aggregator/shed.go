@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
@@ -37,44 +35,49 @@ func (err overloadError) formatReason() string {
 		err.server, apierror.FormatResource(err.resource))
 }
 
-// roundMemory bounds the estimated memory of the rounds in progress. Rounds get it in order of arrival.
-type roundMemory struct {
-	limitBytes int64
-	*semaphore.Weighted
-}
-
-func newRoundMemory(limitBytes int64) roundMemory {
-	return roundMemory{limitBytes, semaphore.NewWeighted(limitBytes)}
-}
-
-// estimateRoundBytes is at most the limit, so that a larger round runs alone.
 func (runner *studyRunner) estimateRoundBytes() int64 {
 	spec := runner.definition.spec
-	vectorBytes := int64(spec.ParameterCount) * roundwire.WordSize
-	return min(roundVectorCount*vectorBytes+roundBytesPerClient*int64(spec.GetClientCount()),
-		runner.aggregator.roundMemory.limitBytes)
+	return roundVectorCount*int64(spec.ParameterCount)*roundwire.WordSize + roundBytesPerClient*int64(spec.GetClientCount())
 }
 
-// admitRound returns an overloadError if the planned slot must be shed. After nil, the caller must release
-// estimateRoundBytes from roundMemory.
-func (runner *studyRunner) admitRound(ctx context.Context, planned plan) error {
+// admitRound returns the round's memory, which the caller must release, or an overloadError if the planned slot must be shed.
+func (runner *studyRunner) admitRound(ctx context.Context, planned plan) (*memoryRequest, error) {
 	if runner.backoff.shouldSkipSlot(planned.slot, rand.Float64()) {
-		return overloadError{"the service", pomonav1.Resource_RESOURCE_NETWORK,
+		return nil, overloadError{"the service", pomonav1.Resource_RESOURCE_NETWORK,
 			errors.New("the clients of many studies have missed their deadlines")}
 	}
-	if runner.memoryExpiry != nil && runner.memoryExpiry.Stop() {
-		return nil
+	memory, schedule := runner.aggregator.roundMemory, runner.definition.schedule
+	request := runner.shedRequest
+	if runner.shedRequest = nil; request == nil || !runner.memoryExpiry.Stop() {
+		request = memory.requestBytes(runner.estimateRoundBytes())
 	}
 	// A round may start as late as still leaves it a whole upload window.
-	memory, schedule := runner.aggregator.roundMemory, runner.definition.schedule
-	maxDelay := max(time.Until(planned.latestUploadDeadline)-schedule.uploadTimeout, schedule.joinTimeout/2)
+	maxDelay := schedule.joinTimeout / 2
+	if schedule.period > 0 {
+		maxDelay = max(maxDelay, time.Until(planned.latestUploadDeadline)-schedule.uploadTimeout)
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, maxDelay)
 	defer cancel()
-	if err := memory.Acquire(waitCtx, runner.estimateRoundBytes()); err == nil || ctx.Err() != nil {
-		return err
+	if request.waitForGrant(waitCtx) {
+		return request, nil
 	}
-	return overloadError{"the aggregator", pomonav1.Resource_RESOURCE_MEMORY, fmt.Errorf(
+	if ctx.Err() != nil {
+		request.releaseBytes()
+		return nil, ctx.Err()
+	}
+	// The request keeps its position for the next slot, so studies are shed in turn. It ends if the clients do not return.
+	runner.shedRequest = request
+	runner.memoryExpiry = time.AfterFunc(getShedDelay(planned)+schedule.uploadTimeout, request.releaseBytes)
+	return nil, overloadError{"the aggregator", pomonav1.Resource_RESOURCE_MEMORY, fmt.Errorf(
 		"the round needs %d of the %d bytes for rounds in progress", runner.estimateRoundBytes(), memory.limitBytes)}
+}
+
+// getShedDelay returns the longest time until a study that has shed planned tries again.
+func getShedDelay(planned plan) time.Duration {
+	if planned.nextSlotStart.IsZero() {
+		return maxRetryDelay
+	}
+	return max(time.Until(planned.nextSlotStart), 0)
 }
 
 // shedSlot records an attempt that no client hears of, which is how the researcher learns the reason, and waits
@@ -89,14 +92,9 @@ func (runner *studyRunner) shedSlot(ctx context.Context, planned plan, shed over
 	}
 	runner.confirmAbort(ctx)
 	if shed.resource == pomonav1.Resource_RESOURCE_MEMORY {
-		// The study queues for its next slot now, so studies are shed in turn. If its clients do not return, the
-		// memory is released.
-		memory, byteCount := runner.aggregator.roundMemory, runner.estimateRoundBytes()
-		if err := memory.Acquire(ctx, byteCount); err != nil {
-			return err
-		}
-		expiryDelay := max(time.Until(planned.nextSlotStart), 0) + runner.definition.schedule.uploadTimeout
-		runner.memoryExpiry = time.AfterFunc(expiryDelay, func() { memory.Release(byteCount) })
+		waitCtx, cancel := context.WithTimeout(ctx, getShedDelay(planned))
+		defer cancel()
+		runner.shedRequest.waitForGrant(waitCtx)
 	}
 	return transport.Sleep(ctx, time.Until(planned.nextSlotStart))
 }

@@ -49,7 +49,9 @@ func TestRoundThatExceedsMemoryIsShedUnannouncedAndRunsNext(t *testing.T) {
 	second.uploadVectors(joined)
 	second.waitForRelease(joined)
 	pollUntil(t, func(context.Context) error {
-		if !server.roundMemory.TryAcquire(1) {
+		request := server.roundMemory.requestBytes(1)
+		defer request.releaseBytes()
+		if !isGranted(request) {
 			return errors.New("a finished round still holds memory")
 		}
 		return nil

@@ -28,6 +28,8 @@ const (
 	reasonInterrupted     = "the attempt was interrupted"
 
 	reasonAwaitingApprovals = reasonRosterRefused + "; the study waits for hospitals to approve it and start training"
+	reasonDropoutTooHigh    = "max_dropout is too high for the clients that joined, so no round has enough noise"
+	reasonNoEncoding        = "the study's noise_multiplier, max_cohort_size and max_dropout allow no encoding for the clients that joined"
 	reasonAllDenied         = reasonNoAdmission +
 		"; each has withdrawn, or a round would exceed their allowance or the max_allowance_share of the study or policy"
 	reasonNoneNamed = reasonNoAdmission +
@@ -59,7 +61,10 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 		return nil, fmt.Errorf("open an attempt: %w", err)
 	}
 	// The cached model is out of date only if another aggregator held the study in the meantime.
-	if err := runner.loadModel(openCtx, opened.GetModel().GetVersion()); err != nil {
+	if err = runner.loadModel(openCtx, opened.GetModel().GetVersion()); err == nil {
+		err = runner.checkModelHash(opened.GetModel().GetSha256())
+	}
+	if err != nil {
 		runner.pendingAbort = &pomonav1.AbortAttemptRequest{Attempt: opened.GetAttempt(), Reason: reasonInterrupted, Detail: formatDetail(err)}
 		return nil, err
 	}
@@ -144,6 +149,10 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 	for _, member := range joined {
 		clientIndex, _ := roster.FindIndex(member.key.ID)
 		members[clientIndex] = member
+	}
+
+	if err := checkEncoding(attempt.definition, roster); err != nil {
+		return nil, err
 	}
 
 	trusteeNonces, err := nonces.collectNonces(ctx)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -35,6 +34,8 @@ type studyRunner struct {
 	logger      *slog.Logger
 	broadcaster *statusBroadcaster
 	cancel      context.CancelFunc
+	// assignmentNumber is the study's when the runner started. The runner ends once it changes.
+	assignmentNumber uint64
 
 	// Only runStudy's goroutine uses the fields below.
 
@@ -52,7 +53,8 @@ type studyRunner struct {
 	backoff                *slotBackoff
 	// pendingAbort is set from an attempt's failure until confirmAbort.
 	pendingAbort *pomonav1.AbortAttemptRequest
-	// memoryExpiry is running while the study holds memory for its next round.
+	// shedRequest is the memory of a shed round, which the next one takes over unless memoryExpiry has released it.
+	shedRequest  *memoryRequest
 	memoryExpiry *time.Timer
 	// rosterCounts has each hospital's number of clients in the last accepted roster.
 	rosterCounts map[string]int
@@ -96,6 +98,9 @@ func (runner *studyRunner) runStudy(ctx, drainCtx context.Context) {
 			_ = transport.Sleep(idleCtx, ledgerPollInterval)
 		}
 	}
+	if runner.shedRequest != nil {
+		runner.shedRequest.releaseBytes()
+	}
 
 	// Waiting clients learn whether the study has ended or only moved. If this read fails, they ask
 	// the ledger themselves.
@@ -127,12 +132,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		return err
 	}
 	if study.GetReleasePending() {
-		committed, err := runner.aggregator.ledger.GetCommittedRound(ctx,
-			&pomonav1.GetCommittedRoundRequest{Study: runner.name, Round: study.GetCurrentRound()})
-		if err != nil {
-			return fmt.Errorf("read committed round %d: %w", study.GetCurrentRound(), err)
-		}
-		return runner.releaseRound(ctx, committed)
+		return runner.resumeRound(ctx, study.GetCurrentRound())
 	}
 	runner.publishModel(study.GetChargedSlot())
 
@@ -140,18 +140,17 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = runner.admitRound(idleCtx, planned)
+	memory, err := runner.admitRound(idleCtx, planned)
 	if shed, isShed := errors.AsType[overloadError](err); isShed {
 		return runner.shedSlot(idleCtx, planned, shed)
 	} else if err != nil {
 		return err
 	}
-	releaseMemory := sync.OnceFunc(func() { runner.aggregator.roundMemory.Release(runner.estimateRoundBytes()) })
-	defer releaseMemory()
+	defer memory.releaseBytes()
 	attempt, err := runner.openAttempt(ctx, planned, study.GetChargedSlot())
 	if err != nil {
 		runner.logger.Warn("attempt did not open", "slot", planned.slot, "error", err)
-		releaseMemory()
+		memory.releaseBytes()
 		runner.confirmAbort(ctx)
 		if retryDelay := apierror.GetRetryDelay(err); retryDelay > 0 {
 			// The ledger has shed the slot, and recorded the reason.
@@ -162,7 +161,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	committed, err := runner.runAttempt(ctx, attempt)
 	if err != nil {
 		runner.failAttempt(ctx, attempt, err)
-		releaseMemory()
+		memory.releaseBytes()
 		runner.confirmAbort(ctx)
 		return runner.waitBeforeRetry(idleCtx, attempt.plan)
 	}
@@ -201,7 +200,10 @@ func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) 
 		if err := runner.broadcaster.waitForClient(ctx); err != nil {
 			return plan{}, err
 		}
-		planned, delay := runner.definition.schedule.planAttempt(time.Now(), chargedSlot)
+		now, aligned := time.Now(), *runner.definition
+		aligned.schedule.alignSlots(now, chargedSlot)
+		runner.definition = &aligned
+		planned, delay := aligned.schedule.planAttempt(now, chargedSlot)
 		if delay == 0 {
 			return planned, nil
 		}

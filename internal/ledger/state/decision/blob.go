@@ -69,14 +69,17 @@ func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionRes
 				group.id, stagedBytes, group.stagedBlobs.Len())
 		}
 		staged = &statev1.StagedBlobRecord{
-			Blob:        blob,
-			DeadlineMs:  group.nowMs + stagingTimeoutMs,
-			AwaitsClock: group.hasThirdVersion(),
-			Received:    make([]bool, countChunks(blob)),
+			Blob:       blob,
+			DeadlineMs: group.nowMs + stagingTimeoutMs,
+			Received:   make([]bool, countChunks(blob)),
 		}
 	}
 	if staged.Blob.SizeBytes != blob.SizeBytes {
 		return reject(apierror.Conflict, "blob %#x has %d bytes, not %d", blob.Id, staged.Blob.SizeBytes, blob.SizeBytes)
+	}
+	if group.hasThirdVersion() {
+		// A value that is still arriving does not expire, however slow replication is.
+		staged.DeadlineMs, staged.AwaitsClock = group.nowMs+stagingTimeoutMs, true
 	}
 	staged.Received[command.ChunkIndex] = true
 	group.stagedBlobs.Set(blob.Id, staged)

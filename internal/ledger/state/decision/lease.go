@@ -60,6 +60,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 			}
 		}
 	}
+	group.moveStalledStudies(incarnation, request.StalledStudies)
 	group.assignStudies()
 
 	if request.AcceptsUnstartedStudy && !isDraining {
@@ -117,7 +118,31 @@ func (group *Group) selectLeasedStudies(incarnation uint64) []*statev1.StudyReco
 
 func (group *Group) moveStudy(study *statev1.StudyRecord, incarnation uint64) {
 	study.Incarnation = incarnation
+	if group.hasThirdVersion() {
+		study.AssignmentNumber++
+	}
 	group.saveStudy(study)
+}
+
+// moveStalledStudies passes those of names that incarnation holds to the next aggregator in a cycle, so that a study
+// reaches one that works however many do not. The only aggregator keeps its studies.
+func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	others := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return !lease.Draining && lease.Incarnation != incarnation })
+	if len(others) == 0 {
+		return
+	}
+	next := slices.MinFunc(others, func(left, right *statev1.LeaseRecord) int {
+		return cmp.Compare(left.Incarnation-incarnation, right.Incarnation-incarnation)
+	})
+	for _, name := range names {
+		if study := group.studies.Get(name); study.GetIncarnation() == incarnation {
+			group.abortUndecidedAttempt(study, stateAborted, "the aggregator could not advance the study")
+			group.moveStudy(study, next.Incarnation)
+		}
+	}
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {

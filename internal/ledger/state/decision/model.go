@@ -52,12 +52,13 @@ func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 }
 
 func (group *Group) pinModel(command *statev1.PinModel) *statev1.DecisionResult {
+	// An unpin may have deleted its version.
+	if study := group.studies.Get(command.Study); study != nil && group.hasAppliedRequest(study, command.RequestId) {
+		return &statev1.DecisionResult{}
+	}
 	study, model, rejection := group.findModel(command.Study, &command.Version)
 	if rejection != nil {
 		return rejection
-	}
-	if slices.Contains(study.RecentControlRequestIds, command.RequestId) {
-		return &statev1.DecisionResult{}
 	}
 	otherPinnedCount := 0
 	for _, other := range study.Models {
@@ -69,7 +70,7 @@ func (group *Group) pinModel(command *statev1.PinModel) *statev1.DecisionResult 
 		return reject(apierror.InvalidArgument, "study %q has its limit of %d pinned versions", command.Study, MaxPinnedVersionCount)
 	}
 	model.Metadata.Pinned = command.Pinned
-	study.RecentControlRequestIds = appendRequestID(study.RecentControlRequestIds, command.RequestId)
+	group.recordRequest(study, command.RequestId)
 	group.deleteUnretainedModels(study)
 	group.saveStudy(study)
 	return &statev1.DecisionResult{}

@@ -84,14 +84,18 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 		Weights:   command.Weights,
 		Survivors: study.CommittedRound.Survivors,
 	})
-	study.NoiseCheck = cmp.Or(command.NoiseCheck, study.NoiseCheck)
+	if !study.NoiseCheckReset {
+		study.NoiseCheck = cmp.Or(command.NoiseCheck, study.NoiseCheck)
+	}
+	// The researcher may have allowed noisy rounds since the aggregator rejected this one.
+	shouldPause := command.RejectionReason != "" && (!study.NoiseCheckReset || !study.Definition.AllowNoisyRounds)
 	group.deleteUnretainedModels(study)
 	result = group.endRound(study, func(outcome *pomonav1.Outcome) {
 		outcome.State, outcome.ModelSha256, outcome.Evaluation = stateModelReleased, command.WeightsSha256, command.Evaluation
 		outcome.Timings = command.Timings
 		outcome.Reason, outcome.Detail = command.RejectionReason, command.RejectionDetail
 	})
-	if command.RejectionReason != "" {
+	if shouldPause {
 		// A study that has ended keeps its state, and gets only the reason.
 		state := study.State
 		if state == studyRunning {

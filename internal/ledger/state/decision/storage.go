@@ -27,6 +27,7 @@ import (
 //	"h" position:8          AuditRecord
 //	"i" subject key         the key of the subject's latest AuditRecord
 //	"a" sequence:8          TransactionAccessRecord
+//	"r" request ID:8 study  see request.go (cluster version 3)
 const (
 	formatVersion = 1
 
@@ -36,6 +37,8 @@ const (
 	historyPrefix      = 'h'
 	subjectIndexPrefix = 'i'
 	accessPrefix       = 'a'
+
+	controlRequestPrefix = 'r'
 )
 
 var (

@@ -2,7 +2,6 @@ package decision
 
 import (
 	"bytes"
-	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -27,6 +26,10 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	if existing := group.studies.Get(command.Name); existing != nil {
 		if !bytes.Equal(existing.Definition.Spec, command.Spec) || existing.Definition.Owner != command.Owner {
 			return reject(apierror.Conflict, "name %q belongs to a study with a different specification or owner", command.Name)
+		}
+		if command.AllowNoisyRounds != existing.Definition.AllowNoisyRounds && !existing.NoiseSettingChanged && group.hasThirdVersion() {
+			return reject(apierror.Conflict, "study %q exists with allow_noisy_rounds %t: change it with study resume --allow-noisy-rounds=%t",
+				command.Name, existing.Definition.AllowNoisyRounds, command.AllowNoisyRounds)
 		}
 		return group.describeStudies(existing)
 	}
@@ -66,7 +69,7 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 		return rejection
 	case command.State != studyRunning && command.State != studyPaused && command.State != studyStopped:
 		return reject(apierror.InvalidArgument, "state is %v, expected running, paused or stopped", command.State)
-	case slices.Contains(study.RecentControlRequestIds, command.RequestId):
+	case group.hasAppliedRequest(study, command.RequestId):
 		return group.describeStudies(study)
 	case command.State == study.State:
 	case study.State == studyStopped || study.State == studyComplete:
@@ -78,9 +81,13 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 		}
 	}
 	if command.AllowNoisyRounds != nil {
+		if group.hasThirdVersion() {
+			study.NoiseCheckReset = study.CommittedRound != nil
+			study.NoiseSettingChanged = study.NoiseSettingChanged || study.Definition.AllowNoisyRounds != *command.AllowNoisyRounds
+		}
 		study.Definition.AllowNoisyRounds, study.NoiseCheck = *command.AllowNoisyRounds, nil
 	}
-	study.RecentControlRequestIds = appendRequestID(study.RecentControlRequestIds, command.RequestId)
+	group.recordRequest(study, command.RequestId)
 	group.saveStudy(study)
 	return group.describeStudies(study)
 }
@@ -171,6 +178,7 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			ChargedSlot:       study.ChargedSlot,
 			AllowNoisyRounds:  study.Definition.AllowNoisyRounds,
 			NoiseCheck:        study.NoiseCheck,
+			AssignmentNumber:  study.AssignmentNumber,
 			LatestAttempt:     study.LatestAttempt,
 			UndecidedState:    group.findUndecidedAttempt(study).GetOutcome().GetState(),
 		})

@@ -35,6 +35,14 @@ import (
 // for which a decision group keeps a staged value.
 const callTimeout = 25 * time.Second
 
+// getCallTimeout lets a release finish wherever its commit did, although it stages up to three times the bytes.
+func getCallTimeout(procedure string) time.Duration {
+	if procedure == pomonav1connect.LedgerServiceReleaseModelProcedure {
+		return 4 * callTimeout
+	}
+	return callTimeout
+}
+
 // Service implements [pomonav1connect.LedgerServiceHandler].
 type Service struct {
 	identity    *identity.Identity
@@ -91,7 +99,7 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		if err := checkKnownFields(ctx, request.Any()); err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(ctx, getCallTimeout(request.Spec().Procedure))
 		defer cancel()
 		var response connect.AnyResponse
 		cost, err := service.admitDecodedCall(ctx, path.Base(request.Spec().Procedure), request.Any())

@@ -17,7 +17,9 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -145,7 +147,11 @@ func (catalog *Catalog) updatePolicy(command *statev1.UpdatePolicy) []byte {
 		return reject(apierror.NotFound, "policy %.80q does not exist", command.Name)
 	}
 	if recentIDs := record.RecentPolicyRequestIds; !slices.Contains(recentIDs, command.RequestId) {
-		record.RecentPolicyRequestIds = append(recentIDs[max(0, len(recentIDs)+1-maxRecentCount):], command.RequestId)
+		if !versioned.HasEntered(catalog.store, clusterversion.Third) {
+			// From version 3 no ID is forgotten, because a delayed copy of a request must never undo a later one.
+			recentIDs = recentIDs[max(0, len(recentIDs)+1-maxRecentCount):]
+		}
+		record.RecentPolicyRequestIds = append(slices.Clip(recentIDs), command.RequestId)
 		record.Policies[id].Policy.MaxAllowanceShare = command.MaxAllowanceShare
 		record.Policies[id].Policy.UpdateCount++
 		catalog.saveRecord()

@@ -43,7 +43,7 @@ func (run *run) withdrawFile(ctx context.Context, index int) error {
 	}
 	config, start := run.cluster.getPath(formatHospitalName(index%hospitalCount)+".toml"), run.getTime()
 	if err := errors.Join(os.WriteFile(path, content, 0o600), waitUntil(ctx, func(ctx context.Context) error {
-		err := run.cluster.runCommand(ctx, "patients", "withdraw", "--tokens", path, "--config", config)
+		err := run.cluster.runCommand(ctx, "patients", "withdraw", "--tokens", path, "--include-unenrolled", "--config", config)
 		run.recordError(err)
 		return err
 	})); err != nil {

@@ -4,7 +4,7 @@ Found by a model tester. `WithdrawPatients {"token": ...}` withdrew nobody and a
 
 **Cause.** The codec set `DiscardUnknown`, and hex is valid base64.
 
-**Fix.** The codec refuses unknown names and hex `tokens`, and removes tokens from its errors. The binary codec still skips unknown fields, as a rolling
+**Fix.** The codec refuses unknown names and hex `tokens`, and removes tokens from its errors. A withdrawal of no token is refused. The binary codec still skips unknown fields, as a rolling
 upgrade needs.
 
 **Cost.** A JSON caller can use a new field only once every ledger node knows it.

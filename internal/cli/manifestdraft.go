@@ -139,6 +139,9 @@ func parseEntry(data []byte) (entry identity.Entry, err error) {
 	if err := decoder.Decode(&entry); err != nil {
 		return entry, fmt.Errorf("not an entry from 'pomona key create': %w", err)
 	}
+	if offset := decoder.InputOffset(); len(bytes.TrimSpace(data[offset:])) > 0 {
+		return entry, fmt.Errorf("data follows the entry at byte %d: pass each entry in a file of its own", offset)
+	}
 	return entry, nil
 }
 

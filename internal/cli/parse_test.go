@@ -20,6 +20,16 @@ func FuzzParseNode(f *testing.F) {
 	})
 }
 
+func TestParseEntryRefusesConcatenatedEntries(t *testing.T) {
+	const entry = `{"hospital":{"name":"north"}}` + "\n"
+	if _, err := parseEntry([]byte(entry)); err != nil {
+		t.Errorf("one entry: %v", err)
+	}
+	if _, err := parseEntry([]byte(entry + entry)); err == nil {
+		t.Error("two entries were accepted, expected a refusal")
+	}
+}
+
 func FuzzParseEntry(f *testing.F) {
 	f.Add([]byte(`{"hospital":{"name":"north"},"trustee":{"name":"north","signing_key":"00"}}`))
 	f.Add([]byte(`{}`))

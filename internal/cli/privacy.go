@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -64,6 +65,15 @@ func (mechanism *mechanismFlags) parseMechanism() (*pomonav1.Mechanism, error) {
 		return nil, newFlagError(err)
 	}
 	return &pomonav1.Mechanism{NoiseMultiplier: mechanism.noiseMultiplier, SamplingRate: mechanism.samplingRate}, nil
+}
+
+// addSamplingHint explains the refusal of a commit whose --sampling-rate is the default, and not the reserved rate.
+func (mechanism *mechanismFlags) addSamplingHint(err error) error {
+	if !mechanism.flags.Changed("noise-multiplier") || mechanism.flags.Changed("sampling-rate") ||
+		client.GetErrorReason(err) != pomonav1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT {
+		return err
+	}
+	return fmt.Errorf("%w; if the reservation is sampled, repeat its --sampling-rate, whose default is 1", err)
 }
 
 func (app *application) newPrivacyCommand() *cobra.Command {

@@ -120,23 +120,36 @@ type resolvedRow struct {
 	line       int
 }
 
-// resolveTokenFile returns the patients of a token file, and calls visit for each row. It fails, with
-// their line numbers, if the caller may not name some of them.
+// openTokenColumn is openTokenInput for a command that reads no other column.
+func (session *session) openTokenColumn(ctx context.Context, path, column string) (*tokenInput, error) {
+	return openTokenInput(ctx, path, tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: column}, func(int) {})
+}
+
+// resolveTokenFile is resolveTokenInput for the file at path.
 func (session *session) resolveTokenFile(
 	ctx context.Context, path, column string, visit func(resolvedRow),
 ) (*patient.Set, error) {
-	input, err := openTokenInput(ctx, path, tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: column}, func(int) {})
+	input, err := session.openTokenColumn(ctx, path, column)
 	if err != nil {
 		return nil, err
 	}
 	defer input.closeFile()
+	return session.resolveTokenInput(ctx, input, visit)
+}
+
+// unknownTokenError lists the lines of the tokens that the caller may not name.
+type unknownTokenError struct{ error }
+
+// resolveTokenInput returns the patients of input, and calls visit for each row. It fails with an
+// unknownTokenError if the caller may not name some of them.
+func (session *session) resolveTokenInput(ctx context.Context, input *tokenInput, visit func(resolvedRow)) (*patient.Set, error) {
 	errUnknownPatient := errors.New("token names no enrolled patient")
 	if hospital := session.principal.Hospital; hospital != "" {
 		errUnknownPatient = fmt.Errorf("token names no patient enrolled by hospital %q", hospital)
 	}
 	patients := patient.NewSet()
 	var problems tokenfile.Problems
-	err = input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
+	err := input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
 		response, err := session.ResolvePatients(ctx,
 			&pomonav1.ResolvePatientsRequest{Tokens: patient.JoinTokens(convertAll(rows, getRowToken))})
 		if err != nil {
@@ -154,7 +167,7 @@ func (session *session) resolveTokenFile(
 		return nil, err
 	}
 	if err := problems.ToError(); err != nil {
-		return nil, fmt.Errorf("%s: %w", input.name, err)
+		return nil, unknownTokenError{fmt.Errorf("%s: %w", input.name, err)}
 	}
 	return patients, nil
 }

@@ -118,31 +118,31 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		}
 		defer output.discard()
 	}
-	var rows []resolvedRow
-	patients, err := session.resolveTokenFile(ctx, options.tokensPath, options.column, func(row resolvedRow) { rows = append(rows, row) })
+	selection, err := session.selectTokenFile(ctx, options.tokensPath, options.column)
 	if err != nil {
 		return err
 	}
+	defer selection.input.closeFile()
 	policies, err := session.fetchPolicies(ctx)
 	if err != nil {
 		return err
 	}
 
 	response, err := session.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{
-		Key: key, Patients: selectPatientSet(patients), Mechanism: mechanism, Timeout: durationpb.New(options.timeout),
+		Key: key, Patients: selection.message, Mechanism: mechanism, Timeout: durationpb.New(options.timeout),
 	})
 	if err != nil {
-		return err
+		return session.addUnknownLines(ctx, selection, err)
 	}
-	admitted, err := patient.DecodeSet(response.GetAdmittedPatientSet())
+	admitted, err := selection.decodeAdmitted(response)
 	if err != nil {
 		return err
 	}
 	result := newTransactionResult(response.GetTransaction())
 	result.UnavailableShards = response.GetUnavailableShards()
 	if output == nil {
-		result.DeniedLines = listDeniedLines(rows, admitted)
-	} else if err := session.writeAdmittedTokens(output, rows, admitted); err != nil {
+		result.DeniedLines = listDeniedLines(selection.rows, admitted)
+	} else if err := session.writeAdmittedTokens(output, selection.rows, admitted); err != nil {
 		return err
 	}
 	if result.Costs, err = computeTransactionCosts(policies, mechanism, response.GetTransaction()); err != nil {
@@ -185,7 +185,8 @@ func (app *application) newBudgetCommitCommand() *cobra.Command {
 		Use:   "commit KEY",
 		Short: "Charge a reservation",
 		Long: `Charge the admitted patients of a reservation. A charge is never refunded, and repeating the command
-charges nothing more. If the analysis used more noise than was reserved, --noise-multiplier lowers the charge.`,
+charges nothing more. If the analysis used more noise than was reserved, --noise-multiplier lowers the charge.
+For a sampled reservation, state --sampling-rate with it: the default is 1, not the reserved rate.`,
 		Example: `  pomona budget commit survey-7
   pomona budget commit survey-8 --unused no-records.csv --noise-multiplier 12`,
 		Args: requireArguments("KEY"),
@@ -194,17 +195,18 @@ charges nothing more. If the analysis used more noise than was reserved, --noise
 			if request.Mechanism, err = mechanism.parseMechanism(); err != nil {
 				return err
 			}
+			var unused *fileSelection
 			if unusedPath != "" {
-				unused, err := session.resolveTokenFile(ctx, unusedPath, column, func(resolvedRow) {})
-				if err == nil {
-					request.UnchargedPatients = selectPatientSet(unused)
+				if unused, err = session.selectTokenFile(ctx, unusedPath, column); err == nil {
+					defer unused.input.closeFile()
+					request.UnchargedPatients = unused.message
 				} else if !errors.Is(err, tokenfile.ErrNoRows) {
 					return err
 				}
 			}
 			response, err := session.CommitBudget(ctx, request)
 			if err != nil {
-				return err
+				return mechanism.addSamplingHint(session.addUnknownLines(ctx, unused, err))
 			}
 			return app.printTransaction(newTransactionResult(response.GetTransaction()))
 		}),

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -21,12 +23,16 @@ type withdrawalResult struct {
 
 func (app *application) newPatientsWithdrawCommand() *cobra.Command {
 	var tokensPath, column string
+	var includesUnenrolled bool
 	command := &cobra.Command{
 		Use:   "withdraw TOKEN | --tokens FILE",
 		Short: "Record that patients have withdrawn consent",
 		Long: `Deny the patient in every later reservation, at all hospitals. This cannot be undone.
 
-TOKEN must be enrolled. The tokens of a file need not be: they are denied whenever a hospital enrolls them.
+TOKEN must be enrolled. A hospital's file may name tokens that it has not enrolled only with
+--include-unenrolled, and the operator's always may. They are denied at every hospital that has enrolled
+them, or ever does.
+
 The whole file is checked before anyone is withdrawn, and the command is safe to repeat.
 
 A reservation that already holds the patient's allowance may still be charged.`,
@@ -41,7 +47,7 @@ A reservation that already holds the patient's allowance may still be charged.`,
 		},
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 			if tokensPath != "" {
-				return app.withdrawTokenFile(ctx, session, tokensPath, column)
+				return app.withdrawTokenFile(ctx, session, tokensPath, column, includesUnenrolled)
 			}
 			tokens, err := session.parseTokenArguments(ctx, arguments, "TOKEN")
 			if err != nil {
@@ -56,17 +62,27 @@ A reservation that already holds the patient's allowance may still be charged.`,
 		}),
 	}
 	command.Flags().StringVar(&tokensPath, "tokens", "", "token `FILE` of the patients, or - for standard input")
+	command.Flags().BoolVar(&includesUnenrolled, "include-unenrolled", false,
+		"also withdraw the file's tokens that your hospital has not enrolled, which may be other hospitals' patients")
 	addColumnFlag(command, &column)
 	return command
 }
 
-func (app *application) withdrawTokenFile(ctx context.Context, session *session, path, column string) error {
-	options := tokenfile.Options{Encoding: session.manifest.TokenEncoding, TokenColumn: column}
-	input, err := openTokenInput(ctx, path, options, func(int) {})
+func (app *application) withdrawTokenFile(ctx context.Context, session *session, path, column string, includesUnenrolled bool) error {
+	input, err := session.openTokenColumn(ctx, path, column)
 	if err != nil {
 		return fmt.Errorf("no patient was withdrawn: %w", err)
 	}
 	defer input.closeFile()
+	if session.principal.Hospital != "" && !includesUnenrolled {
+		_, err := session.resolveTokenInput(ctx, input, func(resolvedRow) {})
+		if _, hasUnenrolled := errors.AsType[unknownTokenError](err); hasUnenrolled {
+			return fmt.Errorf("no patient was withdrawn: %w\nThese may be other hospitals' patients. "+
+				"If the file is right, pass --include-unenrolled to withdraw them too, permanently and at all hospitals", err)
+		} else if err != nil {
+			return fmt.Errorf("no patient was withdrawn: %w", err)
+		}
+	}
 	result := withdrawalResult{RowCount: input.rowCount, UnenrolledLines: []int{}}
 	err = input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
 		tokens := patient.JoinTokens(convertAll(rows, getRowToken))
@@ -82,6 +98,7 @@ func (app *application) withdrawTokenFile(ctx context.Context, session *session,
 		return fmt.Errorf("part of the file may be withdrawn, so repeat the command to finish: %w", err)
 	}
 	return app.printResult(result, func(writer io.Writer) {
-		fmt.Fprintf(writer, "Rows withdrawn:\t%d\nOf those, not enrolled yet:\t%d\n", result.RowCount, result.UnenrolledCount)
+		fmt.Fprintf(writer, "Rows withdrawn:\t%d\nOf those, not enrolled by %s:\t%d\n",
+			result.RowCount, cmp.Or(session.principal.Hospital, "any hospital"), result.UnenrolledCount)
 	})
 }

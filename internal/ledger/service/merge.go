@@ -48,6 +48,9 @@ func (service *Service) WithdrawPatients(
 	if err != nil {
 		return nil, err
 	}
+	if len(tokens) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "tokens is empty, expected at least one token")
+	}
 	unknownPositions, err := service.coordinator.WithdrawTokens(ctx, describeCaller(ctx), getHospital(ctx), tokens)
 	return &pomonav1.WithdrawPatientsResponse{UnknownPositions: unknownPositions}, err
 }

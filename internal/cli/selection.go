@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/service"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
+)
+
+// fileSelection names the patients of a token file in a direct transaction. It has their tokens, for which the ledger
+// needs only some of the shards. A file of more rows than a request has tokens is resolved first, which needs all.
+//
+// The message depends neither on the rows' order nor on the available shards, so a repeated command is the same request.
+type fileSelection struct {
+	message *pomonav1.PatientSelection
+	// If message has tokens, a row's index is its token's position in them.
+	rows  []resolvedRow
+	input *tokenInput
+}
+
+// selectTokenFile reads the file at path. The caller closes the result's input.
+func (session *session) selectTokenFile(ctx context.Context, path, column string) (*fileSelection, error) {
+	input, err := session.openTokenColumn(ctx, path, column)
+	if err != nil {
+		return nil, err
+	}
+	selection := &fileSelection{input: input}
+	if input.rowCount <= service.MaxTokenCount {
+		err = selection.addTokens(ctx)
+	} else {
+		var patients *patient.Set
+		if patients, err = session.resolveTokenInput(ctx, input, func(row resolvedRow) { selection.rows = append(selection.rows, row) }); err == nil {
+			selection.message = selectPatientSet(patients)
+		}
+	}
+	if err != nil {
+		input.closeFile()
+		return nil, err
+	}
+	return selection, nil
+}
+
+func (selection *fileSelection) addTokens(ctx context.Context) error {
+	return selection.input.processBatches(ctx, selection.input.rowCount, func(_ context.Context, rows []tokenfile.Row) error {
+		compareTokens := func(first, second client.Token) int { return bytes.Compare(first[:], second[:]) }
+		tokens := convertAll(rows, getRowToken)
+		slices.SortFunc(tokens, compareTokens)
+		tokens = slices.Compact(tokens)
+		hasRow := make([]bool, len(tokens))
+		for _, row := range rows {
+			position, _ := slices.BinarySearchFunc(tokens, row.Token, compareTokens)
+			selection.rows = append(selection.rows,
+				resolvedRow{token: row.Token, index: client.PatientIndex(position), isRepeated: hasRow[position], line: row.Line})
+			hasRow[position] = true
+		}
+		selection.message = client.SelectTokens(tokens)
+		return nil
+	})
+}
+
+// decodeAdmitted returns the indexes of the rows that response admits.
+func (selection *fileSelection) decodeAdmitted(response *pomonav1.ReserveBudgetResponse) (*patient.Set, error) {
+	tokenCount := len(selection.message.GetTokens()) / patient.TokenSize
+	if tokenCount == 0 {
+		return patient.DecodeSet(response.GetAdmittedPatientSet())
+	}
+	admitted := patient.NewSet()
+	admitted.AddRange(0, uint64(tokenCount))
+	for _, position := range response.GetDeniedPositions() {
+		admitted.Remove(position)
+	}
+	return admitted, nil
+}
+
+// addUnknownLines replaces the ledger's error about an unknown token, which has a position in the request, with one
+// that has lines of the file. It returns any other err unchanged.
+func (session *session) addUnknownLines(ctx context.Context, selection *fileSelection, err error) error {
+	if selection == nil || client.GetErrorReason(err) != pomonav1.ErrorReason_ERROR_REASON_UNKNOWN_PATIENT {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*coordinator.TransactionShardTimeout)
+	defer cancel()
+	_, resolveErr := session.resolveTokenInput(ctx, selection.input, func(resolvedRow) {})
+	if _, hasLines := errors.AsType[unknownTokenError](resolveErr); hasLines || resolveErr == nil {
+		return cmp.Or(resolveErr, err)
+	}
+	return fmt.Errorf("%s: a token is not enrolled, and finding its line needs every shard: %w", selection.input.name, resolveErr)
+}

@@ -72,13 +72,15 @@ type Config struct {
 	// about 30 bytes of disk each; see journal/backup-and-restore.md.
 	DiscardReceipts bool
 
-	// The remaining fields are optional and, except for Logger, apply only to an Agent.
+	// The remaining fields are optional and, except for AccountDirectory and Logger, apply only to an Agent.
 
 	// AccountDirectory holds the hospital's own account of its patients' spend, by which the agent leaves out
 	// exhausted patients even if the ledger admits them. Agents that name the same patients must share it.
-	// LoadConfig sets it from the table [agent]. If it is empty, the agent keeps no account.
+	// LoadConfig sets it from the table [agent]. If it is empty, the agent keeps no account. With it, a Ledger's
+	// ResolveTokens records each index, so that a patient's spend follows their token across a restore of the ledger.
 	AccountDirectory string
 	// StrictAccount counts every admitted attempt at its reserved cost, whatever outcome the operator reports.
+	// It requires AccountDirectory.
 	StrictAccount bool
 	// RelayAddresses are host:port of the hospital's relays. The agent uses one of them for each
 	// study, and calls the aggregator itself while none is running.

@@ -22,6 +22,7 @@ type Ledger struct {
 	pomonav1connect.LedgerServiceClient
 
 	receipts         receiptWriter
+	tokenAccount     *tokenAccount
 	closeConnections func()
 }
 
@@ -37,7 +38,9 @@ func NewLedger(config Config) (*Ledger, error) {
 	ctx, stopFollowing := context.WithCancel(context.Background())
 	hasAgent := func(uint64) bool { return config.Deployment.shared.HasAgent(local.GetPrincipal().Hospital) }
 	go config.followIdentity(ctx, dialer, hasAgent)
-	return &Ledger{service, receiptWriter{config.ReceiptDirectory, config.DiscardReceipts, local}, func() {
+	tokenAccount := newTokenAccount(config.AccountDirectory, local)
+	return &Ledger{service, receiptWriter{config.ReceiptDirectory, config.DiscardReceipts, local}, tokenAccount, func() {
+		tokenAccount.closeAccount()
 		stopFollowing()
 		service.Close()
 	}}, nil

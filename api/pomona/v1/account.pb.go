@@ -253,7 +253,9 @@ type ListHospitalBudgetsResponse struct {
 	// Includes holds that are decided but not yet settled on this shard.
 	HeldUnits []uint64 `protobuf:"varint,4,rep,packed,name=held_units,json=heldUnits,proto3" json:"held_units,omitempty"`
 	// Zero on the last page.
-	NextSlot      uint32 `protobuf:"varint,5,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
+	NextSlot uint32 `protobuf:"varint,5,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
+	// One for each listed duplicate of a merge, whose own remaining_units is 0.
+	KeptBudgets   []*KeptBudget `protobuf:"bytes,6,rep,name=kept_budgets,json=keptBudgets,proto3" json:"kept_budgets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,91 @@ func (x *ListHospitalBudgetsResponse) GetNextSlot() uint32 {
 	return 0
 }
 
+func (x *ListHospitalBudgetsResponse) GetKeptBudgets() []*KeptBudget {
+	if x != nil {
+		return x.KeptBudgets
+	}
+	return nil
+}
+
+// KeptBudget is the balance of the person to whom a duplicate token belongs.
+type KeptBudget struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DuplicateIndex uint32                 `protobuf:"fixed32,1,opt,name=duplicate_index,json=duplicateIndex,proto3" json:"duplicate_index,omitempty"`
+	KeptIndex      uint32                 `protobuf:"fixed32,2,opt,name=kept_index,json=keptIndex,proto3" json:"kept_index,omitempty"`
+	PolicyId       uint32                 `protobuf:"varint,3,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
+	// As in ListHospitalBudgetsResponse.
+	RemainingUnits uint64 `protobuf:"varint,4,opt,name=remaining_units,json=remainingUnits,proto3" json:"remaining_units,omitempty"`
+	HeldUnits      uint64 `protobuf:"varint,5,opt,name=held_units,json=heldUnits,proto3" json:"held_units,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *KeptBudget) Reset() {
+	*x = KeptBudget{}
+	mi := &file_pomona_v1_account_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptBudget) ProtoMessage() {}
+
+func (x *KeptBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_account_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptBudget.ProtoReflect.Descriptor instead.
+func (*KeptBudget) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_account_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeptBudget) GetDuplicateIndex() uint32 {
+	if x != nil {
+		return x.DuplicateIndex
+	}
+	return 0
+}
+
+func (x *KeptBudget) GetKeptIndex() uint32 {
+	if x != nil {
+		return x.KeptIndex
+	}
+	return 0
+}
+
+func (x *KeptBudget) GetPolicyId() uint32 {
+	if x != nil {
+		return x.PolicyId
+	}
+	return 0
+}
+
+func (x *KeptBudget) GetRemainingUnits() uint64 {
+	if x != nil {
+		return x.RemainingUnits
+	}
+	return 0
+}
+
+func (x *KeptBudget) GetHeldUnits() uint64 {
+	if x != nil {
+		return x.HeldUnits
+	}
+	return 0
+}
+
 type GetUploadChargeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -334,7 +421,7 @@ type GetUploadChargeRequest struct {
 
 func (x *GetUploadChargeRequest) Reset() {
 	*x = GetUploadChargeRequest{}
-	mi := &file_pomona_v1_account_proto_msgTypes[4]
+	mi := &file_pomona_v1_account_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +433,7 @@ func (x *GetUploadChargeRequest) String() string {
 func (*GetUploadChargeRequest) ProtoMessage() {}
 
 func (x *GetUploadChargeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_account_proto_msgTypes[4]
+	mi := &file_pomona_v1_account_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +446,7 @@ func (x *GetUploadChargeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUploadChargeRequest.ProtoReflect.Descriptor instead.
 func (*GetUploadChargeRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_account_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_account_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUploadChargeRequest) GetAttempt() *AttemptID {
@@ -387,7 +474,7 @@ type GetUploadChargeResponse struct {
 
 func (x *GetUploadChargeResponse) Reset() {
 	*x = GetUploadChargeResponse{}
-	mi := &file_pomona_v1_account_proto_msgTypes[5]
+	mi := &file_pomona_v1_account_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +486,7 @@ func (x *GetUploadChargeResponse) String() string {
 func (*GetUploadChargeResponse) ProtoMessage() {}
 
 func (x *GetUploadChargeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_account_proto_msgTypes[5]
+	mi := &file_pomona_v1_account_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +499,7 @@ func (x *GetUploadChargeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUploadChargeResponse.ProtoReflect.Descriptor instead.
 func (*GetUploadChargeResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_account_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_account_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetUploadChargeResponse) GetState() ChargeState {
@@ -445,7 +532,7 @@ type CommitSummary struct {
 
 func (x *CommitSummary) Reset() {
 	*x = CommitSummary{}
-	mi := &file_pomona_v1_account_proto_msgTypes[6]
+	mi := &file_pomona_v1_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +544,7 @@ func (x *CommitSummary) String() string {
 func (*CommitSummary) ProtoMessage() {}
 
 func (x *CommitSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_account_proto_msgTypes[6]
+	mi := &file_pomona_v1_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +557,7 @@ func (x *CommitSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSummary.ProtoReflect.Descriptor instead.
 func (*CommitSummary) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitSummary) GetRound() uint64 {
@@ -517,7 +604,7 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x1aListHospitalBudgetsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\xca\x01\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\x84\x02\n" +
 	"\x1bListHospitalBudgetsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\aR\x0epatientIndexes\x12\x1d\n" +
 	"\n" +
@@ -525,7 +612,17 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x0fremaining_units\x18\x03 \x03(\x06R\x0eremainingUnits\x12\x1d\n" +
 	"\n" +
 	"held_units\x18\x04 \x03(\x04R\theldUnits\x12\x1b\n" +
-	"\tnext_slot\x18\x05 \x01(\rR\bnextSlot\"`\n" +
+	"\tnext_slot\x18\x05 \x01(\rR\bnextSlot\x128\n" +
+	"\fkept_budgets\x18\x06 \x03(\v2\x15.pomona.v1.KeptBudgetR\vkeptBudgets\"\xb9\x01\n" +
+	"\n" +
+	"KeptBudget\x12'\n" +
+	"\x0fduplicate_index\x18\x01 \x01(\aR\x0eduplicateIndex\x12\x1d\n" +
+	"\n" +
+	"kept_index\x18\x02 \x01(\aR\tkeptIndex\x12\x1b\n" +
+	"\tpolicy_id\x18\x03 \x01(\rR\bpolicyId\x12'\n" +
+	"\x0fremaining_units\x18\x04 \x01(\x04R\x0eremainingUnits\x12\x1d\n" +
+	"\n" +
+	"held_units\x18\x05 \x01(\x04R\theldUnits\"`\n" +
 	"\x16GetUploadChargeRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\"f\n" +
@@ -559,26 +656,28 @@ func file_pomona_v1_account_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pomona_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pomona_v1_account_proto_goTypes = []any{
 	(ChargeState)(0),                    // 0: pomona.v1.ChargeState
 	(*GetPatientPoliciesRequest)(nil),   // 1: pomona.v1.GetPatientPoliciesRequest
 	(*GetPatientPoliciesResponse)(nil),  // 2: pomona.v1.GetPatientPoliciesResponse
 	(*ListHospitalBudgetsRequest)(nil),  // 3: pomona.v1.ListHospitalBudgetsRequest
 	(*ListHospitalBudgetsResponse)(nil), // 4: pomona.v1.ListHospitalBudgetsResponse
-	(*GetUploadChargeRequest)(nil),      // 5: pomona.v1.GetUploadChargeRequest
-	(*GetUploadChargeResponse)(nil),     // 6: pomona.v1.GetUploadChargeResponse
-	(*CommitSummary)(nil),               // 7: pomona.v1.CommitSummary
-	(*AttemptID)(nil),                   // 8: pomona.v1.AttemptID
+	(*KeptBudget)(nil),                  // 5: pomona.v1.KeptBudget
+	(*GetUploadChargeRequest)(nil),      // 6: pomona.v1.GetUploadChargeRequest
+	(*GetUploadChargeResponse)(nil),     // 7: pomona.v1.GetUploadChargeResponse
+	(*CommitSummary)(nil),               // 8: pomona.v1.CommitSummary
+	(*AttemptID)(nil),                   // 9: pomona.v1.AttemptID
 }
 var file_pomona_v1_account_proto_depIdxs = []int32{
-	8, // 0: pomona.v1.GetUploadChargeRequest.attempt:type_name -> pomona.v1.AttemptID
-	0, // 1: pomona.v1.GetUploadChargeResponse.state:type_name -> pomona.v1.ChargeState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: pomona.v1.ListHospitalBudgetsResponse.kept_budgets:type_name -> pomona.v1.KeptBudget
+	9, // 1: pomona.v1.GetUploadChargeRequest.attempt:type_name -> pomona.v1.AttemptID
+	0, // 2: pomona.v1.GetUploadChargeResponse.state:type_name -> pomona.v1.ChargeState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_account_proto_init() }
@@ -593,7 +692,7 @@ func file_pomona_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_account_proto_rawDesc), len(file_pomona_v1_account_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

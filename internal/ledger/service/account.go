@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -12,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // ListHospitalBudgets implements LedgerService.
@@ -27,7 +29,42 @@ func (service *Service) ListHospitalBudgets(
 	}
 	query := &statev1.ShardQuery{Operation: operation}
 	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, query)
-	return result.GetHospitalBudgets(), err
+	if err != nil {
+		return nil, err
+	}
+	response := result.GetHospitalBudgets()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelKeptReadCount)
+	for number, position := range result.ForwardedPositions {
+		kept := &pomonav1.KeptBudget{DuplicateIndex: response.PatientIndexes[position]}
+		response.KeptBudgets = append(response.KeptBudgets, kept)
+		group.Go(func() error {
+			return service.readKeptBudget(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize], kept)
+		})
+	}
+	return response, group.Wait()
+}
+
+const parallelKeptReadCount = 32
+
+// readKeptBudget fills kept from the token with digest or, if a later merge has made that a duplicate, from its kept token.
+func (service *Service) readKeptBudget(ctx context.Context, digest []byte, kept *pomonav1.KeptBudget) error {
+	for {
+		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest}}}
+		result, err := service.router.QueryShard(ctx, patient.Digest(digest).GetShard(service.layout.ShardCount), query)
+		if err != nil {
+			return err
+		}
+		balance := result.GetBalance()
+		if digest = balance.GetMerge().GetKeptDigest(); len(digest) > 0 {
+			continue
+		}
+		kept.KeptIndex, kept.PolicyId, kept.RemainingUnits = balance.GetPatientIndex(), balance.GetPolicy().GetId(), balance.GetRemainingUnits()
+		for _, hold := range balance.GetHolds() {
+			kept.HeldUnits += hold.HeldUnits
+		}
+		return nil
+	}
 }
 
 // GetPatientPolicies implements LedgerService.

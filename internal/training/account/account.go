@@ -12,6 +12,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -94,7 +95,7 @@ func (state *state) computeCosts(noiseMultiplier, samplingRate float64) (costUni
 
 // selection divides patients by whether they have the allowance for a cost. The exhausted ones are in no list.
 type selection struct {
-	// blocked patients lack only what pending uploads hold. unknown patients have no recorded policy.
+	// blocked patients lack only what pending uploads hold. unknown patients have no recorded policy, or a retired index.
 	allowed, blocked, unknown []patient.Index
 	costUnits                 []uint64
 }
@@ -107,7 +108,7 @@ func (account *Account) dividePatients(state *state, attempt Attempt, patients [
 	result := selection{allowed: make([]patient.Index, 0, len(patients)), costUnits: costUnits}
 	for position, stored := range state.entries.findEntries(patients) {
 		index := patients[position]
-		if stored == nil {
+		if stored == nil || stored.isRetired {
 			result.unknown = append(result.unknown, index)
 			continue
 		}
@@ -139,6 +140,7 @@ func (account *Account) SelectPatients(
 	var queried []*statev1.PendingUpload
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 		selected, err = account.dividePatients(state, attempt, patients)
+		account.store.startJoin(attempt.ID)
 		queried = state.scheduleQueries(attempt.ID, selected.blocked, time.Now())
 		return nil, err
 	})
@@ -154,7 +156,7 @@ func (account *Account) SelectPatients(
 			return nil, err
 		})
 	}
-	return selected.allowed, err
+	return selected.allowed, cmp.Or(err, account.store.checkWritable())
 }
 
 // Admission is the verified result of a join.
@@ -171,6 +173,16 @@ type Hold struct {
 	// Patients are the admitted patients whose data the agent may use.
 	Patients []patient.Index
 	syncOnce func() error
+	account  *Account
+	uploadID uint64
+}
+
+// Release ends the hold at no cost, even in a strict account. The caller must never mask the update.
+func (hold Hold) Release() error {
+	if hold.account == nil {
+		return nil
+	}
+	return hold.account.applySettlement(&statev1.UploadSettlement{UploadId: hold.uploadID, Unsent: true})
 }
 
 // WaitUntilDurable returns nil once the hold is on disk. A Hold that no account returned has nothing to wait for.
@@ -182,16 +194,21 @@ func (hold Hold) WaitUntilDurable() error {
 }
 
 // HoldAllowance holds the worst-case cost for each admitted patient who has the allowance. A concurrent attempt may
-// have taken it since SelectPatients. The write to disk overlaps the caller's training.
+// have taken it since SelectPatients, which must precede the join. It omits the patients of other clients' uploads to
+// the same attempt, because k updates in one sum cost k² times as much as one. The write to disk overlaps the caller's training.
 func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hold, error) {
-	var hold Hold
+	hold := Hold{account: account, uploadID: rand.Uint64()}
 	err := account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-		selected, err := account.dividePatients(state, attempt, admission.Patients)
+		patients, err := account.store.omitRepeatedPatients(attempt.ID, account.options.Client, admission.Patients)
+		if err != nil {
+			return nil, err
+		}
+		selected, err := account.dividePatients(state, attempt, patients)
 		if hold.Patients = selected.allowed; len(hold.Patients) == 0 {
 			return nil, err
 		}
 		upload := &statev1.PendingUpload{
-			Id: rand.Uint64(), Attempt: attempt.ID, Client: account.options.Client, RosterIndex: admission.RosterIndex,
+			Id: hold.uploadID, Attempt: attempt.ID, Client: account.options.Client, RosterIndex: admission.RosterIndex,
 			WorstCaseUnits: selected.costUnits, TimeUnixMs: time.Now().UnixMilli(),
 		}
 		upload.BestCaseUnits, err = state.computeCosts(admission.MaxNoiseMultiplier, attempt.SamplingRate)

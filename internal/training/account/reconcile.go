@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -33,12 +34,15 @@ const (
 type Balance struct {
 	Index patient.Index
 	// Policy is the ledger's, or an account's with StatusMissing.
-	Policy                    *pomonav1.Policy
+	Policy *pomonav1.Policy
+	// For a duplicate of a merge, these are the person's.
 	CommittedUnits, HeldUnits uint64
 	Spend                     Spend
 	// AccountCount is the number of accounts that have held allowance for the patient.
 	AccountCount int
 	Status       Status
+	// kept is set for a duplicate of a merge, and has the index and the policy of the kept token.
+	kept *Balance
 }
 
 // HospitalLedger is the part of the ledger's API that ReconcileAccounts uses.
@@ -71,7 +75,7 @@ func ReconcileAccounts(ctx context.Context, ledger HospitalLedger, paths []strin
 	}
 	for _, state := range states {
 		for _, stored := range state.entries.listEntries() {
-			if stored.settled == (Spend{}) {
+			if stored.settled == (Spend{}) || stored.isRetired {
 				continue
 			}
 			index, policy := stored.index, state.policies[stored.policyID]
@@ -83,20 +87,51 @@ func ReconcileAccounts(ctx context.Context, ledger HospitalLedger, paths []strin
 			balances[position].addAccount(policy, stored.settled)
 		}
 	}
+	checkPersons(balances, positions)
 	return balances, nil
 }
 
 func (balance *Balance) addAccount(policy *pomonav1.Policy, spend Spend) {
 	balance.Spend.addSpend(spend)
 	balance.AccountCount++
-	switch {
-	case balance.Status == StatusMissing || balance.Status == StatusPolicyChanged:
-	case policy.Order != balance.Policy.Order || policy.CapacityUnits != balance.Policy.CapacityUnits:
+	isPolicyChanged := policy.Order != balance.Policy.Order || policy.CapacityUnits != balance.Policy.CapacityUnits
+	if isPolicyChanged && balance.Status != StatusMissing {
 		balance.Status = StatusPolicyChanged
-	case balance.Spend.MinUnits > policy.CapacityUnits:
-		balance.Status = StatusOverspent
-	case balance.Spend.MinUnits > balance.CommittedUnits+balance.HeldUnits:
-		balance.Status = StatusUndercharged
+	}
+}
+
+// checkPersons compares each balance with the confirmed charges of all of the person's tokens. It omits the charges at
+// another order than the kept token's, which are not comparable.
+func checkPersons(balances []Balance, positions map[patient.Index]int) {
+	mergedUnits := map[patient.Index]uint64{}
+	for _, balance := range balances {
+		if balance.kept == nil {
+			continue
+		}
+		keptIndex := balance.kept.Index
+		units, isCounted := mergedUnits[keptIndex]
+		if position, isListed := positions[keptIndex]; isListed && !isCounted {
+			units = balances[position].Spend.MinUnits
+		}
+		if balance.Policy.Order == balance.kept.Policy.Order {
+			units = addUnits(units, balance.Spend.MinUnits)
+		}
+		mergedUnits[keptIndex] = units
+	}
+	for position := range balances {
+		balance := &balances[position]
+		person := cmp.Or(balance.kept, balance)
+		units, isMerged := mergedUnits[person.Index]
+		if !isMerged {
+			units = balance.Spend.MinUnits
+		}
+		switch {
+		case balance.Status == StatusMissing || balance.Status == StatusPolicyChanged:
+		case units > person.Policy.CapacityUnits || balance.Spend.MinUnits > balance.Policy.CapacityUnits:
+			balance.Status = StatusOverspent
+		case units > balance.CommittedUnits+balance.HeldUnits:
+			balance.Status = StatusUndercharged
+		}
 	}
 }
 
@@ -173,19 +208,35 @@ func appendBalances(
 	if len(page.PolicyIds) != count || len(page.RemainingUnits) != count || len(page.HeldUnits) != count {
 		return nil, fmt.Errorf("a column does not have one value for each of %d patient_indexes", count)
 	}
+	keptBudgets := map[patient.Index]*pomonav1.KeptBudget{}
+	for _, kept := range page.KeptBudgets {
+		keptBudgets[kept.GetDuplicateIndex()] = kept
+	}
 	for position, index := range page.PatientIndexes {
-		policyID, heldUnits := int(page.PolicyIds[position]), page.HeldUnits[position]
-		if policyID >= len(policies) {
-			return nil, fmt.Errorf("patient index %d has policy ID %d, expected less than %d",
-				index, policyID, len(policies))
+		balance, err := buildBalance(index, uint32(page.PolicyIds[position]), page.RemainingUnits[position], page.HeldUnits[position], policies)
+		if err != nil {
+			return nil, err
 		}
-		capacityUnits := policies[policyID].CapacityUnits
-		unspentUnits := addUnits(page.RemainingUnits[position], heldUnits)
-		balance := Balance{Index: index, Policy: policies[policyID], HeldUnits: heldUnits, Status: StatusUndercharged}
-		if unspentUnits <= capacityUnits {
-			balance.CommittedUnits, balance.Status = capacityUnits-unspentUnits, StatusConsistent
+		if budget, isDuplicate := keptBudgets[index]; isDuplicate {
+			kept, err := buildBalance(budget.GetKeptIndex(), budget.GetPolicyId(), budget.GetRemainingUnits(), budget.GetHeldUnits(), policies)
+			if err != nil {
+				return nil, err
+			}
+			balance.CommittedUnits, balance.HeldUnits, balance.Status, balance.kept = kept.CommittedUnits, kept.HeldUnits, kept.Status, &kept
 		}
 		balances = append(balances, balance)
 	}
 	return balances, nil
+}
+
+func buildBalance(index patient.Index, policyID uint32, remainingUnits, heldUnits uint64, policies []*pomonav1.Policy) (Balance, error) {
+	if int(policyID) >= len(policies) {
+		return Balance{}, fmt.Errorf("patient index %d has policy ID %d, expected less than %d", index, policyID, len(policies))
+	}
+	capacityUnits := policies[policyID].CapacityUnits
+	balance := Balance{Index: index, Policy: policies[policyID], HeldUnits: heldUnits, Status: StatusUndercharged}
+	if unspentUnits := addUnits(remainingUnits, heldUnits); unspentUnits <= capacityUnits {
+		balance.CommittedUnits, balance.Status = capacityUnits-unspentUnits, StatusConsistent
+	}
+	return balance, nil
 }

@@ -155,13 +155,15 @@ func fetchSettlements(
 }
 
 func (account *Account) settleFromLedger(ctx context.Context, uploads []*statev1.PendingUpload) error {
-	return fetchSettlements(ctx, account.options.Ledger, uploads, func(settlement *statev1.UploadSettlement) error {
-		return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-			// Another agent or an announcement may have settled the upload during the call.
-			if state.uploads[settlement.UploadId] == nil {
-				return nil, nil
-			}
-			return &statev1.AccountRecord{Settlements: []*statev1.UploadSettlement{settlement}}, nil
-		})
+	return fetchSettlements(ctx, account.options.Ledger, uploads, account.applySettlement)
+}
+
+// applySettlement does nothing if another agent or an announcement has settled the upload.
+func (account *Account) applySettlement(settlement *statev1.UploadSettlement) error {
+	return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
+		if state.uploads[settlement.UploadId] == nil {
+			return nil, nil
+		}
+		return &statev1.AccountRecord{Settlements: []*statev1.UploadSettlement{settlement}}, nil
 	})
 }

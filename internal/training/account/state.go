@@ -47,6 +47,8 @@ type entry struct {
 	heldUnits uint64
 	index     patient.Index
 	policyID  byte
+	// isRetired means that the patient's token has another index now, whose entry includes this one's spend.
+	isRetired bool
 }
 
 type pendingUpload struct {
@@ -64,10 +66,15 @@ type state struct {
 	policies []*pomonav1.Policy
 	entries  entryTable
 	uploads  map[uint64]*pendingUpload
+	// indexesByToken has the latest index of each token digest.
+	indexesByToken map[uint64]patient.Index
+	generation     uint64
+	// observeUpload, if set, receives each upload that a record adds.
+	observeUpload func(*statev1.PendingUpload)
 }
 
 func newState() *state {
-	return &state{uploads: map[uint64]*pendingUpload{}}
+	return &state{uploads: map[uint64]*pendingUpload{}, indexesByToken: map[uint64]patient.Index{}}
 }
 
 // applyRecord retains parts of record. After an error, the caller must discard the state.
@@ -92,7 +99,8 @@ func (state *state) applyRecord(record *statev1.AccountRecord) error {
 			return err
 		}
 	}
-	return nil
+	state.generation = max(state.generation, record.Generation)
+	return state.applyTokens(record)
 }
 
 // validatePolicy requires that the capacity implies the epsilon and delta that the policy states.
@@ -152,6 +160,9 @@ func (state *state) addUpload(upload *statev1.PendingUpload) error {
 		held.heldUnits += costs[held.policyID]
 	}
 	state.uploads[upload.Id] = &pendingUpload{PendingUpload: upload, entries: entries}
+	if state.observeUpload != nil {
+		state.observeUpload(upload)
+	}
 	return nil
 }
 
@@ -165,19 +176,27 @@ func (state *state) settleUpload(settlement *statev1.UploadSettlement) {
 			charge.MinUnits = charge.MaxUnits
 		}
 		held.heldUnits -= charge.WorstCaseUnits
-		held.settled.addSpend(charge)
+		if !settlement.Unsent {
+			held.settled.addSpend(charge)
+		}
 	}
 	delete(state.uploads, upload.Id)
 }
 
 func (state *state) buildSnapshot() *statev1.AccountRecord {
-	snapshot := &statev1.AccountRecord{FormatVersion: formatVersion, Policies: state.policies}
+	snapshot := &statev1.AccountRecord{FormatVersion: formatVersion, Generation: state.generation, Policies: state.policies}
 	for _, stored := range state.entries.listEntries() {
 		snapshot.PatientIndexes = append(snapshot.PatientIndexes, stored.index)
 		snapshot.PolicyIds = append(snapshot.PolicyIds, stored.policyID)
 		snapshot.MinUnits = append(snapshot.MinUnits, stored.settled.MinUnits)
 		snapshot.MaxUnits = append(snapshot.MaxUnits, stored.settled.MaxUnits)
 		snapshot.WorstCaseUnits = append(snapshot.WorstCaseUnits, stored.settled.WorstCaseUnits)
+		if stored.isRetired {
+			snapshot.RetiredIndexes = append(snapshot.RetiredIndexes, stored.index)
+		}
+	}
+	for digest, index := range state.indexesByToken {
+		snapshot.TokenDigests, snapshot.TokenIndexes = append(snapshot.TokenDigests, digest), append(snapshot.TokenIndexes, index)
 	}
 	snapshot.Uploads = state.listUploads()
 	return snapshot

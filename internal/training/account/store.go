@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -81,6 +81,8 @@ func decodeFrame(data []byte) (record *statev1.AccountRecord, frameBytes int64, 
 type replay struct {
 	*state
 	appliedBytes, snapshotBytes int64
+	// snapshotHeader distinguishes the file from those that it replaced.
+	snapshotHeader [frameHeaderBytes]byte
 }
 
 // applyFrames applies data, which is the rest of the file. It ignores an incomplete last frame: that frame was
@@ -104,7 +106,7 @@ func (replay *replay) applyFrames(data []byte) error {
 			return fmt.Errorf("%w at offset %d: %w", ErrCorrupt, replay.appliedBytes, err)
 		}
 		if isSnapshot {
-			replay.snapshotBytes = frameBytes
+			replay.snapshotBytes, replay.snapshotHeader = frameBytes, [frameHeaderBytes]byte(data)
 		}
 		replay.appliedBytes, data = replay.appliedBytes+frameBytes, data[frameBytes:]
 	}
@@ -130,6 +132,8 @@ func readState(path string) (*state, error) {
 // path, which the other processes detect by its inode.
 type store struct {
 	path string
+	// isClosing ends a wait for the file lock.
+	isClosing atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
 	// lockFile stays open, which saves two system calls in each transaction.
@@ -140,6 +144,10 @@ type store struct {
 	replay   replay
 	// failure ends all use of the store. After a failed sync, the page cache may hold records that the disk lacks.
 	failure error
+	// failedWriteBytes is the size of a write that failed, until checkWritable succeeds.
+	failedWriteBytes int
+	// joins has the latest join of each study.
+	joins map[string]*joinState
 }
 
 // openStore creates the file and its directory if they are missing.
@@ -151,7 +159,8 @@ func openStore(path string) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &store{path: path, lockFile: lockFile, replay: replay{state: newState()}}
+	store := &store{path: path, lockFile: lockFile, replay: replay{state: newState()}, joins: map[string]*joinState{}}
+	store.replay.observeUpload = store.observeUpload
 	if err := store.loadOrCreateFile(); err != nil {
 		store.closeStore()
 		return nil, err
@@ -165,21 +174,13 @@ func (store *store) loadOrCreateFile() error {
 	}
 	defer store.releaseFileLock()
 	if _, err := os.Stat(store.path); errors.Is(err, fs.ErrNotExist) {
+		if _, found := store.readSyncMark(); found {
+			return store.describeLoss("the file is missing")
+		}
 		return store.writeSnapshot()
 	}
 	return store.readChanges()
 }
-
-func (store *store) acquireFileLock() error {
-	for {
-		if err := unix.Flock(int(store.lockFile.Fd()), unix.LOCK_EX); !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("flock", err)
-		}
-	}
-}
-
-// releaseFileLock cannot fail while lockFile is open.
-func (store *store) releaseFileLock() { _ = unix.Flock(int(store.lockFile.Fd()), unix.LOCK_UN) }
 
 // runTransaction appends and applies the record that buildRecord returns, unless it is nil. The record is
 // durable after a later syncFile.
@@ -215,22 +216,53 @@ func (store *store) readChanges() error {
 		return err
 	}
 	if store.file == nil || !os.SameFile(info, store.fileInfo) {
-		store.replay = replay{state: newState()}
-		if err := store.openFile(); err != nil {
-			return err
-		}
+		return store.reloadFile()
 	}
-	if info.Size() < store.replay.appliedBytes {
+	return store.readTail(info.Size())
+}
+
+// reloadFile first reads the rest of a file that was replaced, so that the joins see every upload.
+func (store *store) reloadFile() error {
+	isDrained := false
+	if store.file != nil {
+		info, err := store.file.Stat()
+		isDrained = err == nil && store.readTail(info.Size()) == nil
+	}
+	nextGeneration := store.replay.generation + 1
+	store.replay = replay{state: newState()}
+	store.replay.observeUpload = store.observeUpload
+	err := store.openFile()
+	if err == nil {
+		err = store.readTail(store.fileInfo.Size())
+	}
+	if err != nil || !isDrained || store.replay.generation != nextGeneration {
+		store.invalidateJoins()
+	}
+	return err
+}
+
+// readTail applies the open file's frames up to fileBytes, which is its size.
+func (store *store) readTail(fileBytes int64) error {
+	isLoading := store.replay.appliedBytes == 0
+	if fileBytes < store.replay.appliedBytes {
 		store.failure = fmt.Errorf("%w: %s has %d bytes, expected at least %d",
-			ErrCorrupt, store.path, info.Size(), store.replay.appliedBytes)
+			ErrCorrupt, store.path, fileBytes, store.replay.appliedBytes)
 		return store.failure
 	}
-	data := make([]byte, info.Size()-store.replay.appliedBytes)
+	data := make([]byte, fileBytes-store.replay.appliedBytes)
 	if _, err := store.file.ReadAt(data, store.replay.appliedBytes); err != nil {
 		return err
 	}
-	if err := store.replay.applyFrames(data); err != nil || store.replay.appliedBytes == info.Size() {
+	if err := store.replay.applyFrames(data); err != nil {
 		return err
+	}
+	if isLoading {
+		if err := store.checkSyncMark(); err != nil {
+			return err
+		}
+	}
+	if store.replay.appliedBytes == fileBytes {
+		return nil
 	}
 	return store.file.Truncate(store.replay.appliedBytes)
 }
@@ -248,19 +280,44 @@ func (store *store) appendRecord(record *statev1.AccountRecord) error {
 	if err != nil {
 		return err
 	}
-	_, err = store.file.WriteAt(frame, replay.appliedBytes)
+	if _, err = store.file.WriteAt(frame, replay.appliedBytes); err != nil {
+		store.failedWriteBytes = len(frame)
+	}
 	replay.appliedBytes += int64(len(frame))
 	return err
 }
 
+// checkWritable fails from a failed write until one of the same size succeeds. Otherwise the agent would join each
+// attempt and drop out.
+func (store *store) checkWritable() error {
+	store.mutex.Lock()
+	hasFailed := store.failedWriteBytes > 0
+	store.mutex.Unlock()
+	if !hasFailed {
+		return nil
+	}
+	return store.runTransaction(func(*state) (*statev1.AccountRecord, error) {
+		// Every reader ignores trailing zeros.
+		_, err := store.file.WriteAt(make([]byte, store.failedWriteBytes), store.replay.appliedBytes)
+		if err := errors.Join(err, store.file.Truncate(store.replay.appliedBytes)); err != nil {
+			return nil, fmt.Errorf("the account cannot be written: %w", err)
+		}
+		store.failedWriteBytes = 0
+		return nil, nil
+	})
+}
+
 func (store *store) writeSnapshot() error {
+	store.replay.generation++
 	frame, err := encodeFrame(store.replay.buildSnapshot())
 	if err != nil {
 		return err
 	}
 	if err := config.WriteSyncedFile(store.path, frame, 0o600); err != nil {
+		store.failedWriteBytes = len(frame)
 		return err
 	}
+	store.replay.snapshotHeader = [frameHeaderBytes]byte(frame)
 	store.replay.appliedBytes, store.replay.snapshotBytes = int64(len(frame)), int64(len(frame))
 	return store.openFile()
 }
@@ -288,7 +345,7 @@ func (store *store) closeFile() {
 // syncFile makes all earlier transactions durable, without blocking later ones.
 func (store *store) syncFile() error {
 	store.mutex.Lock()
-	file := store.file
+	file, mark := store.file, syncMark{store.replay.snapshotHeader, store.replay.appliedBytes}
 	store.mutex.Unlock()
 	var err error
 	if file != nil {
@@ -299,10 +356,14 @@ func (store *store) syncFile() error {
 	if store.failure == nil && !errors.Is(err, os.ErrClosed) {
 		store.failure = err
 	}
+	if store.failure == nil && file != nil {
+		store.writeSyncMark(mark)
+	}
 	return store.failure
 }
 
 func (store *store) closeStore() {
+	store.isClosing.Store(true)
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.closeFile()

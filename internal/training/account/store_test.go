@@ -29,6 +29,8 @@ func TestTornWriteLosesOnlyItsOwnRecord(t *testing.T) {
 		// After a power loss, a file can end with zeros.
 		torn := append(slices.Clone(content[:length]), make([]byte, length%2*500)...)
 		testutil.RequireNoError(t, os.WriteFile(options.Path, torn, 0o600))
+		// A torn frame was never synced, so no mark covers it.
+		testutil.RequireNoError(t, os.Truncate(options.Path+".lock", 0))
 		account := openAccount(t, options)
 		joinAttempt(t, account, makeAttempt("c", 1, 1, nil), 1)
 		account.Close()

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -15,6 +16,9 @@ const accountWaitTimeout = 5 * time.Second
 // openAccount does nothing for an agent without an AccountDirectory.
 func (agent *Agent) openAccount(options Options) (err error) {
 	if options.AccountDirectory == "" {
+		if options.IsAccountStrict {
+			return errors.New("Config.StrictAccount is set, but Config.AccountDirectory is empty, expected a directory's path")
+		}
 		return nil
 	}
 	principal, manifest := agent.identity.GetPrincipal(), agent.identity.GetManifest()

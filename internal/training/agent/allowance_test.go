@@ -2,11 +2,13 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -57,5 +59,22 @@ func TestAccountOverridesAdmission(t *testing.T) {
 			t.Errorf("join %d admitted %v, expected %v", position+1, admitted, expected)
 		}
 		agent.Close()
+	}
+}
+
+// The account has the allowance for one worst case, which the failed attempts must not use.
+func TestStrictAccountDoesNotPayForUnsealedUpdate(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.Ledger = policyLedger{}
+	study := fixture.openStudy()
+	expectError(t, study.agent.openAccount(Options{IsAccountStrict: true}), "AccountDirectory is empty")
+	mustSucceed(t, study.agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
+	for round := range uint64(2) {
+		fixture.announceRound(study, round+1, nil)
+		attempt, err := study.AwaitAttempt(t.Context())
+		mustSucceed(t, err)
+		expectError(t, attempt.ContributeUpdate(t.Context(), []patient.Index{2}, func(_ context.Context, _ *model.Model, update *Update) error {
+			return fmt.Errorf("admitted %v", update.GetAdmittedPatients())
+		}), "admitted [2]")
 	}
 }

@@ -126,6 +126,7 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
 	var weights *model.Model
 	var update *Update
+	defer func() { update.discardUnsealed() }()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		weights, err = attempt.FetchModel(groupCtx)

@@ -80,25 +80,11 @@ func newUpdate(
 	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
 		return nil, err
 	}
-	hold, err := attempt.holdAllowance(assignment, admitted)
-	if err != nil {
-		return nil, err
-	}
-	admitted = hold.Patients
-	update := &Update{
-		attempt:          attempt,
-		session:          session,
-		assignment:       assignment,
-		admitted:         admitted,
-		sampled:          admitted,
-		trainingDeadline: uploadDeadline,
-	}
-	update.hold = hold
-	update.maxSampleSize = computeMaxSampleSize(len(admitted), attempt.feed.spec.GetSamplingRate())
-	if samplingRate := attempt.feed.spec.GetSamplingRate(); samplingRate < 1 {
+	update := &Update{attempt: attempt, session: session, assignment: assignment, trainingDeadline: uploadDeadline}
+	spec := attempt.feed.spec
+	if spec.GetSamplingRate() < 1 {
 		now := time.Now()
 		// Otherwise the aggregator could shorten the window until the sample's size decides the result.
-		spec := attempt.feed.spec
 		timeLeft, minTimeLeft := uploadDeadline.Sub(now), (spec.GetUploadTimeout().AsDuration()-spec.GetJoinTimeout().AsDuration())/2
 		if timeLeft < minTimeLeft {
 			return nil, fmt.Errorf("upload_time_left is %v, expected at least %v with a secret sample", timeLeft, minTimeLeft)
@@ -107,16 +93,39 @@ func newUpdate(
 		update.isSampleSecret = true
 		update.trainingDeadline = now.Add(time.Duration(window * trainingEndFraction))
 		update.sendTime = now.Add(time.Duration(window * (sendStartFraction + sendSpreadFraction*rand.Float64())))
-		err := update.checkTrainingWindow(attempt.trainingTime)
-		if err != nil {
-			return nil, err
-		}
-		if update.sampled, err = noise.SelectPoissonSample(admitted, samplingRate); err != nil {
-			return nil, err
-		}
+	}
+	var err error
+	if update.hold, err = attempt.holdAllowance(assignment, admitted); err != nil {
+		return nil, err
+	}
+	update.admitted, update.sampled = update.hold.Patients, update.hold.Patients
+	update.maxSampleSize = computeMaxSampleSize(len(update.admitted), spec.GetSamplingRate())
+	if err = update.checkTrainingWindow(attempt.trainingTime); err == nil && update.isSampleSecret {
+		update.sampled, err = noise.SelectPoissonSample(update.admitted, spec.GetSamplingRate())
+	}
+	if err != nil {
+		update.discardUnsealed()
+		return nil, err
 	}
 	update.added = roundwire.NewPositionMask(len(update.sampled))
 	return update, nil
+}
+
+// discardUnsealed closes an update that was not sealed, and releases its hold. It does nothing for a nil update.
+func (update *Update) discardUnsealed() {
+	if update == nil {
+		return
+	}
+	update.mutex.Lock()
+	stage := update.stage
+	update.stage = stageSealed
+	update.mutex.Unlock()
+	if stage == stageSealed {
+		return
+	}
+	if err := update.hold.Release(); err != nil {
+		update.attempt.getLogger().Warn("cannot release the account's hold", "error", err)
+	}
 }
 
 // GetAttempt returns the attempt that was joined.

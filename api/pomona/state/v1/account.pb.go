@@ -39,6 +39,15 @@ type AccountRecord struct {
 	WorstCaseUnits []uint64            `protobuf:"varint,7,rep,packed,name=worst_case_units,json=worstCaseUnits,proto3" json:"worst_case_units,omitempty"`
 	Settlements    []*UploadSettlement `protobuf:"bytes,8,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	Uploads        []*PendingUpload    `protobuf:"bytes,9,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	// Set only in a snapshot: one more than in the file that it replaced.
+	Generation uint64 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The first 8 bytes of each token's SHA-256, and the index to which it
+	// resolves. If that changes, the token's spend moves, and the earlier index
+	// is retired.
+	TokenDigests []uint64 `protobuf:"fixed64,11,rep,packed,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	TokenIndexes []uint32 `protobuf:"fixed32,12,rep,packed,name=token_indexes,json=tokenIndexes,proto3" json:"token_indexes,omitempty"`
+	// Set only in a snapshot.
+	RetiredIndexes []uint32 `protobuf:"fixed32,13,rep,packed,name=retired_indexes,json=retiredIndexes,proto3" json:"retired_indexes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -132,6 +141,34 @@ func (x *AccountRecord) GetSettlements() []*UploadSettlement {
 func (x *AccountRecord) GetUploads() []*PendingUpload {
 	if x != nil {
 		return x.Uploads
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AccountRecord) GetTokenDigests() []uint64 {
+	if x != nil {
+		return x.TokenDigests
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetTokenIndexes() []uint32 {
+	if x != nil {
+		return x.TokenIndexes
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetRetiredIndexes() []uint32 {
+	if x != nil {
+		return x.RetiredIndexes
 	}
 	return nil
 }
@@ -248,7 +285,9 @@ type UploadSettlement struct {
 	// By policy ID. Empty if the upload was not charged.
 	CostUnits []uint64 `protobuf:"varint,2,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
 	// The upload is known to be in a committed sum.
-	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The agent never masked the update, so even its worst case is 0.
+	Unsent        bool `protobuf:"varint,4,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,11 +343,18 @@ func (x *UploadSettlement) GetConfirmed() bool {
 	return false
 }
 
+func (x *UploadSettlement) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
+	}
+	return false
+}
+
 var File_pomona_state_v1_account_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\x90\x03\n" +
+	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\xa3\x04\n" +
 	"\rAccountRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x12'\n" +
@@ -319,7 +365,14 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\tmax_units\x18\x06 \x03(\x04R\bmaxUnits\x12(\n" +
 	"\x10worst_case_units\x18\a \x03(\x04R\x0eworstCaseUnits\x12C\n" +
 	"\vsettlements\x18\b \x03(\v2!.pomona.state.v1.UploadSettlementR\vsettlements\x128\n" +
-	"\auploads\x18\t \x03(\v2\x1e.pomona.state.v1.PendingUploadR\auploads\"\xa1\x02\n" +
+	"\auploads\x18\t \x03(\v2\x1e.pomona.state.v1.PendingUploadR\auploads\x12\x1e\n" +
+	"\n" +
+	"generation\x18\n" +
+	" \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rtoken_digests\x18\v \x03(\x06R\ftokenDigests\x12#\n" +
+	"\rtoken_indexes\x18\f \x03(\aR\ftokenIndexes\x12'\n" +
+	"\x0fretired_indexes\x18\r \x03(\aR\x0eretiredIndexes\"\xa1\x02\n" +
 	"\rPendingUpload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
@@ -329,12 +382,13 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\x0fbest_case_units\x18\x06 \x03(\x04R\rbestCaseUnits\x12(\n" +
 	"\x10worst_case_units\x18\a \x03(\x04R\x0eworstCaseUnits\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
-	"timeUnixMs\"l\n" +
+	"timeUnixMs\"\x84\x01\n" +
 	"\x10UploadSettlement\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmedBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x16\n" +
+	"\x06unsent\x18\x04 \x01(\bR\x06unsentBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_account_proto_rawDescOnce sync.Once

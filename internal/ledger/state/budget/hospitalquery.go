@@ -38,12 +38,18 @@ func (shard *Shard) getPatientPolicies(query *statev1.GetPatientPolicies) *state
 	return &statev1.ShardResult{PatientPolicies: response}
 }
 
+// listHospitalBudgets reports the duplicates of merges in ForwardedPositions and ForwardedDigests.
 func (shard *Shard) listHospitalBudgets(query *statev1.ListHospitalBudgets) *statev1.ShardResult {
 	page := shard.listBudgets(&pomonav1.ListBudgetsRequest{FirstSlot: query.FirstSlot}).Budgets
 	enrolled := shard.getHospitalPatients(query.Hospital)
 	response := &pomonav1.ListHospitalBudgetsResponse{}
+	result := &statev1.ShardResult{HospitalBudgets: response}
 	for offset, policyID := range page.PolicyIds {
 		if index := patient.MakeIndex(shard.id, query.FirstSlot+uint32(offset)); enrolled.Contains(index) {
+			if keptDigest := shard.readKeptDigest(index); len(keptDigest) > 0 {
+				result.ForwardedPositions = append(result.ForwardedPositions, uint32(len(response.PatientIndexes)))
+				result.ForwardedDigests = append(result.ForwardedDigests, keptDigest...)
+			}
 			response.PatientIndexes = append(response.PatientIndexes, index)
 			response.PolicyIds = append(response.PolicyIds, policyID)
 			response.RemainingUnits = append(response.RemainingUnits, page.RemainingUnits[offset])
@@ -53,5 +59,5 @@ func (shard *Shard) listHospitalBudgets(query *statev1.ListHospitalBudgets) *sta
 	if endSlot := query.FirstSlot + uint32(len(page.PolicyIds)); endSlot < page.PatientCount {
 		response.NextSlot = endSlot
 	}
-	return &statev1.ShardResult{HospitalBudgets: response}
+	return result
 }

@@ -1,0 +1,74 @@
+package account
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// lockTimeout exceeds the compaction of the largest account.
+	lockTimeout = 20 * time.Second
+	// The delay between two tries of the lock doubles from minLockDelay to maxLockDelay.
+	minLockDelay = 50 * time.Microsecond
+	maxLockDelay = 5 * time.Millisecond
+)
+
+// acquireFileLock polls, because a blocked flock can be neither canceled nor given a timeout.
+func (store *store) acquireFileLock() error {
+	deadline := time.Now().Add(lockTimeout)
+	for delay := minLockDelay; ; delay = min(2*delay, maxLockDelay) {
+		err := unix.Flock(int(store.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("flock", err)
+		}
+		if store.isClosing.Load() || time.Now().After(deadline) {
+			return fmt.Errorf("another process holds %s: resume or end a suspended agent that shares the account", store.lockFile.Name())
+		}
+		time.Sleep(delay)
+	}
+}
+
+// releaseFileLock cannot fail while lockFile is open.
+func (store *store) releaseFileLock() { _ = unix.Flock(int(store.lockFile.Fd()), unix.LOCK_UN) }
+
+// syncMark is the lock file's content, in little-endian order and followed by its CRC-32C. It distinguishes the loss
+// of synced frames from a torn write. It is written after each sync and never synced itself, so it is a lower bound.
+type syncMark struct {
+	SnapshotHeader [frameHeaderBytes]byte
+	SyncedBytes    int64
+}
+
+// writeSyncMark ignores errors, which leave an earlier mark or an invalid one.
+func (store *store) writeSyncMark(mark syncMark) {
+	data, _ := binary.Append(nil, binary.LittleEndian, mark)
+	_, _ = store.lockFile.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), 0)
+}
+
+func (store *store) readSyncMark() (mark syncMark, found bool) {
+	markBytes := binary.Size(mark)
+	data := make([]byte, markBytes+crc32.Size)
+	if _, err := store.lockFile.ReadAt(data, 0); err != nil {
+		return syncMark{}, false
+	}
+	_, err := binary.Decode(data, binary.LittleEndian, &mark)
+	return mark, err == nil && crc32.Checksum(data[:markBytes], checksumTable) == binary.LittleEndian.Uint32(data[markBytes:])
+}
+
+// checkSyncMark fails if the loaded file's valid frames end before the length that was synced.
+func (store *store) checkSyncMark() error {
+	mark, found := store.readSyncMark()
+	if !found || mark.SnapshotHeader != store.replay.snapshotHeader || mark.SyncedBytes <= store.replay.appliedBytes {
+		return nil
+	}
+	return store.describeLoss(fmt.Sprintf("it has %d valid bytes, expected at least %d", store.replay.appliedBytes, mark.SyncedBytes))
+}
+
+func (store *store) describeLoss(symptom string) error {
+	return fmt.Errorf("%w: %s: restore it, or remove %s to continue without the lost spend", ErrCorrupt, symptom, store.lockFile.Name())
+}

@@ -179,6 +179,11 @@ func (app *application) newAgentApprovalsCommand() *cobra.Command {
 					fmt.Fprintf(writer, "%s\t%t\t%d/%d\t%x\n",
 						record.Study, record.IsRevoked, record.UsedRoundCount, record.RoundLimit, record.Hash)
 				}
+				for _, record := range records {
+					if record.IsSuspended {
+						fmt.Fprintf(writer, "The approval of %s is a copy, and is suspended until you approve it again.\n", record.Study)
+					}
+				}
 			})
 		},
 	}

@@ -59,7 +59,7 @@ the account, and without --replace-key the key.`,
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` for the agent's files")
 	command.Flags().StringVar(&accountDirectory, "account-dir", "",
-		"`DIRECTORY` of the account of spend, which agents with common patients must share")
+		"`DIRECTORY` of the account of spend, which agents with common patients must share (default: \"account\" beside --config)")
 	command.Flags().BoolVar(&isKeyReplaced, "replace-key", false,
 		"discard the existing key, and keep its certificate in DIRECTORY/replaced for its revocation")
 	addAuthorityFlag(command, &privateKeyPath)
@@ -98,6 +98,23 @@ func issueAgentCredential(
 	return credential, nil
 }
 
+// selectAccountDirectory returns the absolute --account-dir. Its default is the same for all agents of a hospital's
+// configuration, and is outside theirs, so that restoring one from a copy does not roll the account back.
+func selectAccountDirectory(flagValue string, hospital *config.Config) (string, error) {
+	if flagValue != "" {
+		return config.MakeAbsolute(flagValue)
+	}
+	configPath, err := filepath.EvalSymlinks(hospital.Path)
+	if err != nil {
+		return "", err
+	}
+	directory := filepath.Join(filepath.Dir(configPath), "account")
+	if err := config.CreatePrivateDirectory(directory); err != nil {
+		return "", fmt.Errorf("create the hospital's account directory: %w: pass --account-dir", err)
+	}
+	return directory, nil
+}
+
 // writeAgentDirectory returns the configuration's path. The directory is also the data directory.
 func writeAgentDirectory(
 	directory, accountDirectory string, hospital *config.Config, credential *identity.Credential,
@@ -117,10 +134,8 @@ func writeAgentDirectory(
 	}
 	path := filepath.Join(directory, configName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if accountDirectory != "" {
-			if file.Agent.AccountDirectory, err = filepath.Abs(accountDirectory); err != nil {
-				return "", err
-			}
+		if file.Agent.AccountDirectory, err = selectAccountDirectory(accountDirectory, hospital); err != nil {
+			return "", err
 		}
 		if contentsByPath[path], err = file.EncodeTOML(); err != nil {
 			return "", err

@@ -36,11 +36,11 @@ func (app *application) newPatientsReconcileCommand() *cobra.Command {
 		Use:   "reconcile [ACCOUNT_DIRECTORY...]",
 		Short: "Export a hospital's balances, and compare them with its agents' accounts",
 		Long: `Read the balance of every patient that the hospital enrolled, and check that it covers the charges in the
-accounts of the hospital's agents. An agent's account is in the subdirectory "account" of its data directory,
-unless account_directory names another. A copy will do, and rounds may be running.
+accounts of the hospital's agents. An agent's account is in its account_directory, or else in the subdirectory
+"account" of its data directory. A copy will do, and rounds may be running.
 
 Exits with 1 if a patient is undercharged, overspent or missing, or if their policy has changed.`,
-		Example: "  pomona patients reconcile agent/account --tokens patients.csv --output balances.csv",
+		Example: "  pomona patients reconcile account --tokens patients.csv --output balances.csv",
 		Args:    cobra.ArbitraryArgs,
 		RunE: app.runWithSession(func(ctx context.Context, session *session, directories []string) error {
 			result, err := session.reconcileAccounts(ctx, directories, options)
@@ -94,8 +94,8 @@ func (session *session) findAccountFiles(directories []string) (paths []string, 
 		path := account.BuildPath(directory, session.manifest.DeploymentID, session.principal.Hospital)
 		info, err := os.Stat(path)
 		if err != nil {
-			return nil, fmt.Errorf("ACCOUNT_DIRECTORY %q has no account of hospital %q, expected a path such as "+
-				"DATA_DIRECTORY/account: %w", directory, session.principal.Hospital, err)
+			return nil, fmt.Errorf("ACCOUNT_DIRECTORY %q has no account of hospital %q, expected an agent's "+
+				"account_directory, or DATA_DIRECTORY/account: %w", directory, session.principal.Hospital, err)
 		}
 		if !slices.ContainsFunc(infos, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
 			paths, infos = append(paths, path), append(infos, info)

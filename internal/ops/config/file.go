@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -31,13 +33,21 @@ func CreateSyncedFile(path string, data []byte, mode fs.FileMode) error {
 
 // WriteSyncedFiles is WriteSyncedFile for several files. It replaces none until it has written a temporary file for each.
 func WriteSyncedFiles(contentsByPath map[string][]byte, mode fs.FileMode) error {
+	return ReplaceFiles(slices.Collect(maps.Keys(contentsByPath)), mode, func(path string, file *os.File) error {
+		_, err := file.Write(contentsByPath[path])
+		return err
+	})
+}
+
+// ReplaceFiles is WriteSyncedFiles for content that writeContent writes to the temporary file of each path.
+func ReplaceFiles(paths []string, mode fs.FileMode, writeContent func(path string, file *os.File) error) error {
 	pendingByPath := map[string]*renameio.PendingFile{}
 	defer func() {
 		for _, pending := range pendingByPath {
 			_ = pending.Cleanup()
 		}
 	}()
-	for path, data := range contentsByPath {
+	for _, path := range paths {
 		pending, err := renameio.NewPendingFile(path,
 			renameio.WithPermissions(mode), renameio.WithExistingPermissions(), renameio.WithTempDir(filepath.Dir(path)))
 		if err != nil {
@@ -47,7 +57,7 @@ func WriteSyncedFiles(contentsByPath map[string][]byte, mode fs.FileMode) error 
 		if err := copyOwner(path, pending.File); err != nil {
 			return err
 		}
-		if _, err := pending.Write(data); err != nil {
+		if err := writeContent(path, pending.File); err != nil {
 			return err
 		}
 	}

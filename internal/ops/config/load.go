@@ -40,7 +40,7 @@ func loadFile(path string, parse func(*Config, []byte) error) (*Config, error) {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
 	config := &Config{}
-	if config.Path, err = filepath.Abs(path); err != nil {
+	if config.Path, err = MakeAbsolute(path); err != nil {
 		return nil, err
 	}
 	if err := parse(config, data); err != nil {
@@ -75,10 +75,10 @@ func (config *Config) parse(data []byte) error {
 }
 
 func (config *Config) resolvePath(path string) string {
-	if path == "" || filepath.IsAbs(path) {
-		return path
+	if path == "" {
+		return ""
 	}
-	return filepath.Join(filepath.Dir(config.Path), path)
+	return ResolvePath(filepath.Dir(config.Path), path)
 }
 
 // readNamedFile makes *path, the value of key, absolute and reads that file.

@@ -66,7 +66,9 @@ func (file *File) readInitialModel() error {
 	// Both separators work everywhere, because researchers and hospitals exchange the file.
 	path := filepath.FromSlash(strings.ReplaceAll(file.weightsPath, `\`, "/"))
 	if !filepath.IsAbs(path) {
-		path = filepath.Join(filepath.Dir(file.path), path)
+		// filepath.Join would remove ".." without following a symbolic link before it.
+		directory, _ := filepath.Split(file.path)
+		path = directory + path
 	}
 	weights, err := config.ReadBoundedFile(path, maxWeightsBytes)
 	if err != nil {

@@ -114,8 +114,8 @@ func (consortium *consortium) addHospital(t testing.TB, name string, countPerPol
 func (consortium *consortium) reconcileHospital(t testing.TB, hospital hospital) string {
 	outputPath := filepath.Join(hospital.directory, "balances.csv")
 	// The second name of the same directory must not double the spend.
-	consortium.runCommand(t, hospital.name, "patients", "reconcile", hospital.directory+"/account",
-		hospital.directory+"/account/", "--tokens", hospital.directory+"/tokens.csv", "--output", outputPath)
+	consortium.runCommand(t, hospital.name, "patients", "reconcile", hospital.config.AccountDirectory,
+		hospital.config.AccountDirectory+"/", "--tokens", hospital.directory+"/tokens.csv", "--output", outputPath)
 	return outputPath
 }
 
@@ -186,12 +186,12 @@ func TestAllowanceAndReconciliationOnCluster(t *testing.T) {
 }
 
 func (consortium *consortium) checkSharedAccountFlag(t *testing.T, first hospital) {
-	directory := filepath.Join(t.TempDir(), "second")
+	directory, accountDirectory := filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "shared")
 	consortium.runCommand(t, first.name, "agent", "init", "second", "--dir", directory,
-		"--ca-key", "keys/"+first.name+"-ca.key", "--account-dir", first.config.AccountDirectory)
+		"--ca-key", "keys/"+first.name+"-ca.key", "--account-dir", accountDirectory)
 	second := testutil.Must(client.LoadConfig(filepath.Join(directory, "agent.toml")))
-	if second.AccountDirectory != first.config.AccountDirectory {
-		t.Errorf("AccountDirectory is %q, expected %q", second.AccountDirectory, first.config.AccountDirectory)
+	if second.AccountDirectory != accountDirectory {
+		t.Errorf("AccountDirectory is %q, expected %q", second.AccountDirectory, accountDirectory)
 	}
 }
 

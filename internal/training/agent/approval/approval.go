@@ -6,14 +6,17 @@ package approval
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -21,10 +24,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
-// A study's record is the file STUDY.approval: one JSON object with "format_version" and the fields
-// of Record.
+// A study's record is the file STUDY.approval: one JSON object with "format_version", the fields
+// of Record and, from version 2, "file_id".
 const (
-	formatVersion  = 1
+	formatVersion  = 2
+	lockTimeout    = 20 * time.Second
+	lockRetryDelay = 2 * time.Millisecond
 	fileSuffix     = ".approval"
 	lockFileName   = "approvals.lock"
 	maxRecordBytes = 4 << 10
@@ -63,30 +68,34 @@ type Record struct {
 	UsedRoundCount uint64 `json:"used_round_count"`
 	// LastRound is the latest round joined. Its retries are free, because at most one attempt commits.
 	LastRound uint64 `json:"last_round"`
+	// IsSuspended means that the file is a copy, which may lack a revocation or used rounds. It is not stored.
+	IsSuspended bool `json:"suspended,omitempty"`
 }
 
 type recordFile struct {
 	FormatVersion int `json:"format_version"`
 	Record
+	// FileID is that of the file to which the record was written.
+	FileID string `json:"file_id,omitempty"`
 }
 
-func parseRecord(data []byte, study string) (Record, error) {
+func parseRecord(data []byte, study string) (recordFile, error) {
 	var file recordFile
 	if err := json.Unmarshal(data, &file); err != nil {
-		return Record{}, err
+		return recordFile{}, err
 	}
-	if file.FormatVersion != formatVersion {
-		return Record{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
+	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
+		return recordFile{}, fmt.Errorf("format_version is %d, expected 1 to %d", file.FormatVersion, formatVersion)
 	}
 	// A missing or misspelled field would otherwise read as zero rounds used, or as not revoked.
-	if file.Study = study; !bytes.Equal(data, encodeRecord(file.Record)) {
-		return Record{}, errors.New("the record is corrupt or was edited")
+	if file.Study, file.IsSuspended = study, false; !bytes.Equal(data, encodeRecord(file)) {
+		return recordFile{}, errors.New("the record is corrupt or was edited")
 	}
-	return file.Record, nil
+	return file, nil
 }
 
-func encodeRecord(record Record) []byte {
-	data, err := json.Marshal(recordFile{formatVersion, record})
+func encodeRecord(file recordFile) []byte {
+	data, err := json.Marshal(file)
 	if err != nil {
 		panic(err) // Strings, integers and hashes always marshal.
 	}
@@ -110,25 +119,36 @@ func (store *Store) readRecord(study string) (Record, error) {
 		return Record{}, err
 	}
 	path := filepath.Join(store.directory, study+fileSuffix)
-	data, err := config.ReadBoundedFile(path, maxRecordBytes)
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Record{}, fmt.Errorf("study %q is %w", study, ErrNotApproved)
 	}
 	if err != nil {
 		return Record{}, err
 	}
-	record, err := parseRecord(data, study)
+	defer file.Close()
+	data, readErr := io.ReadAll(io.LimitReader(file, maxRecordBytes))
+	fileID, err := getFileID(file)
+	if err := errors.Join(readErr, err); err != nil {
+		return Record{}, err
+	}
+	stored, err := parseRecord(data, study)
 	if err != nil {
 		return Record{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return record, nil
+	stored.IsSuspended = stored.FormatVersion == formatVersion && stored.FileID != fileID && !stored.IsRevoked
+	return stored.Record, nil
 }
 
-// FindApproval returns the record of a study that is approved and not revoked.
+// FindApproval returns the record of a study that is approved, and neither revoked nor suspended.
 func (store *Store) FindApproval(study string) (Record, error) {
 	record, err := store.readRecord(study)
 	if err == nil && record.IsRevoked {
 		return Record{}, fmt.Errorf("study %q was revoked, and is %w", study, ErrNotApproved)
+	}
+	if record.IsSuspended {
+		return Record{}, fmt.Errorf("the approval of study %q is a copy, which may lack a revocation or used rounds, so it is %w "+
+			"until you approve it again", study, ErrNotApproved)
 	}
 	return record, err
 }
@@ -161,8 +181,20 @@ func (store *Store) ListRecords() ([]Record, error) {
 	return records, nil
 }
 
+// UpgradeRecords rewrites each approval that is in force, which gives one of format_version 1 its file_id.
+func (store *Store) UpgradeRecords() error {
+	records, err := store.ListRecords()
+	for _, record := range records {
+		_, writeErr := store.replaceRecord(func() (Record, error) { return store.FindApproval(record.Study) })
+		if !errors.Is(writeErr, ErrNotApproved) {
+			err = errors.Join(err, writeErr)
+		}
+	}
+	return err
+}
+
 // ApproveStudy allows roundLimit rounds in total. The rounds already used under the same hash still
-// count, also after a revocation.
+// count, also after a revocation. It ends a suspension.
 func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Record, error) {
 	return store.replaceRecord(func() (Record, error) {
 		record, err := store.readRecord(study)
@@ -217,16 +249,23 @@ func (store *Store) countRound(study string, hash Hash, round uint64) (Record, e
 // replaceRecord calls computeRecord and stores its result, under the lock.
 func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record, error) {
 	lock := flock.New(filepath.Join(store.directory, lockFileName))
-	if err := lock.Lock(); err != nil {
-		return Record{}, err
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	if _, err := lock.TryLockContext(ctx, lockRetryDelay); err != nil {
+		return Record{}, fmt.Errorf("lock %s, which a suspended agent may hold: %w", lock.Path(), err)
 	}
 	defer lock.Close()
 	record, err := computeRecord()
 	if err != nil {
 		return Record{}, err
 	}
-	if err := config.WriteSyncedFile(filepath.Join(store.directory, record.Study+fileSuffix), encodeRecord(record), 0o600); err != nil {
-		return Record{}, err
-	}
-	return record, nil
+	record.IsSuspended = false
+	path := filepath.Join(store.directory, record.Study+fileSuffix)
+	return record, config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
+		fileID, err := getFileID(file)
+		if err == nil {
+			_, err = file.Write(encodeRecord(recordFile{formatVersion, record, fileID}))
+		}
+		return err
+	})
 }

@@ -80,9 +80,9 @@ func TestConcurrentWritersStayWithinTheLimit(t *testing.T) {
 
 func TestDamagedRecordIsRefused(t *testing.T) {
 	store := openApprovedStore(t, 2)
-	valid := string(encodeRecord(Record{Study: "heart", Hash: testHash, RoundLimit: 2}))
+	valid := string(encodeRecord(recordFile{FormatVersion: 1, Record: Record{Study: "heart", Hash: testHash, RoundLimit: 2}}))
 	for content, expected := range map[string]string{
-		strings.Replace(valid, `"format_version":1`, `"format_version":2`, 1): "format_version is 2",
+		strings.Replace(valid, `"format_version":1`, `"format_version":3`, 1): "format_version is 3",
 		strings.Replace(valid, `"used_round_count":0,`, "", 1):                "corrupt",
 		strings.Replace(valid, "heart", "lung", 1):                            "corrupt",
 		valid[:20]: "unexpected end",
@@ -97,8 +97,33 @@ func TestDamagedRecordIsRefused(t *testing.T) {
 	}
 }
 
+// The record starts as release 7ade453 wrote it.
+func TestCopiedApprovalIsSuspendedUntilApprovedAgain(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "heart"+fileSuffix)
+	content := `{"format_version":1,"study":"heart","hash":"010203` + strings.Repeat("0", 58) +
+		`","revoked":false,"round_limit":2,"used_round_count":1,"last_round":1}` + "\n"
+	expectError(t, os.WriteFile(path, []byte(content), 0o600), nil)
+	expectError(t, store.UpgradeRecords(), nil)
+	expectError(t, store.CheckRound("heart", testHash, 2), nil)
+	copied, err := os.ReadFile(path)
+	expectError(t, err, nil)
+	_, err = store.RevokeStudy("heart")
+	expectError(t, err, nil)
+
+	expectError(t, os.WriteFile(path, copied, 0o600), nil)
+	expectError(t, store.UpgradeRecords(), nil)
+	expectError(t, store.UseRound("heart", testHash, 2), ErrNotApproved)
+	_, err = store.ApproveStudy("heart", testHash, 2)
+	expectError(t, err, nil)
+	moved := &Store{store.directory + "-moved"}
+	expectError(t, os.Rename(store.directory, moved.directory), nil)
+	expectError(t, moved.UseRound("heart", testHash, 2), nil)
+	expectError(t, moved.UseRound("heart", testHash, 3), ErrRoundLimit)
+}
+
 func FuzzParseRecord(f *testing.F) {
-	f.Add(encodeRecord(Record{"heart", testHash, true, 5, 2, 9}))
+	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, false}, "1/2"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := parseRecord(data, "heart"); err == nil && (record.Study != "heart" || !bytes.Equal(encodeRecord(record), data)) {
 			t.Errorf("%q parses as %+v, which is another study's or encodes differently", data, record)

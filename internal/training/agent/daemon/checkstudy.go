@@ -55,6 +55,10 @@ func checkStudy(
 	if record.IsRevoked {
 		return newFinding(subject, "revoked", nil), false
 	}
+	if record.IsSuspended {
+		detail := "the approval is a copy, which may lack a revocation or used rounds"
+		return Finding{subject, SeverityFailed, detail, "approve the study again, or revoke it"}, false
+	}
 	study, err := waitForAssignment(ctx, ledger, record.Study)
 	if err != nil {
 		return Finding{subject, SeverityFailed, err.Error(), "ask the operator about the study, or revoke it"}, false

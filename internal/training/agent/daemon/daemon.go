@@ -90,6 +90,10 @@ func Run(ctx context.Context, loaded *config.Config) error {
 		}
 		defer lock.Close()
 	}
+	// A record that cannot be read or written fails the sessions of its own study.
+	if err := approvals.UpgradeRecords(); err != nil {
+		slog.Warn("cannot upgrade the approvals", "error", err)
+	}
 	listener, err := listenOnSocket(loaded.Agent.SocketPath)
 	if err != nil {
 		return err

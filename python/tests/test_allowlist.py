@@ -159,6 +159,59 @@ def test_batched_operation_matches_plain_call(function):
     assert set(trainer.engine.plan.formats) == {1, 2, 3}
 
 
+def compute_attention(values, **options):
+    heads = values.nan_to_num(0, 0, 0).clamp(-9, 9).view(-1, 4, 3, 2)
+    keys = heads[:, :2] if "enable_gqa" in options else heads
+    return functional.scaled_dot_product_attention(heads, keys, keys.flip(2), **options)
+
+
+def convolve_2d(values, weight, **options):
+    weights = weight[: 32 // options.get("groups", 1)].view(4, -1, 2, 2)
+    return functional.conv2d(convolve_channels(values), weights, weight[-4:], **options)
+
+
+ARGUMENT_VARIANTS = {
+    "reductions of all values": lambda x, k, w: x.sum() + x.mean() + x.amax() + x.var() + x.std(unbiased=False),
+    "indexes of all values": lambda x, k, w: x * x.argmax() + x.argmin() + (x > 3).any() + (x > -3).all(),
+    "several dimensions": lambda x, k, w: x.sum((0, -1), True) + x.logsumexp((1, 2), True) + x.amin((-2, 0), True),
+    "reduction of a scalar": lambda x, k, w: x * x.mean().sum(0) + x.sum().softmax(0) + x.sum().mean(-1),
+    "indexes of extrema": lambda x, k, w: x.max(-1, True).values * x.min(dim=-1, keepdim=True).indices,
+    "scalar operands": lambda x, k, w: (w[0] * x).where(x > w[1], w[2]).clamp(w[3], w[6]) + k.sum() * w[4].double(),
+    "bytes": lambda x, k, w: x * ((k.to(torch.uint8) * 100 + 90)[:, None] / 255),
+    "rounding": lambda x, k, w: x.div(3, rounding_mode="floor") + x % 2 + x.round(decimals=1) + x.add(x, alpha=2),
+    "powers": lambda x, k, w: x.abs() ** w[:6].abs() + x**3 + x.abs() ** 0.5,
+    "vector products": lambda x, k, w: (x @ w[:6]) @ w[:4] + (w[:4] @ x).sum(1) + w @ w,
+    "grouped convolution": lambda x, k, w: convolve_2d(x, w, groups=2, dilation=(2, 1), stride=(1, 2), padding=1),
+    "same padding": lambda x, k, w: convolve_2d(x, w, padding="same"),
+    "weight from rows": lambda x, k, w: functional.conv1d(x, x[:1, :, :2], groups=1),
+    "grouped transposition": lambda x, k, w: functional.conv_transpose1d(x, w[:24].view(4, 2, 3), None, 2, 1, 1, 2),
+    "padded pooling": lambda x, k, w: functional.max_pool2d(convolve_2d(x, w), 2, 2, 1, ceil_mode=True),
+    "padded mean": lambda x, k, w: functional.avg_pool2d(convolve_2d(x, w), 3, 2, 1, True, False),
+    "circular padding": lambda x, k, w: functional.pad(convolve_2d(x, w), (1, 2, 0, 1), "circular"),
+    "bicubic": lambda x, k, w: functional.interpolate(convolve_2d(x, w), (4, 4), mode="bicubic", align_corners=True),
+    "area": lambda x, k, w: functional.interpolate(x, 4, mode="area") + functional.interpolate(x, 4, mode="linear"),
+    "affine groups": lambda x, k, w: functional.group_norm(convolve_2d(x, w), 2, w[:4], w[4:8]),
+    "affine instances": lambda x, k, w: functional.instance_norm(convolve_2d(x, w), weight=w[:4], bias=w[4:8]),
+    "affine batch": lambda x, k, w: functional.batch_norm(convolve_2d(x, w), torch.ones(4), torch.ones(4), w[:4]),
+    "affine layer": lambda x, k, w: functional.layer_norm(x, (4, 6), w[:24].view(4, 6), w[24:48].view(4, 6)),
+    "table from rows": lambda x, k, w: functional.embedding(k, x[0], padding_idx=-1),
+    "mean of bags": lambda x, k, w: functional.embedding_bag(k, w.view(4, 18), padding_idx=3),
+    "causal attention": lambda x, k, w: compute_attention(x, is_causal=True, scale=0.3),
+    "masked queries": lambda x, k, w: compute_attention(x, attn_mask=k.view(-1, 2, 1, 3)[:, :1] > 1),
+    "grouped queries": lambda x, k, w: compute_attention(x, enable_gqa=True, attn_mask=w[:9].view(3, 3)),
+    "ignored classes": lambda x, k, w: functional.cross_entropy(x[..., 0], k[:, 0], ignore_index=1) + x,
+    "sum of classes": lambda x, k, w: functional.cross_entropy(x, k, torch.arange(4.0), reduction="sum"),
+    "one row's class": lambda x, k, w: functional.cross_entropy(x[0, :, 0], k[0, 0], reduction="none"),
+    "weighted labels": lambda x, k, w: functional.binary_cross_entropy_with_logits(x, w[:6].expand_as(x), k[:, None]),
+}
+
+
+@pytest.mark.parametrize("name", ARGUMENT_VARIANTS)
+def test_further_arguments_match_plain_call(name):
+    trainer = check_function(ARGUMENT_VARIANTS[name])
+    assert set(trainer.engine.plan.formats) == {1, 2, 3}, trainer.engine.sequential_reason
+
+
 ROW_COMBINATIONS = {
     "sum": lambda x, k, w: x - x.sum(0),
     "minimum of integers": lambda x, k, w: w[:6] * ((1000 * k - (1000 * k).min()) // 365),
@@ -247,6 +300,8 @@ UNBATCHED_FUNCTIONS = {
     "value read by TorchScript": lambda x, k, w: x + torch.jit.script(count_large_values)(x),
     "tied maximum": lambda x, k, w: x * x.nan_to_num().max(),
     "integer divisor": lambda x, k, w: w[:6] * (7 // (k + 1).clone().floor_divide(k + 1)),
+    "size from a value": lambda x, k, w: torch.cat([x, x.new_ones((len(x), k.max() + 1, 6))], 1),
+    "shape from a value": lambda x, k, w: x.reshape(len(x), 1 + k.max() // 3, -1).softmax(2),
     "boolean index": lambda x, k, w: x[x > 0],
     "inferred class count": lambda x, k, w: functional.one_hot(k),
 }

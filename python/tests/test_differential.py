@@ -10,6 +10,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from local_round import LocalTrainer
 from plain_loop import check_round, generate_values
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -127,6 +128,18 @@ def generate_dataset(owners):
     return list(zip(zip(values, codes, days, strict=True), labels, strict=True))
 
 
+def check_evaluation(model, loss_function, dataset, owners, **options):
+    """Batches report the rows that the package's loop does."""
+    options |= {"task": "multiclass"}
+    results = (
+        LocalTrainer(model, dataset, owners, loss_function, vectorize=item, **options).run_round()
+        for item in (True, False)
+    )
+    actual, expected = (rows[np.argsort(rows["patient"], kind="stable")] for rows in results)
+    for field in actual.dtype.names:
+        np.testing.assert_allclose(actual[field], expected[field], rtol=1e-3, atol=1e-4)
+
+
 def check_composition(seed):
     """Return the strategy with which the trainer computed it."""
     generator = random.Random(seed)
@@ -139,6 +152,8 @@ def check_composition(seed):
     dataset = generate_dataset(owners)
     options = {"example_item": dataset[1], "max_batch_row_count": generator.choice([64, 256])}
     trainer = check_round(lambda: (ComposedModel(encoders, blocks), loss_function), dataset, owners, **options)
+    if seed % 4 == 0:
+        check_evaluation(ComposedModel(encoders, blocks), loss_function, dataset, owners, **options)
     return trainer.get_strategy()
 
 

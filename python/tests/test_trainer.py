@@ -6,7 +6,9 @@ import random
 import signal
 import threading
 import timeit
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -21,6 +23,8 @@ from local_round import Clock, LocalTrainer, compute_losses, compute_relative_er
 from model_cases import Composite
 from pomona import _layers, _time_limit
 from pomona._clipping import CLIP_FRACTION
+from pomona._interruption import call_with_timeout
+from pomona._references import find_generators
 from pomona._sequential import SequentialRunner
 from pomona._vectorized import BatchRunner
 from pomona.torch import measure_round
@@ -116,6 +120,13 @@ def test_generator_in_a_global_or_closure_does_not_couple_patients(add_noise, ow
     )
     trainer = LocalTrainer(model, dataset, range(300), loss_function, example_item=EXAMPLE_ITEM)
     assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
+
+
+def test_generator_deep_inside_a_dataset_is_found():
+    owner = generator = np.random.default_rng(0)
+    for _ in range(9):
+        owner = SimpleNamespace(**{f"field_{index}": index for index in range(100)}, inner=owner)
+    assert find_generators(owner) == [generator]
 
 
 def test_state_outside_the_model_is_refused():
@@ -328,6 +339,12 @@ def test_patient_whose_item_blocks_costs_no_other_patient(vectorize, caplog):
     assert trainer.run_round().tolist() == trainer.run_round([0, 1, 2, 4, 5]).tolist()
     assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
     assert (signal.getsignal(signal.SIGALRM), signal.getitimer(signal.ITIMER_REAL)) == (signal.SIG_DFL, (0, 0))
+
+
+@pytest.mark.xfail(reason="Python handles signals only in the main thread", strict=True)
+def test_read_that_blocks_another_thread_is_interrupted():
+    with ThreadPoolExecutor(1) as executor, pytest.raises(TimeoutError):
+        executor.submit(call_with_timeout, partial(threading.Event().wait, 0.5), 0.01).result()
 
 
 def test_patient_whose_call_blocks_costs_no_other_patient(caplog):

@@ -107,10 +107,8 @@ def _bind_interleaving(function: Any, _: Any, /, input: Tensor, repeats: Any, di
     return Call(function, (input, repeats, dim), {}, RowRule.INTERLEAVE)
 
 
-def _bind_filling(_: Any, result: Tensor, /, *arguments: Any, **keywords: Any) -> Call:
+def _bind_filling(_: Any, result: Tensor, /, *__: Any, **___: Any) -> Call:
     _require_condition(not result.requires_grad, "requires_grad")
-    values = (*arguments[1:], keywords.get("fill_value"))
-    _require_condition(not any(isinstance(value, Tensor) for value in values), "a tensor as size or value")
     return Call(torch.full, (result.shape, result.flatten()[0].item()), {"dtype": result.dtype}, RowRule.BROADCAST)
 
 
@@ -296,6 +294,14 @@ class Entry(NamedTuple):
     function: Any
     bind_call: Callable[..., Call]
     is_in_place: bool = False
+
+    def count_templates(self, arguments: Sequence[Any]) -> int:
+        """Return 1 if an argument is a tensor of which only the shape or the dtype is used, and otherwise 0."""
+        if self.name.endswith("_like") or self.name.startswith("new_"):
+            return 1
+        return int(
+            (self.name.endswith("_as") or self.name == "to") and len(arguments) > 1 and isinstance(arguments[1], Tensor)
+        )
 
 
 def _create_allowlist() -> dict[Any, Entry]:

@@ -100,8 +100,8 @@ class BatchPlanner(NamedTuple):
             if not is_row_wise(traces[1], trace, row_count, len(self.weights)):
                 break
             traces[row_count] = trace
-        pair = self._run_synthetic_batch(batch_format).pair
-        group_sizes = {count: self._choose_loss_group_size(pair, count) for count in traces}
+        batch = self._run_synthetic_batch(batch_format)
+        group_sizes = {count: self._choose_loss_group_size(batch, count) for count in traces}
         formats = dict.fromkeys(traces, batch_format._replace(loss_group_sizes=group_sizes))
         return self._plan_patient_slots(formats, max(first_count, len(formats) + 1), row_counts)
 
@@ -148,7 +148,7 @@ class BatchPlanner(NamedTuple):
         batch_size = 1 << limit.bit_length() - 1
         batch_format = BatchFormat(batch_size, rows_per_slot, {1: 1})
         rows = self.generate_rows(batch_size * rows_per_slot)
-        group_size = self._choose_loss_group_size(self._run_synthetic_batch(batch_format).pair, 1)
+        group_size = self._choose_loss_group_size(self._run_synthetic_batch(batch_format), 1)
         batch_format = batch_format._replace(loss_group_sizes={1: group_size})
 
         def compute_slots(order: torch.Tensor) -> list[torch.Tensor]:
@@ -166,19 +166,20 @@ class BatchPlanner(NamedTuple):
         reduced_sizes = [size for size in sizes if size and size % _SIZE_ALIGNMENT == 0 and check.is_invariant(size)]
         return batch_format._replace(reduced_sizes=tuple(reduced_sizes)), max_slot_count
 
-    def _choose_loss_group_size(self, pair: Rows, slot_count: int) -> int:
+    def _choose_loss_group_size(self, batch: BatchResult, slot_count: int) -> int:
         """Return 1 if the losses of patients with `slot_count` slots must be computed separately."""
+        pair, rows_per_slot = batch.pair, batch.rows_per_slot
         group_size = pair.row_count // slot_count
         group_size += -group_size % _SIZE_ALIGNMENT
         # This raises if vmap does not support the loss function's program.
-        self.vectorized.compute_group_losses(pair, Segment(0, 1, slot_count), 1)
+        self.vectorized.compute_group_losses(pair, rows_per_slot, Segment(0, 1, slot_count), 1)
         if 16 * group_size * slot_count * sum(column[0].nbytes for column in pair.columns) > self.max_batch_bytes:
             return 1
         segment = Segment(0, group_size, slot_count)
 
         def compute_group(order: torch.Tensor) -> list[torch.Tensor]:
             slots = (order[:, None] * slot_count + torch.arange(slot_count)).flatten() % pair.row_count
-            result = self.vectorized.compute_group_losses(pair.select_rows(slots), segment, group_size)
+            result = self.vectorized.compute_group_losses(pair.select_rows(slots), rows_per_slot, segment, group_size)
             return [result.losses, *result.gradients]
 
         return group_size if _InvarianceCheck(compute_group, group_size).is_invariant(group_size) else 1

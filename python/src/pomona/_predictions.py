@@ -49,7 +49,7 @@ class PredictionReader:
             EvaluationError: The structure or the shapes, but never the values, do not fit the task.
         """
         if self._task == "regression":
-            zeros = torch.zeros(len(select_slots(tree_leaves(targets)[0])), 1)
+            zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
             return Predictions(zeros, zeros, zeros == 0, zeros == 0)
         logits, labels = (
             _flatten_rows(select_slots(_select_tensor(value, name, key)), name, row_count)

@@ -41,7 +41,7 @@ _PROCESS_PACKAGES = (
     *("pomona.", "torch._dynamo.", "torch._ops.", "typing."),
 )
 # These bounds keep the search for generators out of a dataset's records.
-_MAX_DEPTH = 10
+_MAX_DEPTH = 24
 _MAX_ELEMENT_COUNT = 64
 _MAX_OBJECT_COUNT = 100_000
 
@@ -99,6 +99,8 @@ def find_generators(dataset: object) -> list[Any]:
 
     def iterate_references(value: Any) -> Iterator[object]:
         yield from _iterate_references(value, _MAX_ELEMENT_COUNT)
+        if not issubclass(type(value), type | ModuleType):
+            yield from getattr(value, "__dict__", {}).values()
         if type(value) is FunctionType and is_program_code(value.__code__):
             yield from map(value.__globals__.get, _collect_operands(value.__code__, "_GLOBAL"))
 

@@ -69,8 +69,7 @@ class EvaluationTotal:
         start = invalid_count = 0
         for segment in result.segments:
             part = slice(start, start := start + segment.patient_count)
-            row_count = result.pair.columns[-1].shape[1]
-            predictions = self._reader.read_predictions(outputs, targets, row_count, segment.select_slots)
+            predictions = self._reader.read_predictions(outputs, targets, result.rows_per_slot, segment.select_slots)
             invalid_count += self._add_rows(
                 ledger_indexes[part], result.losses[part], result.is_included[part], predictions
             )

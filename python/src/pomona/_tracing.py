@@ -187,6 +187,10 @@ class _Tracer(TorchFunctionMode):
             call = entry.bind_call(entry.function, result, *arguments, **options)
         except VectorizationError as error:
             raise VectorizationError(f"has {error}") from None
+        # A binder replaces sizes by the result's shape, which must not depend on a tensor's value.
+        operand_count = sum(isinstance(leaf, torch.Tensor) for leaf in tree_leaves((call.arguments, call.keywords)))
+        if operand_count + entry.count_templates(arguments) != len(tensors):
+            raise VectorizationError("has a tensor in place of a number")
         self._record_operation(call, values, list(result) if isinstance(result, Sequence) else [result])
         return result
 

@@ -42,6 +42,7 @@ class BatchResult(NamedTuple):
     failure_counts: dict[str, int]
     # The pair (outputs, targets), with the slot as first dimension.
     pair: Rows
+    rows_per_slot: int
     # One for each trainable parameter, in training.
     gradients: list[Gradient]
 
@@ -109,7 +110,7 @@ class BatchRunner(NamedTuple):
         for segment in segments:
             group_size = batch_format.loss_group_sizes[segment.slot_count]
             for part in _split_segment(segment, group_size):
-                result = self.compute_group_losses(pair, part, group_size)
+                result = self.compute_group_losses(pair, rows_per_slot, part, group_size)
                 losses.append(result.losses)
                 for destination, gradient in zip(output_gradients, result.gradients, strict=True):
                     part.select_slots(destination).copy_(gradient)
@@ -128,11 +129,13 @@ class BatchRunner(NamedTuple):
                 if derivative is not None:
                     parts[call.name].append(call.compute_gradient(derivative))
             gradients = [merge_gradients(parts[name], weight.shape) for name, weight in weights.items()]
-        return BatchResult(segments, torch.cat(losses), *_count_failures(failures, slot_counts), pair, gradients)
+        return BatchResult(
+            segments, torch.cat(losses), *_count_failures(failures, slot_counts), pair, rows_per_slot, gradients
+        )
 
-    def compute_group_losses(self, pair: Rows, segment: Segment, group_size: int) -> LossResult:
+    def compute_group_losses(self, pair: Rows, rows_per_slot: int, segment: Segment, group_size: int) -> LossResult:
         """`segment` has at most `group_size` patients."""
-        trace = self.traces[segment.slot_count * pair.columns[-1].shape[1]]
+        trace = self.traces[segment.slot_count * rows_per_slot]
         leaves = [_pad_tensor(segment.select_slots(column.detach()), group_size) for column in pair.columns]
         sources = [leaves[index].requires_grad_() for index in trace.differentiated_indexes]
         gradients: Sequence[torch.Tensor] = ()

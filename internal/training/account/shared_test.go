@@ -126,7 +126,11 @@ func TestSpendFollowsATokenToItsNewIndex(t *testing.T) {
 	compactAccount(t, account)
 	// The exhausted token takes the other one's old index.
 	testutil.RequireNoError(t, openAccount(t, options).RecordTokens(tokens, []patient.Index{2, 3}))
-	compactAccount(t, account)
+	// Release 7ade453 ignores the tokens.
+	snapshot, _, err := decodeFrame(testutil.Must(os.ReadFile(options.Path)))
+	if !slices.Contains(snapshot.GetPatientIndexes(), 3) {
+		t.Errorf("the snapshot has indexes %v with error %v, expected the new index 3", snapshot.GetPatientIndexes(), err)
+	}
 
 	selected := testutil.Must(openAccount(t, options).SelectPatients(t.Context(), makeAttempt("other", 1, 1, nil), []patient.Index{1, 2, 3}))
 	if !slices.Equal(selected, []patient.Index{3}) {

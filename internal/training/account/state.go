@@ -69,6 +69,8 @@ type state struct {
 	// indexesByToken has the latest index of each token digest.
 	indexesByToken map[uint64]patient.Index
 	generation     uint64
+	// hasMovedSpend requires a snapshot, in which an agent that ignores token_digests also finds the moved spend.
+	hasMovedSpend bool
 	// observeUpload, if set, receives each upload that a record adds.
 	observeUpload func(*statev1.PendingUpload)
 }

@@ -273,7 +273,7 @@ func (store *store) appendRecord(record *statev1.AccountRecord) error {
 	if err := replay.applyRecord(record); err != nil {
 		return err
 	}
-	if replay.appliedBytes-replay.snapshotBytes > max(minCompactionBytes, compactionRatio*replay.snapshotBytes) {
+	if replay.hasMovedSpend || replay.appliedBytes-replay.snapshotBytes > max(minCompactionBytes, compactionRatio*replay.snapshotBytes) {
 		return store.writeSnapshot()
 	}
 	frame, err := encodeFrame(record)
@@ -309,6 +309,7 @@ func (store *store) checkWritable() error {
 
 func (store *store) writeSnapshot() error {
 	store.replay.generation++
+	store.replay.hasMovedSpend = false
 	frame, err := encodeFrame(store.replay.buildSnapshot())
 	if err != nil {
 		return err

@@ -51,6 +51,7 @@ func (state *state) applyTokens(record *statev1.AccountRecord) error {
 			moved[index], source.isRetired = *source, true
 		}
 	}
+	state.hasMovedSpend = state.hasMovedSpend || len(moved) > 0
 	for index, source := range moved {
 		state.addMovedSpend(index, source)
 	}

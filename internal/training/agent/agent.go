@@ -118,6 +118,11 @@ func (agent *Agent) Close() {
 // OpenStudy returns a handle on the named study, if its specification has the approved hash.
 func (agent *Agent) OpenStudy(ctx context.Context, name string, approvedHash secagg.Hash) (*Study, error) {
 	feed, err := agent.site.openFeed(ctx, name)
+	if err == nil && feed.study.SpecificationHash != approvedHash {
+		// A restored ledger may have another study of this name than the cached one.
+		feed.evictFromCaches()
+		feed, err = agent.site.openFeed(ctx, name)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open study %q: %w", name, err)
 	}

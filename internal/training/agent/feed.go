@@ -41,6 +41,8 @@ type feed struct {
 	study   secagg.Study
 	buffers *bufferPool
 	polls   flight.Flight[struct{}]
+	// cacheEntry is the feed's value in site.feeds.
+	cacheEntry any
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder
@@ -100,6 +102,12 @@ func newFeed(site *site, name string, record *pomonav1.Study) (*feed, error) {
 	return feed, nil
 }
 
+// evictFromCaches lets the feed and its model be freed with the last Study, and makes the next OpenStudy read the ledger.
+func (feed *feed) evictFromCaches() {
+	feed.site.feeds.CompareAndDelete(feed.study.Name, feed.cacheEntry)
+	feed.site.shared.models.Delete(feed.spec.Hash)
+}
+
 func (feed *feed) getLatest() *announcement {
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
@@ -141,6 +149,9 @@ func (feed *feed) waitForChange(ctx context.Context, known *announcement) error 
 		}
 		return struct{}{}, transport.Retry(ctx, policy, func(ctx context.Context) error { return feed.pollHolder(ctx, known) })
 	})
+	if errors.Is(err, ErrStudyEnded) {
+		feed.evictFromCaches()
+	}
 	return err
 }
 
@@ -227,6 +238,8 @@ func (feed *feed) setHolder(location *pomonav1.StudyLocation) *leaseHolder {
 		// replies to its last uploads may still be in transit.
 		if feed.holder != nil && location.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING {
 			feed.holder.endTenure()
+		} else if feed.holder != nil {
+			time.AfterFunc(lateCallTimeout, feed.holder.endTenure)
 		}
 		feed.holder = &leaseHolder{address: address}
 		feed.holder.tenure, feed.holder.endTenure = context.WithCancel(context.Background())

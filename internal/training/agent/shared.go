@@ -74,6 +74,7 @@ type Ledger interface {
 // site is one hospital's agents in a process. It calls out with the options of the first of them.
 // Hospitals share no call, so that one that is cut off cannot stall another.
 type site struct {
+	shared     *Shared
 	hospital   string
 	agentCount int
 	ledger     Ledger
@@ -100,7 +101,7 @@ func (shared *Shared) acquireSite(options Options) *site {
 		watchClient := options.Dialer.NewControlClient(aggregatorPeer, transport.WithFailureTimeout(watchFailureTimeout))
 		ctx, stopFollowing := context.WithCancel(context.Background())
 		added := &site{
-			hospital: hospital, ledger: options.Ledger, lifetime: ctx, stopFollowing: stopFollowing,
+			shared: shared, hospital: hospital, ledger: options.Ledger, lifetime: ctx, stopFollowing: stopFollowing,
 			watch: newConnection(watchClient, options), relays: newRelaySet(options),
 		}
 		added.ledgerIdleTimer = time.AfterFunc(ledgerIdleTimeout, added.ledger.Close)
@@ -142,7 +143,11 @@ func (site *site) openFeed(ctx context.Context, name string) (*feed, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newFeed(site, name, study)
+		opened, err := newFeed(site, name, study)
+		if err == nil {
+			opened.cacheEntry = opening
+		}
+		return opened, err
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -18,33 +20,42 @@ func (cluster *testCluster) testStalledProgram(t *testing.T) {
 	running := cluster.startSessions(t, "stalled")[1:]
 	requestRound(running)
 	finishEmptyRound(running)
-	outcome := cluster.waitForRelease(t, "stalled", 1)
-	usedCount := testutil.Must(cluster.agents[0].approvals.FindApproval("stalled")).UsedRoundCount
+	cluster.expectFirstAgentUncharged(t, "stalled")
+}
+
+func (cluster *testCluster) testDisconnectionWhileJoining(t *testing.T) {
+	cluster.createStudy(t, &pomonav1.StudySpec{Name: "left", RoundCount: 1, SamplingRate: 0.5}, 4*time.Second, 6*time.Second)
+	sessions := cluster.startSessions(t, "left")
+	requestRound(sessions[:1])
+	testutil.WaitUntil(t, "an attempt is open", func() bool {
+		return len(testutil.Must(cluster.operator.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: "left"})).GetAttempts()) > 0
+	})
+	// Nothing shows that the join has arrived. The assertion must hold whether or not it has.
+	time.Sleep(500 * time.Millisecond)
+	// The agent closes its end once it has ended the session.
+	testutil.RequireNoError(t, sessions[0].Conn.(*net.UnixConn).CloseWrite())
+	testutil.Must(io.ReadAll(sessions[0]))
+	requestRound(sessions[1:])
+	finishEmptyRound(sessions[1:])
+	cluster.expectFirstAgentUncharged(t, "left")
+}
+
+func (cluster *testCluster) expectFirstAgentUncharged(t *testing.T, study string) {
+	outcome := cluster.waitForRelease(t, study, 1)
+	usedCount := testutil.Must(cluster.agents[0].approvals.FindApproval(study)).UsedRoundCount
 	if outcome.GetChargedCount() != 3*patientsPerHospital || usedCount != 0 {
-		t.Errorf("outcome is %v with %d used rounds, expected neither for the program that did not ask", outcome, usedCount)
+		t.Errorf("outcome is %v with %d used rounds, expected no charge and no round for the first agent", outcome, usedCount)
 	}
 }
 
-func (cluster *testCluster) testRestartWhileJoining(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "restart", RoundCount: 1, SamplingRate: 0.5}, 20*time.Second, 30*time.Second)
-	agent := cluster.agents[0]
-	first := agent.startSession(t, "restart", "")
-	requestRound([]testSession{first})
-	// Nothing shows that the join is pending. The assertion holds whether or not it is.
-	time.Sleep(500 * time.Millisecond)
-	if usedCount := testutil.Must(agent.approvals.FindApproval("restart")).UsedRoundCount; usedCount != 0 {
-		t.Errorf("used_round_count is %d before the roster is known, expected 0", usedCount)
-	}
-	// The agent closes its end once it has ended the session.
-	testutil.RequireNoError(t, first.Conn.(*net.UnixConn).CloseWrite())
-	testutil.Must(io.ReadAll(first))
-	sessions := cluster.startSessions(t, "restart")
+func (cluster *testCluster) testRoundLimitBeforeNextSlot(t *testing.T) {
+	spec := &pomonav1.StudySpec{Name: "daily", RoundCount: 2, Period: durationpb.New(24 * time.Hour)}
+	hash := cluster.createStudy(t, spec, testTimeout, 2*testTimeout)
+	testutil.Must(cluster.agents[0].approvals.ApproveStudy("daily", hash, 1))
+	sessions := cluster.startSessions(t, "daily")
 	requestRound(sessions)
-	for index, session := range sessions {
-		if header, _ := session.readResponse(); header["round"] != 1.0 {
-			t.Errorf("response of agent %d is %v, expected round 1", index, header)
-		}
-	}
+	finishEmptyRound(sessions)
+	sessions[0].expectEnd("round_limit")
 }
 
 func (cluster *testCluster) testFailingProgram(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
@@ -16,6 +17,8 @@ const (
 	// approvalPollInterval bounds how long a revocation takes to interrupt a wait or an upload.
 	approvalPollInterval = 250 * time.Millisecond
 	awaitErrorDelay      = time.Second
+	// limitPollInterval is how often a session that has used its approved rounds asks whether the last one is over.
+	limitPollInterval = 2 * time.Second
 )
 
 var (
@@ -28,6 +31,7 @@ type runner struct {
 	approvals                            *approval.Store
 	approved                             approval.Record
 	study                                *client.Study
+	ledger                               *client.Ledger
 	trainingPatients, evaluationPatients []client.PatientIndex
 	logger                               *slog.Logger
 	sessionCtx                           context.Context
@@ -68,6 +72,13 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 	idleCtx, cancelIdle := context.WithCancelCause(ctx)
 	defer cancelIdle(nil)
 	defer context.AfterFunc(runner.sessionCtx, func() { cancelIdle(errSessionClosed) })()
+	go func() {
+		for transport.Sleep(idleCtx, limitPollInterval) == nil {
+			if err := runner.checkRoundLimit(idleCtx); err != nil {
+				cancelIdle(err)
+			}
+		}
+	}()
 
 	for {
 		select {
@@ -109,6 +120,21 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 
 func (runner *runner) checkApproval() error {
 	_, err := runner.approvals.CheckApproval(runner.approved.Study, runner.approved.Hash)
+	return err
+}
+
+// checkRoundLimit fails once no retry of the last approved round can follow. The next announcement, which would show
+// that too, may be a whole period away.
+func (runner *runner) checkRoundLimit(ctx context.Context) error {
+	name, hash := runner.approved.Study, runner.approved.Hash
+	record, err := runner.approvals.CheckApproval(name, hash)
+	if err == nil && record.UsedRoundCount >= record.RoundLimit && record.LastRound < runner.study.GetSpec().GetRoundCount() {
+		// After a failure the response is nil, and the next poll repeats the call.
+		response, _ := runner.ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
+		if round := response.GetStudy().GetCurrentRound(); round > record.LastRound {
+			return runner.approvals.CheckRound(name, hash, round)
+		}
+	}
 	return err
 }
 

@@ -183,7 +183,7 @@ func (session *session) startTraining(request *request) error {
 		return err
 	}
 	started := &runner{
-		approvals: session.daemon.approvals, approved: session.approved, study: session.study,
+		approvals: session.daemon.approvals, approved: session.approved, study: session.study, ledger: session.daemon.ledger,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx,
 		requests: make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,29 +74,30 @@ const agentCertificateName, agentKeyName = "agent.crt", "agent.key"
 func issueAgentCredential(
 	directory string, manifest *identity.Manifest, authority *identity.Authority, principal identity.Principal, isKeyReplaced bool,
 ) (*identity.Credential, error) {
-	keyPath := filepath.Join(directory, agentKeyName)
-	if isKeyReplaced || config.IsMissingFile(keyPath) {
-		return authority.IssueCredential(principal, identity.IssueOptions{})
+	keyPath, key := filepath.Join(directory, agentKeyName), identity.GenerateSigningKey()
+	if !isKeyReplaced && !config.IsMissingFile(keyPath) {
+		var err error
+		if key, err = parseKeyFile(keyPath, identity.ParseSigningKey); err != nil {
+			return nil, fmt.Errorf("%w: pass --replace-key for a new key", err)
+		}
+		stem := strings.TrimSuffix(keyPath, ".key")
+		if len(listKeyOwners(stem, key.GetPublicKey())) == 0 {
+			return nil, newUsageError("%s.crt does not certify %s, which may be the key of a revoked principal: pass --replace-key",
+				stem, keyPath)
+		}
+		if err := checkKeyOwner(stem, key.GetPublicKey(), principal); err != nil {
+			return nil, err
+		}
 	}
-	if existing, err := parseKeyFile(filepath.Join(directory, agentCertificateName), manifest.ParseRequest); err == nil &&
-		existing.Principal != principal {
-		return nil, newUsageError("--dir %s belongs to %s, expected %s: choose another directory, or pass --replace-key",
-			directory, existing.Principal, principal)
-	}
-	key, err := parseKeyFile(keyPath, identity.ParseSigningKey)
-	if err != nil {
-		return nil, fmt.Errorf("%w: pass --replace-key for a new key", err)
+	if err := manifest.CheckIssuance(principal, key.GetPublicKey()); err != nil {
+		return nil, fmt.Errorf("%s: %w", keyPath, err)
 	}
 	certificate, err := authority.IssueCertificate(
 		&identity.Request{Principal: principal, PublicKey: key.GetPublicKey()}, time.Now().Add(identity.DefaultCertificateLifetime))
 	if err != nil {
 		return nil, err
 	}
-	credential, err := identity.ParseCredential(manifest, certificate, key.EncodePEM(), time.Now())
-	if err != nil {
-		return nil, fmt.Errorf("renew the certificate of %s: %w; if only its key is revoked, pass --replace-key", keyPath, err)
-	}
-	return credential, nil
+	return identity.ParseCredential(manifest, certificate, key.EncodePEM(), time.Now())
 }
 
 // selectAccountDirectory returns the absolute --account-dir. Its default is the same for all agents of a hospital's

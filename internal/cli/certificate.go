@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -126,6 +127,9 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 		if key, err = parseKeyFile(keyPath, identity.ParseSigningKey); err != nil {
 			return err
 		}
+		if err := checkKeyOwner(options.stem, key.GetPublicKey(), principal); err != nil {
+			return err
+		}
 	} else if !config.IsMissingFile(keyPath) {
 		if err := checkReplaceableKey(options.stem); err != nil {
 			return err
@@ -209,6 +213,11 @@ made here. If any FILE is refused, none is written.`,
 				if expectedPrincipal == "" && !request.IsRenewal && !hasPrivateKey(stem, request) {
 					return newUsageError("%s requests %s, and its key is not in %s.key: pass --principal with the one that you mean to grant",
 						path, request.Principal, stem)
+				}
+				if err := cmp.Or(
+					manifest.CheckIssuance(request.Principal, request.PublicKey), checkKeyOwner(stem, request.PublicKey, request.Principal),
+				); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
 				}
 				encoded, err := authority.IssueCertificate(request, notAfter)
 				if err != nil {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -50,12 +49,33 @@ func archiveCertificate(path string, replacement []byte) error {
 // An authority's key and a trustee's manifest key have neither, and no other copy.
 func checkReplaceableKey(stem string) error {
 	key, err := parseKeyFile(stem+".key", identity.ParseSigningKey)
-	if err == nil && slices.ContainsFunc([]string{".crt", ".csr"}, func(extension string) bool {
-		certifiedKey, err := parseKeyFile(stem+extension, identity.ParseCertifiedKey)
-		return err == nil && certifiedKey == key.GetPublicKey()
-	}) {
+	if err == nil && len(listKeyOwners(stem, key.GetPublicKey())) > 0 {
 		return nil
 	}
 	return fmt.Errorf("%[1]s.key is not the key of a principal's %[1]s.crt or %[1]s.csr, so it may be an authority's or a trustee's: "+
 		"choose another path, or delete the file", stem)
+}
+
+// listKeyOwners returns the principals that stem.crt and stem.csr name with key.
+func listKeyOwners(stem string, key identity.SigningPublicKey) (owners []identity.Principal) {
+	for _, path := range []string{stem + ".crt", stem + ".csr"} {
+		certifiedKey, keyErr := parseKeyFile(path, identity.ParseCertifiedKey)
+		owner, ownerErr := parseKeyFile(path, identity.ParseClaimedPrincipal)
+		if keyErr == nil && ownerErr == nil && certifiedKey == key {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+// checkKeyOwner refuses a key that the files at stem assign to another principal. A revocation by name lists no key, so
+// certifying the key under a second name would undo it.
+func checkKeyOwner(stem string, key identity.SigningPublicKey, principal identity.Principal) error {
+	for _, owner := range listKeyOwners(stem, key) {
+		if owner != principal {
+			return newUsageError("%s.key belongs to %s, expected %s: choose another path, or create a new key with --replace-key",
+				stem, owner, principal)
+		}
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -80,6 +81,38 @@ func ParseCertifiedKey(data []byte) (SigningPublicKey, error) {
 	}
 	_, key, err := parseCertificateRequest(data)
 	return key, err
+}
+
+// ParseClaimedPrincipal returns the principal that a PEM certificate or request names. It verifies no signature, so it also
+// reads a certificate that is revoked or whose authority has been replaced.
+func ParseClaimedPrincipal(data []byte) (Principal, error) {
+	der, _, err := decodePEM(data, certificateBlockType)
+	if err != nil {
+		request, _, err := parseCertificateRequest(data)
+		if err != nil {
+			return Principal{}, err
+		}
+		return ParsePrincipal(request.Subject.CommonName)
+	}
+	certificate, _, err := parseCertificate(der)
+	if err != nil {
+		return Principal{}, err
+	}
+	if len(certificate.URIs) != 1 {
+		return Principal{}, fmt.Errorf("certificate %.200q has %d URI names, expected 1", certificate.Subject, len(certificate.URIs))
+	}
+	return ParsePrincipal(strings.TrimPrefix(certificate.URIs[0].Path, "/"))
+}
+
+// CheckIssuance returns an error if the manifest revokes principal, or revokes key under any principal's name.
+func (manifest *Manifest) CheckIssuance(principal Principal, key SigningPublicKey) error {
+	for _, revocation := range manifest.Revocations {
+		if revocation.Key == key {
+			return fmt.Errorf("manifest %d revokes this key, as that of %s: pass --replace-key to the command that created it",
+				manifest.Sequence, revocation.Principal)
+		}
+	}
+	return manifest.checkRevocation(principal, key)
 }
 
 func parseCertificateRequest(data []byte) (*x509.CertificateRequest, SigningPublicKey, error) {

@@ -30,7 +30,7 @@ func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *confi
 			}
 		}
 		// A backup of version 2 has only the digests, and its last one may be of a publication that failed.
-		if recorded, known := opened.CountManifestDigests(), configuration.Identity.GetManifest().Sequence; recorded > known {
+		if recorded, known := uint64(len(opened.ListManifestDigests())), configuration.Identity.GetManifest().Sequence; recorded > known {
 			slog.Warn("the backup records a later manifest and lacks its file; if the hospitals have it, pin it and prepare the restore again",
 				"recorded_sequence", recorded, "sequence", known)
 		}

@@ -25,6 +25,9 @@ type GetManifestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence of the caller's manifest.
 	KnownSequence uint64 `protobuf:"varint,1,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"`
+	// The caller's manifest file, after a response with is_manifest_missing. The
+	// node adopts only manifests whose digests the catalog has recorded.
+	Manifest      []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,15 +69,25 @@ func (x *GetManifestRequest) GetKnownSequence() uint64 {
 	return 0
 }
 
+func (x *GetManifestRequest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 type GetManifestResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence of the node's manifest.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A manifest file, which the caller must verify to descend from its own. Empty
 	// unless sequence exceeds known_sequence.
-	Manifest      []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The catalog has the digest of a later manifest than the node's, and the
+	// caller may supply its file.
+	IsManifestMissing bool `protobuf:"varint,3,opt,name=is_manifest_missing,json=isManifestMissing,proto3" json:"is_manifest_missing,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetManifestResponse) Reset() {
@@ -119,6 +132,13 @@ func (x *GetManifestResponse) GetManifest() []byte {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *GetManifestResponse) GetIsManifestMissing() bool {
+	if x != nil {
+		return x.IsManifestMissing
+	}
+	return false
 }
 
 type PublishManifestRequest struct {
@@ -224,12 +244,14 @@ var File_pomona_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x18pomona/v1/manifest.proto\x12\tpomona.v1\";\n" +
+	"\x18pomona/v1/manifest.proto\x12\tpomona.v1\"W\n" +
 	"\x12GetManifestRequest\x12%\n" +
-	"\x0eknown_sequence\x18\x01 \x01(\x04R\rknownSequence\"M\n" +
+	"\x0eknown_sequence\x18\x01 \x01(\x04R\rknownSequence\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"}\n" +
 	"\x13GetManifestResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"4\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12.\n" +
+	"\x13is_manifest_missing\x18\x03 \x01(\bR\x11isManifestMissing\"4\n" +
 	"\x16PublishManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"g\n" +
 	"\x17PublishManifestResponse\x12\x1a\n" +

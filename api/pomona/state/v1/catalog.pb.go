@@ -394,6 +394,8 @@ type CatalogResult struct {
 	// that exceeds known_sequence.
 	ManifestSequence uint64 `protobuf:"varint,20,opt,name=manifest_sequence,json=manifestSequence,proto3" json:"manifest_sequence,omitempty"`
 	Manifest         []byte `protobuf:"bytes,21,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// For GetManifest: the digests of the recorded chain, from the first.
+	ManifestDigests [][]byte `protobuf:"bytes,22,rep,name=manifest_digests,json=manifestDigests,proto3" json:"manifest_digests,omitempty"`
 	// For RecordMerge and GetPerson.
 	Person *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
 	// For ListUnconfirmedMerges. For RecordMerge: that merge, if it is unconfirmed.
@@ -463,6 +465,13 @@ func (x *CatalogResult) GetManifestSequence() uint64 {
 func (x *CatalogResult) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
+	}
+	return nil
+}
+
+func (x *CatalogResult) GetManifestDigests() [][]byte {
+	if x != nil {
+		return x.ManifestDigests
 	}
 	return nil
 }
@@ -1754,13 +1763,14 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPerson\x12`\n" +
 	"\x17list_unconfirmed_merges\x183 \x01(\v2&.pomona.state.v1.ListUnconfirmedMergesH\x00R\x15listUnconfirmedMergesB\v\n" +
-	"\toperation\"\xed\x02\n" +
+	"\toperation\"\x98\x03\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12+\n" +
 	"\x11manifest_sequence\x18\x14 \x01(\x04R\x10manifestSequence\x12\x1a\n" +
-	"\bmanifest\x18\x15 \x01(\fR\bmanifest\x125\n" +
+	"\bmanifest\x18\x15 \x01(\fR\bmanifest\x12)\n" +
+	"\x10manifest_digests\x18\x16 \x03(\fR\x0fmanifestDigests\x125\n" +
 	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\x12K\n" +
 	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\"v\n" +
 	"\fCreatePolicy\x12;\n" +

@@ -96,6 +96,7 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 	if query.GetGetManifest() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{
 			ManifestSequence: catalog.record.ManifestSequence, Manifest: catalog.ReadManifest(query.GetGetManifest().KnownSequence),
+			ManifestDigests: catalog.ListManifestDigests(),
 		})
 	}
 	if query.GetGetPlacement() != nil {

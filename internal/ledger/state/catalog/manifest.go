@@ -73,7 +73,6 @@ func (catalog *Catalog) ReadManifest(knownSequence uint64) []byte {
 	return slices.Concat(catalog.readManifestChunks()...)
 }
 
-// CountManifestDigests returns the length of the recorded chain, which exceeds the stored file's if a digest is unconfirmed.
-func (catalog *Catalog) CountManifestDigests() uint64 {
-	return uint64(len(catalog.record.ManifestDigests))
-}
+// ListManifestDigests returns the recorded chain, which is longer than the stored file's if a digest is unconfirmed.
+// The caller must not modify it.
+func (catalog *Catalog) ListManifestDigests() [][]byte { return catalog.record.ManifestDigests }

@@ -75,6 +75,9 @@ import (
 // handoverTimeout bounds each wait for other nodes to take over the leaderships.
 const handoverTimeout = time.Second
 
+// announcementTimeout bounds the wait for the witnesses of a clean stop.
+const announcementTimeout = time.Second
+
 // The files that a node keeps in its data directory, beside the replicas.
 const (
 	layoutFileName    = "layout.toml"
@@ -223,6 +226,9 @@ func runNode(
 	select {
 	case err := <-serveResult:
 		host.ResignLeaderships(handoverTimeout)
+		if placements.GetClusterVersion() >= clusterversion.Third {
+			host.AnnounceStop(announcementTimeout)
+		}
 		return err
 	case err := <-guard.GetFatalErrors():
 		server.Close()

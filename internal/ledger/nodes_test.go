@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -100,4 +101,17 @@ func TestAddedNodeNeedsZoneIfOthersHaveOne(t *testing.T) {
 	updateNodes(t, operator, &pomonav1.UpdateNodesRequest{AddedNodes: makeNodes(4, ""), RemovedNodeIds: []uint64{3}})
 	nodes := testutil.Must(operator.GetStatus(t.Context(), &pomonav1.GetStatusRequest{})).Nodes
 	checkEqual(t, "zone", nodes[len(nodes)-1].Zone, "b")
+}
+
+func TestMajorityResumesAfterCleanRestartsWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	f.StopNodes(3)
+	for nodeID := uint64(1); nodeID <= 2; nodeID++ {
+		f.chargeTokens(fmt.Sprint("key-", nodeID), 1, f.tokens[0])
+		f.StopNodes(nodeID)
+		f.StartNodes(nodeID)
+		f.WaitForLeaders()
+	}
+	f.checkBudget(0, 2*costUnits, 0)
 }

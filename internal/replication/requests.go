@@ -242,6 +242,23 @@ func (host *Host) ResignLeaderships(timeout time.Duration) {
 	running.Wait()
 }
 
+// AnnounceStop makes every replica leave its group's Raft for good, and waits up to timeout until each has told enough
+// peers that its next start needs no others. Every node must be at cluster version 3 or later.
+func (host *Host) AnnounceStop(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var running sync.WaitGroup
+	for _, groupID := range host.listRunningGroups() {
+		running.Go(func() {
+			// After a failure, the next start waits as it does after a crash.
+			_, _, _ = callCore(ctx, host, groupID, func(core *replica.Replica, done func(struct{})) {
+				core.AnnounceStop(func() { done(struct{}{}) })
+			})
+		})
+	}
+	running.Wait()
+}
+
 // SetPreferredLeader makes this replica, whenever it leads, hand over to nodeID
 // if that voter is healthy and up to date. Give every replica the same value;
 // zero means no preference.

@@ -109,6 +109,7 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		replica.noteAppendResponse(message)
 	case raftpb.MsgApp:
+		replica.noteAppender(message.GetFrom())
 		if replica.hasBacklog() || len(replica.pendingWrite.responses) >= maxPendingResponseCount {
 			return
 		}

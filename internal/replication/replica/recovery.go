@@ -10,8 +10,8 @@ import (
 const recoveryRetryTicks = ticksPerSecond / 5
 
 // recovery finds a log and a term that cover every acknowledgement and vote of
-// this replica's earlier incarnations, which its disk may have lost. Either of
-// two conditions suffices:
+// this replica's earlier incarnations, which its disk may have lost. Any of
+// three conditions suffices:
 //
 //   - Every other voter has replied in two consecutive rounds, as the same
 //     incarnation. Whoever counted an acknowledgement or a vote is among them
@@ -22,6 +22,7 @@ const recoveryRetryTicks = ticksPerSecond / 5
 //   - A leader has committed a barrier without this replica. No candidate that
 //     holds an old vote can then win, and the barrier's log covers every entry
 //     that can still be committed.
+//   - The previous incarnation stopped cleanly, and its witnesses say so (witness.go).
 type recovery struct {
 	// round is zero until the first tick.
 	round uint64
@@ -110,7 +111,9 @@ func (replica *Replica) tickRecovery() {
 		replica.startRecoveryRound(nil)
 	} else if replica.tickCount%recoveryRetryTicks == 0 {
 		replica.sendRecoveryRequests()
-		replica.evaluateRecovery()
+		if replica.evaluateRecovery(); replica.receiver == nil {
+			replica.evaluateWitnesses()
+		}
 	}
 	if replica.tickCount%(10*ticksPerSecond) == 0 && replica.receiver == nil {
 		replica.logger.Warn("recovery is waiting for peers", "awaited", replica.listAwaitedPeers(), "seeds", replica.seedPeers)
@@ -172,21 +175,29 @@ func (replica *Replica) evaluateRecovery() {
 	if hasExcuse {
 		recovery.pathCounter = &replica.counters.ExcusedRecoveries
 	}
-	sourceID, target := replica.nodeID, replica.log.getLast()
-	responderIDs := slices.Sorted(maps.Keys(recovery.responses))
-	for _, nodeID := range responderIDs {
-		if last := recovery.responses[nodeID].Last; target.IsBefore(last) {
+	replica.copyLog(replica.findBestLog())
+}
+
+// findBestLog returns the most up-to-date log among this replica's and those of this round's responders.
+func (replica *Replica) findBestLog() (sourceID uint64, target wire.Position) {
+	sourceID, target = replica.nodeID, replica.log.getLast()
+	for _, nodeID := range slices.Sorted(maps.Keys(replica.recovery.responses)) {
+		if last := replica.recovery.responses[nodeID].Last; target.IsBefore(last) {
 			sourceID, target = nodeID, last
 		}
 	}
+	return sourceID, target
+}
+
+func (replica *Replica) copyLog(sourceID uint64, target wire.Position) {
 	if sourceID == replica.nodeID {
 		replica.startEmptyTransfer()
 		return
 	}
 	// The leader of the target's term has the target too, and keeps the entries
 	// that this replica will need next.
-	for _, nodeID := range responderIDs {
-		if response := recovery.responses[nodeID]; response.IsLeader && response.Term == target.Term {
+	for _, nodeID := range slices.Sorted(maps.Keys(replica.recovery.responses)) {
+		if response := replica.recovery.responses[nodeID]; response.IsLeader && response.Term == target.Term {
 			sourceID = nodeID
 		}
 	}
@@ -205,6 +216,7 @@ func (replica *Replica) handleRecoveryRequest(sender *peer, request wire.Recover
 		}
 	}
 	sender.recoveryRequest = request
+	sender.noteIncarnation(request.Nonce)
 	sender.needsBarrier = replica.isLeader() && !replica.hasBarrier(sender)
 	replica.sendRecoveryResponse(sender)
 }
@@ -223,6 +235,7 @@ func (replica *Replica) sendRecoveryResponse(recipient *peer) {
 		Latest:     replica.log.getLatestMembership(),
 		IsLeader:   replica.isLeader(),
 		HasBarrier: replica.hasBarrier(recipient),
+		StopNotice: replica.findValidNotice(recipient),
 	})
 }
 

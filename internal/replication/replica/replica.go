@@ -61,6 +61,8 @@ type Replica struct {
 	recovery *recovery
 	receiver *receiver
 	node     *raft.RawNode
+	// announcement is set, and none of the above, once the replica has begun a clean stop.
+	announcement *stopAnnouncement
 	// abortedTransferCount counts the timeouts since the last complete transfer.
 	abortedTransferCount int
 
@@ -96,6 +98,8 @@ type peer struct {
 	stateHash StateHash
 	// comparedNonce is that of the last incarnation for which this replica proposed a hash entry.
 	comparedNonce uint64
+	// stop is nil unless the peer has announced a clean stop.
+	stop *witnessedStop
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64
@@ -106,10 +110,11 @@ type peer struct {
 // Counters counts the uncommon paths that an incarnation has taken.
 type Counters struct {
 	// A recovery ends with replies from all voters, from all but excused ones,
-	// or with a barrier.
-	FullRecoveries, ExcusedRecoveries, BarrierRecoveries uint64
-	LogCopies, SnapshotInstalls, AbortedTransfers        uint64
-	Checkpoints, SlowHandovers, PreferredHandovers       uint64
+	// with a barrier, or with the witnesses of a clean stop.
+	FullRecoveries, ExcusedRecoveries              uint64
+	BarrierRecoveries, WitnessedRecoveries         uint64
+	LogCopies, SnapshotInstalls, AbortedTransfers  uint64
+	Checkpoints, SlowHandovers, PreferredHandovers uint64
 	// FencedMessages counts Raft messages from or to an earlier incarnation.
 	FencedMessages uint64
 	// StateMismatches counts the StateHashes for which some peer had another digest.
@@ -175,6 +180,8 @@ func (replica *Replica) Tick() {
 	replica.measureLatency()
 	switch {
 	case replica.comparison.isDiverged:
+	case replica.announcement != nil:
+		replica.sendStopNotices()
 	case replica.receiver != nil:
 		replica.tickReceiver()
 	case replica.recovery != nil:
@@ -221,6 +228,10 @@ func (replica *Replica) Step(message *wire.Message) {
 		replica.handleTransferChunk(body)
 	case *wire.StateHash:
 		replica.handleStateHash(sender, *body)
+	case *wire.StopNotice:
+		replica.handleStopNotice(sender, *body)
+	case *wire.StopReceipt:
+		replica.handleStopReceipt(sender.nodeID, *body)
 	}
 }
 
@@ -235,6 +246,7 @@ func (replica *Replica) Flush() {
 	replica.flushLogWrite()
 	replica.flushCheckpoint()
 	replica.flushReceiver()
+	replica.flushAnnouncement()
 }
 
 // Close fails the pending requests and releases the disk. No task may be

@@ -22,7 +22,8 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest, *TransferChunk, *StateHash or Datagram, or nil to deliver only IssuedToken.
+	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt or Datagram, or nil
+	// to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
 	IsBulk bool
@@ -53,6 +54,8 @@ type RecoveryResponse struct {
 	// HasBarrier is true if the responder, as leader, has committed an entry
 	// that it proposed after it first received Request.Nonce.
 	HasBarrier bool
+	// StopNotice is nil unless the responder is a witness of the clean stop of the requester's previous incarnation.
+	StopNotice *StopNotice
 }
 
 // TransferRequest asks for one chunk of a copy of the receiver's log.
@@ -99,6 +102,10 @@ const (
 	kindTransferChunk
 	kindStateHash
 	kindDatagram
+	kindStopNotice
+	kindStopReceipt
+	// kindWitnessResponse is a RecoveryResponse that ends with a StopNotice.
+	kindWitnessResponse
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -140,9 +147,14 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	case *RecoveryRequest:
 		return AppendIntegers(buffer, kindRecoveryRequest, body.Nonce, body.Round)
 	case *RecoveryResponse:
-		buffer = AppendIntegers(buffer, kindRecoveryResponse, body.Request.Nonce, body.Request.Round, body.Nonce, body.Term)
-		buffer = AppendMembership(AppendMembership(AppendPosition(buffer, body.Last), body.Committed), body.Latest)
-		return AppendIntegers(buffer, encodeBool(body.IsLeader), encodeBool(body.HasBarrier))
+		if body.StopNotice != nil {
+			return appendStopNotice(appendRecoveryResponse(AppendIntegers(buffer, kindWitnessResponse), body), body.StopNotice)
+		}
+		return appendRecoveryResponse(AppendIntegers(buffer, kindRecoveryResponse), body)
+	case *StopNotice:
+		return appendStopNotice(AppendIntegers(buffer, kindStopNotice), body)
+	case *StopReceipt:
+		return AppendIntegers(buffer, kindStopReceipt, body.Nonce, body.Challenge, encodeBool(body.IsConfirmed))
 	case *TransferRequest:
 		buffer = AppendIntegers(buffer, kindTransferRequest, body.TransferID, body.Sequence, body.CommitIndex)
 		return AppendPosition(buffer, body.Last)
@@ -176,22 +188,20 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindDatagram) {
+	switch decoder.ReadBounded("message kind", kindWitnessResponse) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
 		message.Body = &RecoveryRequest{Nonce: decoder.ReadInteger(), Round: decoder.ReadInteger()}
 	case kindRecoveryResponse:
-		message.Body = &RecoveryResponse{
-			Request:    RecoveryRequest{Nonce: decoder.ReadInteger(), Round: decoder.ReadInteger()},
-			Nonce:      decoder.ReadInteger(),
-			Term:       decoder.ReadInteger(),
-			Last:       decoder.ReadPosition(),
-			Committed:  decoder.ReadMembership(),
-			Latest:     decoder.ReadMembership(),
-			IsLeader:   decoder.readBool(),
-			HasBarrier: decoder.readBool(),
-		}
+		message.Body = decoder.readRecoveryResponse()
+	case kindWitnessResponse:
+		response := decoder.readRecoveryResponse()
+		message.Body, response.StopNotice = response, decoder.readStopNotice()
+	case kindStopNotice:
+		message.Body = decoder.readStopNotice()
+	case kindStopReceipt:
+		message.Body = &StopReceipt{Nonce: decoder.ReadInteger(), Challenge: decoder.ReadInteger(), IsConfirmed: decoder.readBool()}
 	case kindTransferRequest:
 		message.Body = &TransferRequest{
 			TransferID:  decoder.ReadInteger(),
@@ -210,6 +220,25 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		return nil, err
 	}
 	return message, nil
+}
+
+func appendRecoveryResponse(buffer []byte, response *RecoveryResponse) []byte {
+	buffer = AppendIntegers(buffer, response.Request.Nonce, response.Request.Round, response.Nonce, response.Term)
+	buffer = AppendMembership(AppendMembership(AppendPosition(buffer, response.Last), response.Committed), response.Latest)
+	return AppendIntegers(buffer, encodeBool(response.IsLeader), encodeBool(response.HasBarrier))
+}
+
+func (decoder *Decoder) readRecoveryResponse() *RecoveryResponse {
+	return &RecoveryResponse{
+		Request:    RecoveryRequest{Nonce: decoder.ReadInteger(), Round: decoder.ReadInteger()},
+		Nonce:      decoder.ReadInteger(),
+		Term:       decoder.ReadInteger(),
+		Last:       decoder.ReadPosition(),
+		Committed:  decoder.ReadMembership(),
+		Latest:     decoder.ReadMembership(),
+		IsLeader:   decoder.readBool(),
+		HasBarrier: decoder.readBool(),
+	}
 }
 
 func (decoder *Decoder) readRaftMessage(from, to uint64) *raftpb.Message {

@@ -59,6 +59,9 @@ func (simulation *Simulation) startFaults() {
 	for len(plan.faults) == 0 {
 		plan.faults = slices.DeleteFunc(listFaults(), func(fault) bool { return simulation.DrawChance(0.5) })
 	}
+	if simulation.config.HasCleanStops {
+		plan.faults = append(plan.faults, slices.Repeat([]fault{{"clean_stop", (*node).stopCleanly}}, len(plan.faults))...)
+	}
 	plan.meanInterval = drawElement(simulation, []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second})
 	plan.targetedProbability = drawElement(simulation, []float64{0, 0.02, 0.1})
 	simulation.repeatDuringFaults(plan.meanInterval, func() {
@@ -120,7 +123,9 @@ func (simulation *Simulation) healFaults() {
 	for _, node := range simulation.nodes {
 		node.pauseEnd, node.stallEnd, node.slowEnd, node.clockStopEnd = 0, 0, 0, 0
 		node.isExcused = node.isDestroyed
-		node.resumeIfDue()
+		if node.resumeIfDue(); node.isStopping {
+			node.crash(0)
+		}
 		node.start()
 	}
 }

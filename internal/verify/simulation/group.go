@@ -23,6 +23,8 @@ type group struct {
 	// isImpaired marks the nodes that lack data they once had, and have not
 	// recovered since.
 	isImpaired map[uint64]bool
+	// lastRecovered has each node's latest incarnation that has recovered.
+	lastRecovered map[uint64]*simulatedReplica
 	// move is nil unless a replica is being moved.
 	move          *move
 	leadersByTerm map[uint64]uint64
@@ -35,6 +37,7 @@ type group struct {
 func (simulation *Simulation) createGroups() {
 	for index, open := range simulation.config.Groups {
 		group := &group{simulation: simulation, id: uint32(index), isImpaired: map[uint64]bool{}, leadersByTerm: map[uint64]uint64{}}
+		group.lastRecovered = map[uint64]*simulatedReplica{}
 		group.checker = newChecker(simulation, group.id, open)
 		for _, nodeIndex := range simulation.Random.Perm(len(simulation.nodes))[:simulation.voterCount] {
 			group.placement = append(group.placement, simulation.nodes[nodeIndex].id)
@@ -120,6 +123,11 @@ func (group *group) checkRecovery(recovered *simulatedReplica) {
 		group.simulation.Fail(fmt.Errorf("group %d: node %d recovered to index %d and term %d, expected at least %+v",
 			group.id, nodeID, status.LastIndex, status.Term, recovered.minimumLast))
 	}
+	if status.Counters.WitnessedRecoveries > 0 && !group.lastRecovered[nodeID].hasAnnouncedStop {
+		group.simulation.Fail(fmt.Errorf("group %d: node %d recovered by a stop notice that its last recovered incarnation did not leave",
+			group.id, nodeID))
+	}
+	group.lastRecovered[nodeID] = recovered
 	for _, leader := range group.listLeaders() {
 		leaderStatus := leader.core.GetStatus()
 		for _, follower := range leaderStatus.Followers {

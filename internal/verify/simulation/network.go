@@ -81,6 +81,8 @@ func classifyMessage(message *wire.Message) string {
 	switch body := message.Body.(type) {
 	case *wire.RecoveryResponse:
 		return "recovery"
+	case *wire.StopReceipt:
+		return "stop"
 	case *wire.TransferChunk:
 		if len(body.Pairs) > 0 {
 			return "snapshot"

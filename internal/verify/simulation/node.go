@@ -28,6 +28,8 @@ type node struct {
 	tickInterval time.Duration
 
 	isDestroyed, isExcused bool
+	// isStopping is set from the announcement of a clean stop until the process ends.
+	isStopping bool
 	// pausedEvents wait for the end of a pause.
 	pausedEvents []func()
 	// Each fault below lasts until its time.
@@ -45,8 +47,8 @@ type simulatedReplica struct {
 	// pendingWriteCount counts the writes that were submitted and have not run.
 	pendingWriteCount int
 	// minimumLast is what the group had reached when this incarnation started.
-	minimumLast  wire.Position
-	hasRecovered bool
+	minimumLast                    wire.Position
+	hasRecovered, hasAnnouncedStop bool
 }
 
 func (simulation *Simulation) createNodes() {
@@ -94,7 +96,7 @@ func (node *node) stop() {
 		node.stopReplica(uint32(groupID))
 	}
 	node.incarnation++
-	node.replicas, node.pausedEvents, node.pauseEnd = nil, nil, 0
+	node.replicas, node.pausedEvents, node.pauseEnd, node.isStopping = nil, nil, 0, false
 }
 
 func (node *node) startReplica(group *group) {
@@ -124,6 +126,7 @@ func (node *node) stopReplica(groupID uint32) {
 	counters, totals := stopped.core.GetStatus().Counters, node.simulation.report.Counters
 	totals["recovery/all_voters"] += counters.FullRecoveries
 	totals["recovery/barrier"] += counters.BarrierRecoveries
+	totals["recovery/witnessed"] += counters.WitnessedRecoveries
 	totals["recovery/excused"] += counters.ExcusedRecoveries
 	totals["recovery/fenced_message"] += counters.FencedMessages
 	totals["transfer/log"] += counters.LogCopies

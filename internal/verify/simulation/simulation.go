@@ -41,6 +41,8 @@ type Config struct {
 	Workload Workload
 	// FaultDuration is the length of the first phase, in simulated time.
 	FaultDuration time.Duration
+	// HasCleanStops makes half of the faults clean stops.
+	HasCleanStops bool
 	// Log, if set, receives the faults and the replicas' events.
 	Log io.Writer
 }

@@ -129,6 +129,14 @@ func TestReplicationIsSafeAndLiveUnderFaults(t *testing.T) {
 	checkSeeds(t, makeConfig, replicationCounters)
 }
 
+func TestReplicationIsSafeAndLiveUnderCleanStops(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		config.HasCleanStops = true
+		return config
+	}, "fault/clean_stop fault/empty_disk fault/old_disk fault_during/stop recovery/witnessed membership/member_removed")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial

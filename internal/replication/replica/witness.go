@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+)
+
+// A replica that stops cleanly leaves its final term and log position with witnesses, who with it are a majority. Its
+// next incarnation then needs only them to recover, whatever its disk holds. That is safe if no incarnation in between
+// has recovered, and each way of recovering makes some witness drop the notice:
+//
+//   - With replies from all voters, or with this notice: every witness sees that incarnation's request.
+//   - With a barrier: its leader is a witness, and sees the request, or its quorum includes a witness that accepts
+//     an append from a leader that is no witness.
+//   - In a later membership: the quorum of that change includes a witness.
+//
+// A witness keeps the notice only in memory. It must have been watching since before the next incarnation started, which
+// the stopping one proves by echoing a challenge. journal/bug-known-majority-waits-for-dead-node.md has the limits.
+
+// leaderReceiptTicks bounds a stopping replica's wait for a leader that may be down.
+const leaderReceiptTicks = ticksPerSecond / 4
+
+// stopAnnouncement is the state of a replica that has left Raft for good.
+type stopAnnouncement struct {
+	// notice has Witnesses once enough voters have sent a challenge.
+	notice wire.StopNotice
+	// leaderID is zero, or the voter that must be a witness because its appends would otherwise void the notice.
+	// The replica stops waiting for it at leaderEndTick.
+	leaderID      uint64
+	leaderEndTick int64
+	receiptsByID  map[uint64]wire.StopReceipt
+	// done is nil once it has been called.
+	done func()
+}
+
+// witnessedStop is what a replica knows of the clean stop of a peer's incarnation.
+type witnessedStop struct {
+	notice    wire.StopNotice
+	challenge uint64
+	// appenderIDs has the leaders whose appends this replica has received since it drew challenge.
+	appenderIDs []uint64
+	// successorNonce is zero, or that of the only later incarnation that has asked to recover.
+	successorNonce uint64
+}
+
+// AnnounceStop makes the replica leave Raft for good. It calls done once its witnesses have confirmed its notice and
+// its log is durable, which may be never, or at once if it can leave no notice. Every voter must know these messages.
+func (replica *Replica) AnnounceStop(done func()) {
+	membership := replica.log.getLatestMembership()
+	if replica.node == nil || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
+		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) {
+		done()
+		return
+	}
+	replica.announcement = &stopAnnouncement{
+		notice: wire.StopNotice{
+			Nonce: replica.nonce, Term: replica.hardState.Term, Last: replica.log.getLast(), MembershipIndex: membership.Index,
+		},
+		receiptsByID: map[uint64]wire.StopReceipt{}, done: done, leaderEndTick: replica.tickCount + leaderReceiptTicks,
+	}
+	if leaderID := replica.softState.Lead; leaderID != replica.nodeID && membership.HasVoter(leaderID) {
+		replica.announcement.leaderID = leaderID
+	}
+	replica.stopRaft()
+	replica.sendStopNotices()
+}
+
+// isSettledAt reports whether the membership at index is the last one, and is committed.
+func (replica *Replica) isSettledAt(index uint64) bool {
+	return replica.log.getLatestMembership().Index == index && replica.hardState.CommitIndex >= index
+}
+
+func (replica *Replica) sendStopNotices() {
+	announcement := replica.announcement
+	recipientIDs := announcement.notice.Witnesses
+	if recipientIDs == nil {
+		recipientIDs = excludeNodeID(replica.log.getLatestMembership().Voters, replica.nodeID)
+	}
+	for _, nodeID := range recipientIDs {
+		notice := announcement.notice
+		if notice.Witnesses != nil {
+			notice.Challenge = announcement.receiptsByID[nodeID].Challenge
+		}
+		if !announcement.receiptsByID[nodeID].IsConfirmed {
+			replica.send(nodeID, &notice)
+		}
+	}
+}
+
+func (replica *Replica) handleStopReceipt(from uint64, receipt wire.StopReceipt) {
+	announcement := replica.announcement
+	if announcement == nil || receipt.Nonce != replica.nonce || announcement.receiptsByID[from].IsConfirmed {
+		return
+	}
+	announcement.receiptsByID[from] = receipt
+	// All witnesses must run at the next start, so there are as few as possible. They never change.
+	witnessCount := len(replica.log.getLatestMembership().Voters) / 2
+	witnessIDs := slices.Sorted(maps.Keys(announcement.receiptsByID))
+	leaderIndex := slices.Index(witnessIDs, announcement.leaderID)
+	isLeaderAwaited := announcement.leaderID != 0 && leaderIndex < 0 && replica.tickCount < announcement.leaderEndTick
+	if announcement.notice.Witnesses != nil || len(witnessIDs) < witnessCount || isLeaderAwaited {
+		return
+	}
+	if leaderIndex > 0 {
+		witnessIDs[0], witnessIDs[leaderIndex] = witnessIDs[leaderIndex], witnessIDs[0]
+	}
+	announcement.notice.Witnesses = witnessIDs[:witnessCount]
+	replica.sendStopNotices()
+}
+
+func (replica *Replica) flushAnnouncement() {
+	announcement := replica.announcement
+	if announcement == nil || announcement.done == nil || announcement.notice.Witnesses == nil ||
+		replica.taskCounts[QueueLog] > 0 || replica.pendingWrite.isNeeded {
+		return
+	}
+	if !slices.ContainsFunc(announcement.notice.Witnesses, func(nodeID uint64) bool { return !announcement.receiptsByID[nodeID].IsConfirmed }) {
+		announcement.done()
+		announcement.done = nil
+	}
+}
+
+// handleStopNotice answers only while this replica runs Raft, so its log has every entry that it has acknowledged.
+func (replica *Replica) handleStopNotice(sender *peer, notice wire.StopNotice) {
+	if replica.node == nil {
+		return
+	}
+	if sender.stop == nil || sender.stop.notice.Nonce != notice.Nonce {
+		sender.stop = &witnessedStop{notice: wire.StopNotice{Nonce: notice.Nonce}, challenge: replica.environment.DrawRandom() | 1}
+	}
+	if notice.Challenge == sender.stop.challenge {
+		sender.stop.notice = notice
+	}
+	replica.send(sender.nodeID,
+		&wire.StopReceipt{Nonce: notice.Nonce, Challenge: sender.stop.challenge, IsConfirmed: sender.stop.notice.Challenge != 0})
+}
+
+func (replica *Replica) noteAppender(leaderID uint64) {
+	for _, peer := range replica.peers {
+		if stop := peer.stop; stop != nil && peer.nodeID != leaderID && !slices.Contains(stop.appenderIDs, leaderID) {
+			stop.appenderIDs = append(stop.appenderIDs, leaderID)
+		}
+	}
+}
+
+// noteIncarnation reserves the peer's notice for the first later incarnation, and drops it at the second.
+func (peer *peer) noteIncarnation(nonce uint64) {
+	switch stop := peer.stop; {
+	case stop == nil || nonce == stop.notice.Nonce:
+	case stop.successorNonce == 0:
+		stop.successorNonce = nonce
+	case stop.successorNonce != nonce:
+		peer.stop = nil
+	}
+}
+
+// findValidNotice returns nil unless this replica is a witness for the incarnation of peer's last recovery request.
+func (replica *Replica) findValidNotice(peer *peer) *wire.StopNotice {
+	stop := peer.stop
+	if stop == nil || stop.notice.Challenge == 0 || stop.successorNonce != peer.recoveryRequest.Nonce ||
+		!replica.isSettledAt(stop.notice.MembershipIndex) ||
+		slices.ContainsFunc(stop.appenderIDs, func(nodeID uint64) bool { return !slices.Contains(stop.notice.Witnesses, nodeID) }) {
+		return nil
+	}
+	return new(stop.notice)
+}
+
+// evaluateWitnesses ends the wait for peers if all witnesses of a notice have returned it, and a log reaches its position.
+func (replica *Replica) evaluateWitnesses() {
+	recovery := replica.recovery
+	for _, nodeID := range slices.Sorted(maps.Keys(recovery.responses)) {
+		notice := recovery.responses[nodeID].StopNotice
+		if notice == nil || slices.ContainsFunc(notice.Witnesses, func(witnessID uint64) bool {
+			response := recovery.responses[witnessID]
+			return response == nil || response.StopNotice == nil || response.StopNotice.Nonce != notice.Nonce
+		}) {
+			continue
+		}
+		if sourceID, target := replica.findBestLog(); !target.IsBefore(notice.Last) {
+			recovery.maxTerm, recovery.pathCounter = max(recovery.maxTerm, notice.Term), &replica.counters.WitnessedRecoveries
+			replica.copyLog(sourceID, target)
+			return
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+)
+
+const stoppedNonce, successorNonce = 50, 51
+
+// findBody returns the last body of type Body that was sent to nodeID, or nil.
+func findBody[Body any](messages []*wire.Message, nodeID uint64) (found *Body) {
+	for _, message := range messages {
+		if body, isBody := message.Body.(*Body); isBody && message.To == nodeID {
+			found = body
+		}
+	}
+	return found
+}
+
+func (group *scriptedGroup) deliverAppend(from uint64, entries ...*raftpb.Entry) {
+	group.deliver(from, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)), Entries: entries,
+	})
+}
+
+// Node 2 stops, with node 1 as its witness.
+func TestWitnessReturnsNoticeOnlyIfNoOtherIncarnationCanHaveRecovered(t *testing.T) {
+	doNothing := func(*scriptedGroup) {}
+	appendFromOtherLeader := func(group *scriptedGroup) { group.deliverAppend(3) }
+	for name, testCase := range map[string]struct {
+		beforeEcho, afterEcho func(*scriptedGroup)
+		challengeOffset       uint64
+		isReturned            bool
+	}{
+		"nothing happens":                 {doNothing, doNothing, 0, true},
+		"late append of the stopped node": {doNothing, func(group *scriptedGroup) { group.deliverAppend(2) }, 0, true},
+		"wrong challenge":                 {doNothing, doNothing, 2, false},
+		"other leader":                    {doNothing, appendFromOtherLeader, 0, false},
+		"other leader before a late echo": {appendFromOtherLeader, doNothing, 0, false},
+		"other incarnation": {doNothing, func(group *scriptedGroup) {
+			group.deliver(2, &wire.RecoveryRequest{Nonce: 99, Round: 1})
+		}, 0, false},
+		"membership change": {doNothing, func(group *scriptedGroup) {
+			change := &raftpb.ConfChange{Context: wire.AppendMembership(nil, wire.Membership{Index: 2, Voters: []uint64{1, 2, 3, 4}})}
+			group.deliverAppend(2, &raftpb.Entry{
+				Type: raftpb.EntryConfChange.Enum(), Index: new(uint64(2)), Term: new(uint64(2)), Data: statestore.Marshal(change),
+			})
+		}, 0, false},
+	} {
+		group := newScriptedGroup(t)
+		group.respond(nil, 2, 3, 2, 3)
+		notice := wire.StopNotice{Nonce: stoppedNonce, MembershipIndex: 1}
+		receipt := findBody[wire.StopReceipt](group.deliver(2, new(notice)), 2)
+		testCase.beforeEcho(group)
+		notice.Challenge, notice.Witnesses = receipt.Challenge+testCase.challengeOffset, []uint64{1}
+		group.deliver(2, &notice)
+		testCase.afterEcho(group)
+		response := findBody[wire.RecoveryResponse](group.deliver(2, &wire.RecoveryRequest{Nonce: successorNonce, Round: 1}), 2)
+		if isReturned := response.StopNotice != nil; isReturned != testCase.isReturned {
+			t.Errorf("%s: the witness returned the notice: %t, expected %t", name, isReturned, testCase.isReturned)
+		}
+	}
+}
+
+func TestRecoveringReplicaIsNoWitness(t *testing.T) {
+	if sent := newScriptedGroup(t).deliver(2, &wire.StopNotice{Nonce: stoppedNonce, MembershipIndex: 1}); len(sent) > 0 {
+		t.Errorf("the replica sent %+v, expected no receipt", sent[0].Body)
+	}
+}
+
+// Node 1 starts, node 2 replies, and node 3 is down.
+func TestWitnessesEndRecoveryOnlyIfAllReplyAndALogReachesNotice(t *testing.T) {
+	initial := wire.Position{Index: 1, Term: 1}
+	for name, testCase := range map[string]struct {
+		notice      *wire.StopNotice
+		isRecovered bool
+	}{
+		"no notice":       {nil, false},
+		"notice":          {&wire.StopNotice{Term: 7, Last: initial, Witnesses: []uint64{2}}, true},
+		"missing witness": {&wire.StopNotice{Term: 7, Last: initial, Witnesses: []uint64{2, 3}}, false},
+		"old disk":        {&wire.StopNotice{Term: 7, Last: wire.Position{Index: 2, Term: 1}, Witnesses: []uint64{2}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := newScriptedGroup(t)
+			group.respond(func(response *wire.RecoveryResponse) { response.StopNotice = testCase.notice }, 2)
+			for range recoveryRetryTicks {
+				group.Tick()
+				group.runTasks()
+			}
+			group.checkRecovered(testCase.isRecovered)
+			if hasGrantedVote(group.deliver(3, makeVoteRequest(7))) {
+				t.Error("replica voted in term 7, in which the stopped incarnation may have voted")
+			}
+		})
+	}
+}
+
+func TestStoppingReplicaLeavesRaftAndChoosesItsLeaderAsWitness(t *testing.T) {
+	group := newScriptedGroup(t)
+	group.respond(nil, 2, 3, 2, 3)
+	group.deliverAppend(3)
+	isDone := false
+	group.AnnounceStop(func() { isDone = true })
+	if sent := group.deliver(3, makeVoteRequest(9)); len(sent) > 0 {
+		t.Errorf("the stopped replica sent %+v", sent[0].Body)
+	}
+	group.deliver(2, &wire.StopReceipt{Nonce: group.nonce, Challenge: 21})
+	notice := findBody[wire.StopNotice](group.deliver(3, &wire.StopReceipt{Nonce: group.nonce, Challenge: 31}), 3)
+	if notice == nil || notice.Challenge != 31 || notice.Term != 2 || !slices.Equal(notice.Witnesses, []uint64{3}) || isDone {
+		t.Fatalf("notice is %+v and isDone is %t, expected term 2, challenge 31 and the witness 3", notice, isDone)
+	}
+	if group.deliver(3, &wire.StopReceipt{Nonce: group.nonce, Challenge: 31, IsConfirmed: true}); !isDone {
+		t.Error("the announcement has not ended after its witness confirmed it")
+	}
+}

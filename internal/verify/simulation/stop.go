@@ -1,0 +1,41 @@
+package simulation
+
+import "time"
+
+// announcementTimeout is how long a node that stops cleanly waits for its witnesses.
+const announcementTimeout = time.Second
+
+// stopCleanly announces the stop of every replica, and then ends the process. A later fault may restore the disk
+// that it leaves.
+func (node *node) stopCleanly(duration time.Duration) bool {
+	if !node.isRunning() || node.isStopping {
+		return false
+	}
+	simulation, incarnation, pendingCount := node.simulation, node.incarnation, 0
+	node.isStopping = true
+	exit := func() {
+		if node.incarnation == incarnation {
+			node.crash(duration)
+			image, _, _ := node.disk.drawCrashImage(simulation.Random)
+			node.oldImages = append(node.oldImages, image)
+		}
+	}
+	for _, stopped := range node.replicas {
+		if stopped == nil {
+			continue
+		}
+		pendingCount++
+		simulation.Schedule(0, func() {
+			stopped.runOnThread(func() {
+				stopped.hasAnnouncedStop = true
+				stopped.core.AnnounceStop(func() {
+					if pendingCount--; pendingCount == 0 {
+						simulation.Schedule(0, exit)
+					}
+				})
+			})
+		})
+	}
+	simulation.Schedule(announcementTimeout, exit)
+	return true
+}

@@ -12,7 +12,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // WithdrawConsent denies the patient in all later reservations. It succeeds only once a receipt is durable in
@@ -60,7 +59,7 @@ func (ledger *Ledger) SetStudyState(
 	if request.GetState() != pomonav1.StudyState_STUDY_STATE_STOPPED {
 		return ledger.LedgerServiceClient.SetStudyState(ctx, request)
 	}
-	pending := ledger.receipts.startReceipt(receipt.Receipt{Details: receipt.Details{StoppedStudy: request.GetStudy()}})
+	pending := ledger.receipts.startReceipt(receipt.NewStop(request.GetStudy()))
 	response, err := ledger.LedgerServiceClient.SetStudyState(ctx, request)
 	return response, pending.finishCall(err)
 }
@@ -130,12 +129,9 @@ func (pending *pendingReceipt) checkStored() error {
 
 // finishCall deletes the receipt if callErr shows that the call had no effect, and stores it if the call succeeded.
 func (pending *pendingReceipt) finishCall(callErr error) error {
-	switch apierror.GetReason(callErr) {
-	case apierror.InvalidArgument, apierror.NotFound, apierror.UnknownPatient, apierror.Conflict, apierror.PermissionDenied:
-		if pending.isStored {
-			if err := receipt.DeleteReceipt(pending.path); err != nil {
-				return fmt.Errorf("%w; delete its receipt, which a restore would replay: %w", callErr, err)
-			}
+	if pending.isStored && receipt.IsRejection(callErr) {
+		if err := receipt.DeleteReceipt(pending.path); err != nil {
+			return fmt.Errorf("%w; delete its receipt, which a restore would replay: %w", callErr, err)
 		}
 	}
 	if callErr != nil {

@@ -55,6 +55,7 @@ type lostEnrollment struct {
 // shardEvidence is the backup of one shard, and what the evidence adds to it.
 type shardEvidence struct {
 	backup      *budget.Directory
+	studyNames  []string
 	enrollments map[patient.Digest]*lostEnrollment
 	// digestsBySlot has the lost patients' slots, and the zero digest where receipts name two patients.
 	digestsBySlot map[uint32]patient.Digest

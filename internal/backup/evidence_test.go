@@ -138,7 +138,7 @@ func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
 func TestRestoreKeepsAStudyStopped(t *testing.T) {
 	for _, hasReceipt := range []bool{true, false} {
 		cluster := startFixture(t, singleNodeTopology)
-		cluster.submitStudy()
+		testutil.Must(cluster.createStudy())
 		cluster.createBackup()
 		request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
 		flags := []string{"--unrecorded-share=0"}
@@ -162,7 +162,7 @@ func TestRestoreKeepsAStudyStopped(t *testing.T) {
 func TestUploadChargeOfAnUndecidedAttemptIsUnknown(t *testing.T) {
 	ctx, cluster := t.Context(), startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1})
 	cluster.killProcesses(cluster.Aggregators...)
-	cluster.submitStudy()
+	testutil.Must(cluster.createStudy())
 	aggregator := cluster.openLedger("aggregator-0")
 	testutil.WaitUntil(t, "the lease has the study", func() bool {
 		return len(testutil.Must(aggregator.RenewLease(ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1, Address: "127.0.0.1:1"})).Studies) > 0
@@ -175,4 +175,41 @@ func TestUploadChargeOfAnUndecidedAttemptIsUnknown(t *testing.T) {
 	if state := testutil.Must(cluster.openLedger("agent-0").GetUploadCharge(ctx, request)).State; state != pomonav1.ChargeState_CHARGE_STATE_UNKNOWN {
 		t.Errorf("state is %v, expected it to be unknown", state)
 	}
+}
+
+func TestMergeFinishesAfterARestoreLostAStudy(t *testing.T) {
+	ctx, cluster := t.Context(), startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1})
+	target := cluster.openRepository()
+	earlier := testutil.Must(target.ReadIndex(ctx, cluster.createBackup()))
+	cohort := cluster.startTraining()
+	cluster.waitForNextModel()
+	// This backup has captured the decision group, which is last, before the study, and the shard after its first round.
+	spliced := testutil.Must(target.ReadIndex(ctx, cluster.createBackup()))
+	spliced.Groups[2] = earlier.Groups[2]
+	testutil.Must(target.NewWriter(spliced, nil).Commit(ctx))
+	cluster.killProcesses(cluster.Aggregators...)
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+
+	request := &pomonav1.MergePatientsRequest{KeptToken: cohort[0][:], DuplicateToken: cohort[1][:], AssumeUnsampled: true}
+	if budget := testutil.Must(cluster.operator.MergePatients(ctx, request)).Budget; budget.Merge.OverlapUnits == 0 || budget.RemainingUnits == 0 {
+		t.Errorf("budget is %v, expected the overlap of the lost study, and an allowance", budget)
+	}
+	_, err := cluster.createStudy()
+	testutil.RequireErrorText(t, err, "a restore lost")
+	testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
+}
+
+// This test shows an open bug, and is expected to fail: only the audit log has the keys of transactions.
+func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.createBackup()
+	cluster.chargeLargeCost("survey", tokens)
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0.05")).RestoreID, cluster.LedgerNodes...)
+	if _, err := cluster.reserveLargeCost("survey", tokens); err != nil {
+		t.Fatalf("the retry returned %v: if the bug is fixed, make this the expected result and delete the known issue", err)
+	}
+	t.Skip("expected failure: the key reserves allowance again")
 }

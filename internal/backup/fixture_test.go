@@ -238,19 +238,19 @@ func (cluster *fixture) waitForNextModel() {
 
 const parameterCount = 200
 
-func (cluster *fixture) submitStudy() client.Approval {
+func (cluster *fixture) createStudy() (client.Approval, error) {
 	model := testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}}))
-	return testutil.Must(cluster.operator.SubmitStudy(cluster.t.Context(), &pomonav1.StudySpec{
+	return cluster.operator.SubmitStudy(cluster.t.Context(), &pomonav1.StudySpec{
 		Name: studyName, RoundCount: 10_000, ClipNorm: 1, NoiseMultiplier: 2, MaxAllowanceShare: 1,
 		MaxCohortSize: hospitalCount * patientsPerHospital, ClientCount: hospitalCount, RetainedVersionCount: 10,
 		JoinTimeout: durationpb.New(time.Second), UploadTimeout: durationpb.New(2 * time.Second),
 		Period: durationpb.New(2 * time.Second), Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1},
-	}, model))
+	}, model)
 }
 
 // startTraining runs one agent for each hospital until the test ends, and returns the tokens of their patients.
 func (cluster *fixture) startTraining() (cohort []client.Token) {
-	t, approval := cluster.t, cluster.submitStudy()
+	t, approval := cluster.t, testutil.Must(cluster.createStudy())
 	trainModel := func(ctx context.Context, _ *client.Model, update *client.Update) error {
 		return update.AddGradients(ctx, func(context.Context, client.PatientIndex) ([]float32, error) {
 			return slices.Repeat([]float32{0.05}, parameterCount), nil

@@ -47,6 +47,8 @@ type Report struct {
 	ReplayedWithdrawalCount int `json:"replayed_withdrawal_count"`
 	// UnfinishedMergeCount counts the persons who are denied until the operator repeats their merges.
 	UnfinishedMergeCount int `json:"unfinished_merge_count"`
+	// NodesWithoutReceipts are the lost nodes whose receipts of API calls were not supplied.
+	NodesWithoutReceipts []uint64 `json:"nodes_without_receipts,omitempty"`
 	GapCounts
 	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
 	ChargedShares map[string]float64 `json:"charged_shares"`
@@ -163,7 +165,7 @@ func (state *preparation) loadDirectory(_ context.Context, id sharding.GroupID, 
 	shard, err := openShard(id, space)
 	if err == nil {
 		state.shards[id.GetIndex()] = &shardEvidence{
-			backup: shard.GetDirectory(), enrollments: map[patient.Digest]*lostEnrollment{},
+			backup: shard.GetDirectory(), studyNames: shard.ListStudyNames(), enrollments: map[patient.Digest]*lostEnrollment{},
 			digestsBySlot: map[uint32]patient.Digest{}, withdrawn: map[patient.Digest]bool{},
 		}
 	}
@@ -279,6 +281,9 @@ func (state *preparation) prepareDecisionGroup(
 		}
 		recordedUnixMs = max(recordedUnixMs, tail.exportUnixMs)
 	}
+	for _, name := range state.listChargingStudies(id) {
+		restorer.ReserveStudyName(name)
+	}
 	recordedTime := time.UnixMilli(recordedUnixMs)
 	if state.worstCase.LossTime.Before(recordedTime) {
 		return state.worstCase.newEarlyLossError(recordedTime)
@@ -302,6 +307,19 @@ func (state *preparation) prepareDecisionGroup(
 	}
 	group.Flush()
 	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+}
+
+// listChargingStudies returns the sorted studies of a decision group that the shards' backups name.
+func (state *preparation) listChargingStudies(id sharding.GroupID) (names []string) {
+	for _, shard := range state.shards {
+		for _, name := range shard.studyNames {
+			if getLayout(state.backup.index).GetDecisionGroup(name) == id {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (state *preparation) appendTail(restorer *decision.Restorer, tail auditTail) error {

@@ -12,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 )
@@ -44,6 +45,11 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 		}
 		coveredParties = append(coveredParties, parties...)
 	}
+	for _, node := range state.prepared.LostNodes {
+		if node.State != placement.Removed && !slices.Contains(coveredParties, receipt.FormatNodeParty(node.Id)) {
+			state.report.NodesWithoutReceipts = append(state.report.NodesWithoutReceipts, node.Id)
+		}
+	}
 	missingParties := slices.DeleteFunc(state.listParties(manifest), func(party string) bool {
 		return slices.Contains(coveredParties, party)
 	})
@@ -56,7 +62,7 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 }
 
 func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {
-	switch {
+	switch party = stored.GetCaller(party); {
 	case stored.IsWithdrawal:
 		state.addWithdrawalReceipt(party, stored)
 	case !stored.IsMerge && stored.Details.StoppedStudy == "":

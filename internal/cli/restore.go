@@ -47,7 +47,7 @@ everything else in that time. Nothing can check them: values that are too low un
 	flags.StringArrayVar(&evidence.AccessLogPaths, "access-log", nil,
 		"`FILE` from 'pomona audit access --json', which names the patients of direct transactions; repeatable")
 	flags.StringArrayVar(&evidence.ReceiptDirectories, "receipts", nil,
-		"copy of a hospital's or the operator's receipt `DIRECTORY`; repeatable")
+		"copy of a hospital's, the operator's or a ledger node's receipt `DIRECTORY`; repeatable")
 	flags.StringSliceVar(&evidence.PartiesWithoutReceipts, "no-receipts-from", nil,
 		"comma-separated `NAMES` of the hospitals, or "+receipt.OperatorParty+", that confirm they have no receipts")
 	flags.StringArrayVar(&withdrawalPaths, "withdrawals", nil,
@@ -81,6 +81,10 @@ everything else in that time. Nothing can check them: values that are too low un
 		report, err := backup.Prepare(ctx, source, strings.Join(arguments, ""), loaded, evidence, worstCase)
 		if err != nil {
 			return err
+		}
+		if nodeIDs := report.NodesWithoutReceipts; len(nodeIDs) > 0 {
+			fmt.Fprintf(app.stderr, "Warning: --receipts lacks those of ledger nodes %v. A withdrawal that was sent to them "+
+				"through the API is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n", nodeIDs)
 		}
 		return app.printResult(report, func(writer io.Writer) { printRestoreReport(writer, report) })
 	})

@@ -9,6 +9,7 @@ const (
 	// UnknownOutcomeReason ends, as expired, what was undecided in the backup. It may have been committed.
 	UnknownOutcomeReason = "a restore lost its outcome, and charged the worst case"
 	stopReason           = "the study was stopped for good"
+	lostStudyReason      = "a restore lost the study, which had charged patients"
 	roundSkipReason      = "a restore charged and skipped the rounds up to this one, which the lost ledger may have run"
 )
 
@@ -32,6 +33,13 @@ func NewStop(study string) *pomonav1.Outcome {
 // IsStop reports whether outcome is from [NewStop]. Its Detail is the study's name.
 func IsStop(outcome *pomonav1.Outcome) bool {
 	return outcome.GetSubject() == nil && outcome.GetReason() == stopReason
+}
+
+// NewLostStudy returns the outcome that reserves the name of a study that a restore lost.
+func NewLostStudy(study string) *pomonav1.Outcome {
+	return &pomonav1.Outcome{
+		Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: study}}, State: stateAborted, Reason: lostStudyReason,
+	}
 }
 
 // NewRoundSkip returns the outcome by which a restore skips a study's rounds up to lastRound, at this total cost.

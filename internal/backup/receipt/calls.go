@@ -4,11 +4,19 @@ import (
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// These functions take requests that the ledger has not validated yet. The receipt of a malformed one is empty.
+// IsRejection reports whether a call that returned err has had no effect, and so must have no receipt.
+func IsRejection(err error) bool {
+	return slices.Contains([]pomonav1.ErrorReason{
+		apierror.InvalidArgument, apierror.NotFound, apierror.UnknownPatient, apierror.Conflict, apierror.PermissionDenied,
+	}, apierror.GetReason(err))
+}
+
+// The next functions take requests that the ledger has not validated yet. The receipt of a malformed one is empty.
 
 // computeDigests returns the concatenated digests of concatenated tokens, or nil if those are malformed.
 func computeDigests(tokens []byte) (digests []byte) {
@@ -33,6 +41,9 @@ func NewMerge(request *pomonav1.MergePatientsRequest) Receipt {
 	}
 	return Receipt{IsMerge: true, Digests: slices.Concat(kept, duplicate)}
 }
+
+// NewStop returns the receipt of the stop of a study.
+func NewStop(study string) Receipt { return Receipt{Details: Details{StoppedStudy: study}} }
 
 // NewEnrollment returns the receipt of request, for hospital. It has only the name of a policy that policies lacks.
 func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, policies []*pomonav1.Policy) Receipt {

@@ -2,7 +2,7 @@
 // the ledger may have applied. No worst case can replace these, so a restore replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
-// name or [OperatorParty].
+// name, [OperatorParty], or a ledger node, which writes the receipts of callers who keep none.
 package receipt
 
 import (
@@ -24,6 +24,11 @@ import (
 
 // OperatorParty is the subdirectory of the operator's receipts. It is not a valid name for a hospital.
 const OperatorParty = "_operator"
+
+const nodePartyPrefix = "_ledger-"
+
+// FormatNodeParty returns the subdirectory of a ledger node's receipts.
+func FormatNodeParty(nodeID uint64) string { return fmt.Sprint(nodePartyPrefix, nodeID) }
 
 const (
 	formatVersion = 2
@@ -73,6 +78,14 @@ type Enrollment struct {
 	OtherPolicyPositions []uint32 `json:"other_policy_positions,omitempty"`
 }
 
+// GetCaller returns the party that made the call of a receipt in the subdirectory of party.
+func (receipt Receipt) GetCaller(party string) string {
+	if strings.HasPrefix(party, nodePartyPrefix) {
+		return cmp.Or(receipt.Hospital, OperatorParty)
+	}
+	return party
+}
+
 // GetPatientCount returns the number of digests.
 func (receipt Receipt) GetPatientCount() int { return len(receipt.Digests) / patient.DigestSize }
 
@@ -97,10 +110,10 @@ func (receipt *Receipt) setChecksums() {
 	}
 }
 
-// MakePath returns the path of a new receipt. callerHospital is empty for the operator.
-func MakePath(directory, callerHospital string) string {
+// MakePath returns the path of a new receipt. An empty party is the operator.
+func MakePath(directory, party string) string {
 	name := time.Now().UTC().Format("20060102-150405-") + rand.Text() + ".json"
-	return filepath.Join(directory, cmp.Or(callerHospital, OperatorParty), name)
+	return filepath.Join(directory, cmp.Or(party, OperatorParty), name)
 }
 
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.

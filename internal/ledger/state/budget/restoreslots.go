@@ -84,3 +84,16 @@ func (view *Directory) FindDigest(slot uint32) (digest patient.Digest, found boo
 	}
 	return view.directory.digests[slot], true
 }
+
+// ListStudyNames returns the studies that have charged the shard's patients, or hold them. A name may be repeated.
+func (shard *Shard) ListStudyNames() (names []string) {
+	for _, study := range shard.studies.SelectAll() {
+		names = append(names, study.Study)
+	}
+	for _, held := range shard.holds.SelectAll() {
+		if held.record.Study != "" {
+			names = append(names, held.record.Study)
+		}
+	}
+	return names
+}

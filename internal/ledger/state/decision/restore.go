@@ -35,6 +35,7 @@ type Restorer struct {
 	group *Group
 	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
 	unreleasedByStudy map[string]*pomonav1.AuditRecord
+	lostStudies       []string
 	// separatorPositions are those of the appended separators.
 	separatorPositions []uint64
 	// startsSalted is set if the backup has no record, and is of a version that sets the salt key before the first.
@@ -186,6 +187,9 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 			group.changeStudyState(study, studyPaused, restorerecord.MarkerReason)
 		}
 	}
+	for _, name := range restorer.lostStudies {
+		group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewLostStudy(name)})
+	}
 	for shard := range group.queues {
 		queue := &group.queues[shard]
 		queue.advanceCursor(queue.getEnd())
@@ -210,6 +214,14 @@ func (restorer *Restorer) restoreSalt(saltKey []byte) {
 	}
 	if len(separators) > 0 {
 		group.salt.RestrictedCount = separators[len(separators)-1] + 1
+	}
+}
+
+// ReserveStudyName keeps a new study from taking the name, and with it the charges, of one that only the shards' backups
+// have. It follows the last [Restorer.AppendRecord], and takes each name once.
+func (restorer *Restorer) ReserveStudyName(name string) {
+	if group := restorer.group; group.studies.Get(name) == nil && !group.hasAttemptHistory(name) {
+		restorer.lostStudies = append(restorer.lostStudies, name)
 	}
 }
 

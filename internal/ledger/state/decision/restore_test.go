@@ -7,7 +7,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -84,4 +86,17 @@ func TestRestoreRestrictsOnlyWhatTheLostLedgerRestricted(t *testing.T) {
 	if count, expected := group.salt.RestrictedCount, lost.salt.RestrictedCount; count != expected || expected == 0 {
 		t.Errorf("restricted_count is %d, expected %d", count, expected)
 	}
+}
+
+// This test shows an open bug, and is expected to fail: no record shows that the lost group had a key before its first one.
+func TestRestoreOfAnEmptyFirstVersionGroupRestrictsNothing(t *testing.T) {
+	lost := newStudyGroup(t, 100)
+	group := lost.takeBackup()
+	versioned.WriteVersion(group.store, clusterversion.First)
+	lost.mustApply(&statev1.SetSaltKey{Key: make([]byte, SaltKeySize)})
+	lost.mustApply(lost.makeRelease(lost.commitRound(1)))
+	if group.restoreFrom(t, lost); group.salt.RestrictedCount == 0 {
+		t.Fatal("no record is restricted: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the salted records are restricted to auditors")
 }

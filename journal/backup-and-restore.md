@@ -19,6 +19,17 @@ Only the chosen design was built. The alternatives below were rejected by argume
 | Round numbers | Append the surviving audit records, and skip the rounds that may have run | Reusing them lets one version name two models, each with a valid receipt, and exceeds the approved round count. |
 | Surviving nodes | The restore's ID is in the disk's owner record, the Raft handshake and the peer service's path | A higher Raft term would overwrite their logs, but they would still pass on their cached policies and placement. Requiring revocation needs a trustee quorum even when the nodes are known to be destroyed. |
 
+## Second design of the gap's patients
+
+The first design kept a few facts for each lost token, and applied them at its next enrollment. Whoever imported first then chose the policy.
+The restore now enrolls those patients itself, from receipts that have the policy and the indexes, so every replay takes the path of a patient
+of the backup. Rejected by argument: refusing or exhausting a later import under another policy, which punishes a documented conflict, and
+scaling an unnamed patient's charge by the ratio of orders, with which `--unrecorded-share 0.03` would exhaust every later patient of a strict
+policy. `TestRestoredLedgerNeverExceedsLostLedger` compares two restores with their lost ledgers after every repeated call.
+
+A first version of the layout check asked a node for its counts. That extra connection moved the point at which two testers' scripts stall a
+backup, so they passed without their triggers. The check now reads the exported catalog.
+
 ## Numbers
 
 With 14 million patients (470 MB), a full backup took 1.9 s and a restore 14.4 s. The backup cost 9.2 CPU seconds in the command,

@@ -72,7 +72,7 @@ func TestTrainingResults(t *testing.T) {
 	t.Run("failed rehearsal", cluster.testFailedRehearsal)
 }
 
-// testNoisyRound gives round 2 of 3 either no gradient, or one patient.
+// testNoisyRound gives round 2 of 3 either no gradient, or one patient of each hospital.
 func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason string) {
 	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: name, RoundCount: 3})
 	var running sync.WaitGroup
@@ -89,13 +89,10 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 				patients, trainer := participant.patients, addUnitGradients
 				if attempt.GetID().GetRound() == 2 {
 					goodWeights <- testutil.Must(attempt.FetchModel(ctx)).GetWeights()
-					switch {
-					case name == "empty":
+					if name == "empty" {
 						trainer = func(context.Context, *client.Model, *client.Update) error { return nil }
-					case participant.agent == study.participants[0].agent:
+					} else {
 						patients = patients[:1]
-					default:
-						patients = nil
 					}
 				}
 				// A missed attempt is retried, or runs without this client.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
@@ -18,6 +19,8 @@ const (
 	targetSchedulingDelay = 4 * time.Millisecond
 	// targetLogDelay is far below a lease's 5 s and a reservation's 3 s wait for a shard.
 	targetLogDelay = 500 * time.Millisecond
+	// A group commits promptly if it has committed within promptWindow, and never later than targetLogDelay.
+	promptWindow = 5 * time.Second
 )
 
 // Backlog is how long work currently waits on one node.
@@ -25,7 +28,7 @@ type Backlog struct {
 	// SchedulingDelay is the mean time for which a runnable goroutine waits for a core.
 	SchedulingDelay time.Duration
 	// CommitDelay and ApplyDelay are the longest that an entry has been uncommitted, and committed but not
-	// applied, in the groups that the node leads.
+	// applied, in the groups that the node leads. CommitDelay leaves out a shard that only its followers delay.
 	CommitDelay, ApplyDelay time.Duration
 	// PeerDelay is the longest that another leader, as a follower in those groups, has not acknowledged an entry.
 	PeerDelay time.Duration
@@ -101,7 +104,15 @@ func (meter *schedulerMeter) measureDelay() time.Duration {
 // logMeter derives the age of the oldest pending entries from successive samples of each log's indexes.
 type logMeter struct{ lagsByGroup map[uint32]logLag }
 
-type logLag struct{ commit, apply indexLag }
+type logLag struct {
+	commit, apply indexLag
+	// The fields below are of the latest sample.
+	commitDelay time.Duration
+	commitIndex uint64
+	voters      []uint64
+	// lastDelayTime is when commitDelay last exceeded targetLogDelay.
+	lastCommitTime, lastDelayTime time.Time
+}
 
 // indexLag holds the samples of a leading index that a trailing index has not reached, oldest first.
 type indexLag []indexSample
@@ -116,13 +127,41 @@ func (meter *logMeter) measureDelays(statuses []replication.Status, now time.Tim
 	for _, status := range statuses {
 		if status.IsLeader {
 			lag := meter.lagsByGroup[status.GroupID]
-			commit = max(commit, lag.commit.measureDelay(status.LastIndex, status.CommitIndex, now))
+			lag.commitDelay = lag.commit.measureDelay(status.LastIndex, status.CommitIndex, now)
+			if lag.commitDelay > targetLogDelay {
+				lag.lastDelayTime = now
+			}
+			if lag.commitIndex != 0 && lag.commitIndex < status.CommitIndex {
+				lag.lastCommitTime = now
+			}
+			lag.commitIndex, lag.voters = status.CommitIndex, status.Voters
 			apply = max(apply, lag.apply.measureDelay(status.CommitIndex, status.AppliedIndex, now))
 			lagsByGroup[status.GroupID] = lag
 		}
 	}
 	meter.lagsByGroup = lagsByGroup
+	for id, lag := range lagsByGroup {
+		if lag.commitDelay > commit && !meter.isSlowShard(sharding.GroupID(id), now) {
+			commit = lag.commitDelay
+		}
+	}
 	return commit, apply
+}
+
+// isSlowShard reports whether a shard waits for its own followers rather than for this node, which shows in another group
+// that commits promptly through other followers. Rounds continue without such a shard, so shedding them gains nothing.
+func (meter *logMeter) isSlowShard(id sharding.GroupID, now time.Time) bool {
+	shard := meter.lagsByGroup[uint32(id)]
+	if id.GetKind() != pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD || now.Sub(shard.lastDelayTime) >= promptWindow {
+		return false
+	}
+	for _, other := range meter.lagsByGroup {
+		if now.Sub(other.lastCommitTime) < promptWindow && now.Sub(other.lastDelayTime) >= promptWindow &&
+			slices.ContainsFunc(other.voters, func(voter uint64) bool { return !slices.Contains(shard.voters, voter) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // peerMeter measures the lag of the followers that lead other groups. A log commits at the rate of its fastest

@@ -78,6 +78,9 @@ func (dialer *Dialer) dialProtocol(
 	if err != nil {
 		return nil, err
 	}
+	if protocol == protocolHTTP2 {
+		limitUnsentBytes(tcpConn)
+	}
 	conn := &peerConn{Conn: newRawSocket(tcpConn)}
 	tlsConfig := newTLSConfig(dialer.local, dialer.listProtocols(protocol), func(state tls.ConnectionState) error {
 		if err := conn.verifyPeer(dialer.local.ManifestStore, state); err != nil {

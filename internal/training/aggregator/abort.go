@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"fmt"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -12,6 +13,9 @@ import (
 // failAttempt tells the clients of an attempt that failed with cause. The caller must then call confirmAbort.
 func (runner *studyRunner) failAttempt(ctx context.Context, attempt *attempt, cause error) {
 	refused, result := runner.explainFailure(ctx, attempt, cause)
+	if refused.reason == reasonNoTrusteeQuorum {
+		runner.aggregator.stalls.recordTrusteeFailure(runner.name, time.Now())
+	}
 	attempt.endAttempt(refused.reason)
 	attemptCounter.WithLabelValues(result).Inc()
 	attempt.log.logger.Warn("attempt failed", "reason", refused.reason, "error", refused.cause)

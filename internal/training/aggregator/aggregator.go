@@ -59,6 +59,7 @@ type aggregator struct {
 	overload    overloadDetector
 	roundMemory *roundMemory
 	refusals    shedding.Log
+	stalls      stallDetector
 
 	// runnersByStudy maps a study's name to its *studyRunner.
 	runnersByStudy sync.Map

@@ -36,6 +36,8 @@ type lease struct {
 	isFailing       bool
 	// isDeclined is true while the group has no use for this process.
 	isDeclined bool
+	// stalledStudies is for the next renewal.
+	stalledStudies []string
 }
 
 func newLease(aggregator *aggregator, set *leaseSet, decisionGroup uint32) *lease {
@@ -113,6 +115,9 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 		lease.isDeclined = response.GetDeclined()
 		lease.set.recordRenewal(lease.decisionGroup, response.GetLoad(), lease.isDeclined)
 		lease.retainRunners(response.GetStudies())
+		if lease.stalledStudies = lease.aggregator.stalls.listStalledStudies(response.GetStudies(), time.Now()); lease.stalledStudies != nil {
+			lease.logger.Info("studies without trustees or clients are offered to other aggregators", "studies", lease.stalledStudies)
+		}
 	case ctx.Err() == nil && !lease.isFailing:
 		lease.isFailing = true
 		lease.logger.Warn("lease renewal failed", "error", err)
@@ -126,12 +131,13 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*pomonav1.RenewLeaseResponse, error) {
 	otherLoad, defersMoves := lease.set.describeOthers(lease.decisionGroup)
 	return lease.aggregator.ledger.RenewLease(ctx, &pomonav1.RenewLeaseRequest{
-		DecisionGroup: lease.decisionGroup,
-		Incarnation:   lease.aggregator.incarnation,
-		Address:       lease.aggregator.address,
-		Mode:          mode,
-		OtherLoad:     otherLoad,
-		DefersMoves:   defersMoves,
+		DecisionGroup:  lease.decisionGroup,
+		Incarnation:    lease.aggregator.incarnation,
+		Address:        lease.aggregator.address,
+		Mode:           mode,
+		OtherLoad:      otherLoad,
+		DefersMoves:    defersMoves || lease.aggregator.stalls.hasRecentStall(time.Now()),
+		StalledStudies: lease.stalledStudies,
 	})
 }
 

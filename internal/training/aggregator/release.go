@@ -83,6 +83,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 		return runner.failRound(ctx, log, id, reasonUnmaskFailed, err)
 	}
 	if err != nil {
+		runner.aggregator.stalls.recordTrusteeFailure(runner.name, time.Now())
 		return fmt.Errorf("unmask round %d: %w", id.GetRound(), err)
 	}
 	log.logStage("unmask")
@@ -111,6 +112,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	}
 	// Clients can fetch latestModel, so it changes only once the version is readable in the ledger.
 	runner.latestModel = next
+	runner.aggregator.stalls.recordRelease(runner.name)
 	result := resultReleased
 	if release.RejectionReason != "" {
 		result = resultTooNoisy

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -62,6 +63,7 @@ func (aggregator *aggregator) AwaitAttempt(
 	if err != nil {
 		return nil, err
 	}
+	aggregator.stalls.recordClientCall(time.Now())
 	aggregator.enrollment.RetainHospital(transport.GetPrincipal(ctx).Hospital)
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()

@@ -72,12 +72,13 @@ func TestTrainingResults(t *testing.T) {
 	t.Run("failed rehearsal", cluster.testFailedRehearsal)
 }
 
-// testNoisyRound gives round 2 of 3 either no gradient, or one patient of each hospital.
+// testNoisyRound gives round 2 of 3 either no gradient, or one patient at each of three hospitals.
 func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason string) {
 	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: name, RoundCount: 3})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	goodWeights := make(chan []float32, 100)
+	smallCohortAgents := []*client.Agent{study.participants[0].agent, study.participants[1].agent, study.participants[2].agent}
 	running.Go(func() {
 		study.runParticipants(func(ctx context.Context, participant participant) error {
 			opened := testutil.Must(participant.agent.OpenStudy(ctx, study.approval))
@@ -89,10 +90,13 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 				patients, trainer := participant.patients, addUnitGradients
 				if attempt.GetID().GetRound() == 2 {
 					goodWeights <- testutil.Must(attempt.FetchModel(ctx)).GetWeights()
-					if name == "empty" {
+					switch {
+					case name == "empty":
 						trainer = func(context.Context, *client.Model, *client.Update) error { return nil }
-					} else {
+					case slices.Contains(smallCohortAgents, participant.agent):
 						patients = patients[:1]
+					default:
+						patients = nil
 					}
 				}
 				// A missed attempt is retried, or runs without this client.

@@ -58,7 +58,7 @@ func writeWeights(script *testscript.TestScript, _ bool, arguments []string) {
 	script.Check(os.WriteFile(script.MkAbs(arguments[0]), weights.EncodeSafetensors(), 0o600))
 }
 
-// trainStudy implements "train STUDY HASH_FILE HOSPITAL...". It runs one agent with the patient TOKEN1 for
+// trainStudy implements "train STUDY HASH_FILE HOSPITAL...". It runs one agent with one patient for
 // each hospital, in the background, until the study or the script ends.
 func trainStudy(script *testscript.TestScript, _ bool, arguments []string) {
 	hash, err := hex.DecodeString(strings.TrimSpace(script.ReadFile(arguments[1])))
@@ -69,19 +69,21 @@ func trainStudy(script *testscript.TestScript, _ bool, arguments []string) {
 		cancel()
 		_ = group.Wait() // The script checks the study's outcome.
 	})
-	for _, hospital := range arguments[2:] {
-		config := issueClientConfig(script, hospital)
+	for index, hospital := range arguments[2:] {
+		config, err := client.LoadConfig(script.MkAbs("cluster/" + hospital + ".toml"))
+		script.Check(err)
 		ledger, err := client.NewLedger(config)
 		script.Check(err)
-		patients, err := ledger.ResolveTokens(ctx, []client.Token{makeTestToken(1)})
+		// A round needs patients of three hospitals, so they share none. The first has TOKEN1.
+		enrolled, err := ledger.EnrollTokens(ctx, client.Enrollment{Policy: "standard", Tokens: []client.Token{makeTestToken(1 + 100*index)}})
 		ledger.Close()
 		script.Check(err)
-		agent, err := client.NewAgent(config)
+		agent, err := client.NewAgent(issueClientConfig(script, hospital))
 		script.Check(err)
 		group.Go(func() error {
 			defer agent.Close()
 			approval := client.Approval{Study: arguments[0], SpecHash: [32]byte(hash)}
-			return agent.Run(ctx, approval, patients, func(_ context.Context, _ *client.Model, update *client.Update) error {
+			return agent.Run(ctx, approval, enrolled.Patients, func(_ context.Context, _ *client.Model, update *client.Update) error {
 				return update.AddClippedSumAt(0, nil, len(update.GetSampledPatients()))
 			})
 		})

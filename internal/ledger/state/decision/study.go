@@ -28,7 +28,7 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 			return reject(apierror.Conflict, "name %q belongs to a study with a different specification or owner", command.Name)
 		}
 		if command.AllowNoisyRounds != existing.Definition.AllowNoisyRounds && !existing.NoiseSettingChanged && group.hasThirdVersion() {
-			return reject(apierror.Conflict, "study %q exists with allow_noisy_rounds %t: change it with study resume --allow-noisy-rounds=%t",
+			return reject(apierror.Conflict, "study %q exists with allow_noisy_rounds %t: change it with study resume %[1]s --allow-noisy-rounds=%[3]t",
 				command.Name, existing.Definition.AllowNoisyRounds, command.AllowNoisyRounds)
 		}
 		return group.describeStudies(existing)

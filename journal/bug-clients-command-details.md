@@ -5,9 +5,9 @@ SIGTERM did not end a read of standard input. Stating the default `start_time` c
 
 **Cause.** The ledger compares only the hash of a study, the rate defaults to 1, the reads had no context, and only `period` is normalized.
 
-**Fix.** `study create` fails if the stored setting differs, the error and the help name `--sampling-rate`, and the reads return when the context ends. The
-hash stays, because existing studies and approvals have it, and the package comment now says so.
+**Fix.** The ledger refuses a repeated creation with another setting, unless `study resume` changed it; the error and the help name `--sampling-rate`, and the
+reads return when the context ends. The hash stays, because existing studies and approvals have it, and the package comment now says so.
 
-**Cost.** Repeating `study create` fails after `study resume` has changed the setting.
+**Cost.** None.
 
-**Test.** `study.txtar`, `budget.txtar` and `TestMakeRewindableStopsWhenContextEnds`.
+**Test.** `budget.txtar` and `TestMakeRewindableStopsWhenContextEnds`.

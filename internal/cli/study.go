@@ -140,10 +140,6 @@ A study cannot be changed. Repeating the command with the same file succeeds. Th
 			if err != nil {
 				return err
 			}
-			if stored := response.GetStudy().GetAllowNoisyRounds(); stored != file.AllowNoisyRounds {
-				return fmt.Errorf("allow_noisy_rounds is %t, but the study exists with %t: change it with "+
-					"'pomona study resume %s --allow-noisy-rounds=%[1]t'", file.AllowNoisyRounds, stored, spec.GetName())
-			}
 			study, err := session.describeStudyWithCosts(ctx, response.GetStudy())
 			if err != nil {
 				return err

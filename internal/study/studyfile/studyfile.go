@@ -1,7 +1,8 @@
 // Package studyfile reads the TOML file that defines a study. docs/researcher/study-files.md describes every key.
 //
 // Files that differ only in layout, in stating a default, or in how their weights were serialized give
-// the same specification, and so the same hash.
+// the same specification, and so the same hash. The exception is start_time: stating the Unix epoch gives another hash,
+// which existing studies and approvals have.
 package studyfile
 
 import (

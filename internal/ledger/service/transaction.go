@@ -31,8 +31,8 @@ func (service *Service) findTransaction(ctx context.Context, key string) (*pomon
 	if err := checkLength("key", len(key), 1, maxKeyLength); err != nil {
 		return nil, 0, err
 	}
-	if strings.ContainsFunc(key, unicode.IsControl) {
-		return nil, 0, apierror.New(apierror.InvalidArgument, "key is %q, expected no control characters", key)
+	if offset := strings.IndexFunc(key, unicode.IsControl); offset >= 0 {
+		return nil, 0, apierror.New(apierror.InvalidArgument, "key has a control character at byte %d, expected none", offset)
 	}
 	return &pomonav1.TransactionID{Hospital: getHospital(ctx), Key: key}, service.layout.GetDecisionGroup(key), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // Short names of the outcome states.
@@ -84,7 +85,11 @@ func describeSubject(named subject) string {
 	if attempt := named.GetAttempt(); attempt != nil {
 		return fmt.Sprintf("attempt %d of round %d of study %q", attempt.Attempt, attempt.Round, attempt.Study)
 	}
-	return fmt.Sprintf("transaction %q", named.GetTransaction().GetKey())
+	if key := named.GetTransaction().GetKey(); len(patient.FindTokens(key)) == 0 {
+		return fmt.Sprintf("transaction %q", key)
+	}
+	// Callers log errors, and the key may contain a patient's token.
+	return "the transaction"
 }
 
 // DescribeEnd says how and why a decided transaction ended.

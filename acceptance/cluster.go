@@ -113,7 +113,8 @@ func (cluster *cluster) createDeployment(ctx context.Context) error {
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		if err != nil {
+		// The marker says that a ledger node has had data.
+		if err := errors.Join(err, os.RemoveAll(path+".initialized")); err != nil {
 			return err
 		}
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(content), "127.0.0.1:", cluster.host+":")), 0o600); err != nil {

@@ -16,6 +16,5 @@ Pebble's panic for a damaged blob file becomes the storage error when a read mee
 **Cost.** Two small operations in each write, and one flush at each start. Damage that precedes the first start of this release is found only
 by the comparison of replicas, which now follows every start.
 
-**Tests.** `TestDamagedFileStopsNodeOrIsHarmless` deletes, truncates and inverts every file of a directory at four offsets.
-`TestLostSuffixOfManifestStopsNodeOrIsHarmless` truncates the manifest every 64 bytes.
+**Tests.** `TestDamagedFileStopsNodeOrIsHarmless` deletes, truncates and inverts every kind of file at four offsets, and truncates the manifest every 128 bytes.
 `TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestChainStaysValidUnderEarlierRelease` covers a rollback.

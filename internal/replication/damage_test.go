@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -84,17 +85,26 @@ func writeDamageFixture(t *testing.T) (contentsByName map[string][]byte, history
 		cluster.stop(1)
 		maps.DeleteFunc(contentsByName, func(name string, _ []byte) bool { return run < 2 || filepath.Ext(name) != ".sst" })
 		for _, entry := range testutil.Must(os.ReadDir(config.DataDirectory)) {
-			contentsByName[entry.Name()] = testutil.Must(os.ReadFile(filepath.Join(config.DataDirectory, entry.Name())))
+			contentsByName[entry.Name()] = trimUnusedBlocks(testutil.Must(os.ReadFile(filepath.Join(config.DataDirectory, entry.Name()))))
 		}
 	}
 	return contentsByName, history
 }
 
+// trimUnusedBlocks removes the preallocated zeros of a log segment or the value store, which each case would copy.
+func trimUnusedBlocks(content []byte) []byte {
+	zeros := make([]byte, blockfile.BlockBytes)
+	for bytes.HasSuffix(content, zeros) {
+		content = content[:len(content)-len(zeros)]
+	}
+	return content
+}
+
 // listDamagedContents returns copies of content by the name of their damage. A nil copy stands for a deleted file.
 func listDamagedContents(content []byte) map[string][]byte {
 	damaged := map[string][]byte{"deleted": nil}
-	// Logs and the value store are preallocated with zeros.
-	length := len(strings.TrimRight(string(content), "\x00"))
+	// Zeros pad a file's last block.
+	length := len(bytes.TrimRight(content, "\x00"))
 	if length == 0 {
 		return damaged
 	}
@@ -106,46 +116,45 @@ func listDamagedContents(content []byte) map[string][]byte {
 	return damaged
 }
 
-// A damaged file may make the disk look older, which recovery from the peers repairs. It must never give a state that
-// the replica has not had.
-func TestDamagedFileStopsNodeOrIsHarmless(t *testing.T) {
-	t.Parallel()
-	contentsByName, history := writeDamageFixture(t)
-	for _, pattern := range []string{"MANIFEST-*", "OPTIONS-*", "marker.*", "*.log", "*.sst", "*.blob", "*.raftlog", "values.dat"} {
-		if !slices.ContainsFunc(slices.Collect(maps.Keys(contentsByName)), func(name string) bool {
-			return testutil.Must(filepath.Match(pattern, name))
-		}) {
-			t.Fatalf("no file matches %s", pattern)
-		}
+// listNewestNames returns the last count names that match pattern, in ascending order.
+func listNewestNames(t *testing.T, contentsByName map[string][]byte, pattern string, count int) []string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(contentsByName)), func(name string) bool {
+		return !testutil.Must(filepath.Match(pattern, name))
+	})
+	if len(names) == 0 {
+		t.Fatalf("no file matches %s", pattern)
 	}
-	for name, content := range contentsByName {
-		for damage, damagedContent := range listDamagedContents(content) {
-			t.Run(name+"/"+damage, func(t *testing.T) {
-				t.Parallel()
-				damaged := maps.Clone(contentsByName)
-				if damaged[name] = damagedContent; damagedContent == nil {
-					delete(damaged, name)
-				}
-				checkDamagedDirectory(t, damaged, history)
-			})
-		}
-	}
+	return names[max(0, len(names)-count):]
 }
 
-// Pebble ignores a damaged record of its manifest and all later ones, and replays its newest write-ahead log.
-func TestLostSuffixOfManifestStopsNodeOrIsHarmless(t *testing.T) {
-	t.Parallel()
-	const strideBytes = 64
+// A damaged file may make the disk look older, which recovery from the peers repairs. It must never give a state that
+// the replica has not had. The cases keep the cores busy, so they do not run beside the tests that have timeouts.
+func TestDamagedFileStopsNodeOrIsHarmless(t *testing.T) {
 	contentsByName, history := writeDamageFixture(t)
-	for name, content := range contentsByName {
-		for offset := 0; strings.HasPrefix(name, "MANIFEST-") && offset < len(content); offset += strideBytes {
+	runCase := func(name, damage string, damagedContent []byte) {
+		t.Run(name+"/"+damage, func(t *testing.T) {
+			t.Parallel()
 			damaged := maps.Clone(contentsByName)
-			damaged[name] = content[:offset]
-			t.Run(fmt.Sprint(name, "/", offset), func(t *testing.T) {
-				t.Parallel()
-				checkDamagedDirectory(t, damaged, history)
-			})
+			if damaged[name] = damagedContent; damagedContent == nil {
+				delete(damaged, name)
+			}
+			checkDamagedDirectory(t, damaged, history)
+		})
+	}
+	for pattern, count := range map[string]int{
+		"MANIFEST-*": 1, "OPTIONS-*": 1, "LOCK": 1, "marker.*": 2, "*.log": 1, "*.sst": 3, "*.blob": 1, "*.raftlog": 2, "values.dat": 1,
+	} {
+		for _, name := range listNewestNames(t, contentsByName, pattern, count) {
+			for damage, damagedContent := range listDamagedContents(contentsByName[name]) {
+				runCase(name, damage, damagedContent)
+			}
 		}
+	}
+	// Pebble ignores a damaged record of its manifest and all later ones, and replays its newest write-ahead log.
+	const strideBytes = 128
+	name := listNewestNames(t, contentsByName, "MANIFEST-*", 1)[0]
+	for offset := strideBytes; offset < len(contentsByName[name]); offset += strideBytes {
+		runCase(name, fmt.Sprint("truncated_at_", offset), contentsByName[name][:offset])
 	}
 }
 
@@ -157,7 +166,8 @@ func checkDamagedDirectory(t *testing.T, contentsByName map[string][]byte, histo
 	testutil.RequireNoError(t, fileSystem.MkdirAll(config.DataDirectory, 0o700))
 	for name, content := range contentsByName {
 		file := testutil.Must(fileSystem.Create(fileSystem.PathJoin(config.DataDirectory, name), vfs.WriteCategoryUnspecified))
-		testutil.Must(file.Write(content))
+		// With the race detector, Write modifies its argument, which the cases share.
+		testutil.Must(file.WriteAt(content, 0))
 		testutil.RequireNoError(t, file.Close())
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
@@ -28,6 +29,8 @@ import (
 
 const (
 	maxSessionCount = 2048
+	// shutdownTimeout is how long the runners have to release their holds.
+	shutdownTimeout = 2 * time.Second
 	// maxSocketPathBytes fits sockaddr_un on Linux and macOS.
 	maxSocketPathBytes = 103
 )
@@ -78,6 +81,8 @@ func Run(ctx context.Context, loaded *config.Config) error {
 		return err
 	}
 	defer daemon.agent.Close()
+	// Only Close ends a runner's wait for the lock of a shared account.
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, daemon.agent.Close) })()
 
 	// The first lock keeps two daemons from one certificate's approvals, and the second from one socket.
 	for _, path := range []string{filepath.Join(loaded.Agent.DataDirectory, "agent.lock"), loaded.Agent.SocketPath + ".lock"} {

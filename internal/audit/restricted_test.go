@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -14,7 +15,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -107,4 +110,33 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 	otherCopy, _, err := hospital.verifyLines(exportLines(t, hospital.fakeLedger))
 	testutil.RequireNoError(t, err)
 	expectErrorText(t, otherCopy.CompareWithCluster(t.Context(), hospital), "was rewritten: its record 3")
+}
+
+func TestReleaseOfAnUnsaltedChargeRestrictsNoFurtherRecord(t *testing.T) {
+	store := statestore.MemoryStore{}
+	hospital := &groupLedger{newFakeLedger(t), testutil.Must(decision.Open(0, store)), false}
+	auditor := &groupLedger{hospital.fakeLedger, hospital.group, true}
+	auditor.applyCommands(
+		&statev1.CreateStudy{Name: "sepsis", RoundCount: 10, RetainedVersionCount: 1, Load: 1},
+		&statev1.RenewLease{AggregatorName: "first", Request: &statev1.LeaseRenewal{Incarnation: 1}},
+	)
+	release := auditor.chargeRound(1)
+	auditor.applyCommands(&statev1.SetSaltKey{Key: make([]byte, decision.SaltKeySize)})
+	versioned.WriteVersion(store, clusterversion.Third)
+	auditor.applyCommands(release)
+
+	for ledger, expected := range map[*groupLedger]audit.Summary{
+		auditor:  {RecordCount: 3, ChargedRoundCount: 1, ReleasedModelCount: 1},
+		hospital: {RecordCount: 1, ReleasedModelCount: 1, RestrictedCount: 2},
+	} {
+		if _, summary, err := ledger.verifyLines(exportLines(t, ledger)); err != nil || summary != expected {
+			t.Errorf("summary is %+v, %v; expected %+v", summary, err, expected)
+		}
+	}
+	records := testutil.Must(auditor.ListAuditRecords(t.Context(), &pomonav1.ListAuditRecordsRequest{})).GetRecords()
+	var commit pomonav1.AuditRecord
+	testutil.RequireNoError(t, proto.Unmarshal(records[0], &commit))
+	if digest := commit.GetOutcome().GetChargesSha256(); bytes.Contains(records[2], digest) {
+		t.Errorf("the release repeats the unsalted charges_sha256 %x", digest)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,6 +44,9 @@ type Verifier struct {
 	previousSHA256 []byte
 	// latestByStudy holds each study's latest charged outcome.
 	latestByStudy map[string]*pomonav1.Outcome
+	// unsaltedCharges are the outcomes of latestByStudy at the latest separator. The end of such a round may repeat its
+	// charges_sha256 with a salt, which the verifier lacks.
+	unsaltedCharges []*pomonav1.Outcome
 }
 
 // NewVerifier returns a verifier for the log of manifest's deployment.
@@ -133,6 +138,9 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 	followsRestricted := attempt != nil && latest == nil && verifier.heads[len(verifier.heads)-1].RestrictedCount > 0
 	switch state := outcome.GetState(); state {
 	case pomonav1.OutcomeState_OUTCOME_STATE_ABORTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED:
+		if outcome.GetSubject() == nil && outcome.GetReason() == restorerecord.SeparatorReason {
+			verifier.unsaltedCharges = slices.Collect(maps.Values(verifier.latestByStudy))
+		}
 		if restorerecord.IsMarker(outcome) && len(verifier.heads) == 1 {
 			verifier.summary.RestoreCount++
 		}
@@ -162,7 +170,7 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 			if err := verifier.verifyRoundCertificate(outcome); err != nil {
 				return err
 			}
-		} else if !isReleasePending || !proto.Equal(selectCharge(latest), selectCharge(outcome)) {
+		} else if !isReleasePending || !verifier.repeatsCharge(latest, outcome) {
 			return fmt.Errorf("round %d of study %q ends in state %v without a matching charge before it",
 				attempt.GetRound(), attempt.GetStudy(), state)
 		}
@@ -180,6 +188,14 @@ func (verifier *Verifier) verifyRoundCertificate(outcome *pomonav1.Outcome) erro
 	openTime := time.UnixMilli(outcome.OpenTimeUnixMs)
 	endTime := openTime.Add(maxAttemptDuration)
 	return verifyCertificate(outcome.GetAttempt(), outcome.Certificate, verifier.manifest, openTime, endTime)
+}
+
+func (verifier *Verifier) repeatsCharge(commit, end *pomonav1.Outcome) bool {
+	expected, actual := selectCharge(commit), selectCharge(end)
+	if slices.Contains(verifier.unsaltedCharges, commit) {
+		actual.ChargesSha256 = expected.ChargesSha256
+	}
+	return proto.Equal(expected, actual)
 }
 
 // selectCharge returns the fields that a round's commit fixes.

@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 
 	"connectrpc.com/connect"
+
+	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
 )
 
 // printResult writes value as JSON under --json, and otherwise calls printText. Tabs in the text
@@ -55,11 +57,11 @@ func formatError(err error) string {
 }
 
 func (app *application) newLogger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: app.logLevel.Level}
+	output, options := loglimit.NewWriter(app.stderr), &slog.HandlerOptions{Level: app.logLevel.Level}
 	if app.isJSON {
-		return slog.New(slog.NewJSONHandler(app.stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(app.stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // logLevelFlag implements pflag.Value.

@@ -233,8 +233,8 @@ func (result *planResult) printText(writer io.Writer) {
 		result.Name, formatCount(result.RoundCount, "round"), spec.GetSamplingRate())
 	fmt.Fprintf(writer, "Noise multiplier:\t%v\n", result.NoiseMultiplier)
 	fmt.Fprintf(writer, "Epsilon:\tat most %s at delta %v, for this study alone\n", formatUpperBound(result.Epsilon), result.Delta)
-	fmt.Fprintf(writer, "Noise in the sum:\t%.3g x clip_norm per coordinate, with %d clients at %d hospitals\n",
-		result.Noise.Deviation, spec.GetClientCount(), result.HospitalCount)
+	fmt.Fprintf(writer, "Noise in the sum:\t%.3g x clip_norm per coordinate, with %d clients at %d hospitals; at most %s with any roster\n",
+		result.Noise.Deviation, spec.GetClientCount(), result.HospitalCount, formatUpperBound(result.Noise.MaxDeviation))
 	fmt.Fprintf(writer, "Noise in the mean:\t%.3g x clip_norm over all %s, with %s in a round\n",
 		result.Noise.MeanNorm, formatCount(spec.ParameterCount, "parameter"), formatCount(result.CohortSize, "patient"))
 	if len(result.Policies) == 0 {

@@ -13,6 +13,9 @@ const (
 	roundSkipReason      = "a restore charged and skipped the rounds up to this one, which the lost ledger may have run"
 )
 
+// SeparatorReason identifies the record that ends a group's unsalted ones, which a restore may also append.
+const SeparatorReason = "separator: earlier records have unsalted digests"
+
 const stateAborted = pomonav1.OutcomeState_OUTCOME_STATE_ABORTED
 
 // NewMarker returns the outcome that ends a restore's changes to a group's audit log.

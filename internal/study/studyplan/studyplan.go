@@ -148,6 +148,8 @@ func (forecast *Forecast) AddPatient(plan PolicyPlan, roundCount, remainingUnits
 type Noise struct {
 	// Deviation is the standard deviation of each coordinate, in clip norms.
 	Deviation float64 `json:"deviation_in_clip_norms"`
+	// MaxDeviation is the largest Deviation of any roster that the study accepts.
+	MaxDeviation float64 `json:"max_deviation_in_clip_norms"`
 	// Norm is the root mean square of the whole noise vector's L2 norm, in clip norms.
 	Norm float64 `json:"norm_in_clip_norms"`
 	// MeanNorm is Norm divided by the expected number of sampled patients. Their mean gradient has
@@ -163,9 +165,20 @@ func EstimateNoise(spec *studyspec.Spec, hospitalCount, cohortSize int) (Noise, 
 	if err != nil {
 		return Noise{}, err
 	}
+	noise := Noise{Deviation: computeDeviation(parameters)}
+	noise.Norm = noise.Deviation * math.Sqrt(float64(spec.ParameterCount))
+	noise.MeanNorm = noise.Norm / (spec.GetSamplingRate() * float64(cohortSize))
+	// The noise grows with the clients of the largest hospital, so a smaller roster has less than some full one.
+	for largestCount := 1; largestCount <= clientCount-2; largestCount++ {
+		if parameters, err := quantization.DeriveParameters(spec.GetEncodingSettings(), clientCount, largestCount); err == nil {
+			noise.MaxDeviation = max(noise.MaxDeviation, computeDeviation(parameters))
+		}
+	}
+	return noise, nil
+}
+
+func computeDeviation(parameters quantization.Parameters) float64 {
 	// Scale encodes the norm of a clipped gradient together with its count coordinate of 1/8.
 	clipNormsPerUnit := math.Sqrt(65) / 8 / float64(parameters.Scale)
-	deviation := float64(parameters.Sigma) * math.Sqrt(float64(clientCount)) * clipNormsPerUnit
-	norm := deviation * math.Sqrt(float64(spec.ParameterCount))
-	return Noise{deviation, norm, norm / (spec.GetSamplingRate() * float64(cohortSize))}, nil
+	return float64(parameters.Sigma) * math.Sqrt(float64(parameters.ClientCount)) * clipNormsPerUnit
 }

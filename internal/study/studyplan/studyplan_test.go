@@ -85,3 +85,11 @@ func TestEstimateNoiseIncludesTheDropoutMargin(t *testing.T) {
 		t.Errorf("noise %+v, error %v; expected Deviation %v", noise, err, expected)
 	}
 }
+
+func TestMaxDeviationBoundsEveryRoster(t *testing.T) {
+	// With 10 of 12 clients at one hospital, one client must supply all the noise.
+	expected := 10 * math.Sqrt(12) * math.Sqrt(65) / 8
+	if noise, err := EstimateNoise(newSpec(t, 10), 4, 500); err != nil || math.Abs(noise.MaxDeviation/expected-1) > 1e-3 {
+		t.Errorf("noise %+v, error %v; expected MaxDeviation %v", noise, err, expected)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	maxRetryDelay = 30 * time.Second
 	// ledgerPollInterval is the delay after any other failure, and while the study is not running.
 	ledgerPollInterval = 250 * time.Millisecond
+	// maxFailureDelay bounds its doubling. Each retry of a release reads the whole sum again.
+	maxFailureDelay = 2 * time.Second
 	// maxScheduleSleep bounds how long a forward jump of the wall clock goes unnoticed.
 	maxScheduleSleep  = 10 * time.Second
 	finalStateTimeout = 500 * time.Millisecond
@@ -92,10 +94,13 @@ func (runner *studyRunner) runStudy(ctx, drainCtx context.Context) {
 	defer cancel()
 	defer context.AfterFunc(drainCtx, cancel)()
 
-	for idleCtx.Err() == nil {
+	for failureDelay := ledgerPollInterval; idleCtx.Err() == nil; {
 		if err := runner.advanceStudy(ctx, idleCtx); err != nil && idleCtx.Err() == nil {
 			runner.logger.Warn("study cannot advance", "error", err)
-			_ = transport.Sleep(idleCtx, ledgerPollInterval)
+			_ = transport.Sleep(idleCtx, failureDelay)
+			failureDelay = min(2*failureDelay, maxFailureDelay)
+		} else {
+			failureDelay = ledgerPollInterval
 		}
 	}
 	if runner.shedRequest != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 const lostSumReason = "a restore lost the sum of the charged round"
@@ -126,7 +127,7 @@ func (restorer *Restorer) replayAttempt(record *pomonav1.AuditRecord) {
 		return
 	case state == stateCommitted:
 		study.SpentUnits = accounting.AddUnitLists(study.SpentUnits, record.Outcome.CostUnits)
-	case IsCharged(state):
+	case IsCharged(state) || record.Outcome.Reason == evaluation.SkipReason:
 		group.advanceToRound(study, attempt.Round+1)
 	default:
 		study.LatestAttempt = attempt.Attempt
@@ -149,10 +150,7 @@ func (group *Group) advanceToRound(study *statev1.StudyRecord, round uint64) {
 func (restorer *Restorer) failRound(commit *pomonav1.AuditRecord) {
 	failure := proto.CloneOf(commit)
 	failure.Outcome.State, failure.Outcome.Reason = stateFailed, lostSumReason
-	restorer.group.appendHistory(failure)
-	if commit.Position < restorer.group.salt.GetUnsaltedCount() {
-		restorer.group.restrictHistory()
-	}
+	restorer.group.appendRoundEnd(failure)
 	restorer.replayAttempt(failure)
 }
 

@@ -151,12 +151,7 @@ func (group *Group) findPendingRound(
 func (group *Group) endRound(study *statev1.StudyRecord, updateOutcome func(*pomonav1.Outcome)) *statev1.DecisionResult {
 	record := group.findHistory(MakeAttemptSubject(getLatestAttemptID(study)))
 	updateOutcome(record.Outcome)
-	isUnsalted := record.Position < group.salt.GetUnsaltedCount()
-	group.appendHistory(record)
-	if isUnsalted {
-		// The record repeats the digests of its commit.
-		group.restrictHistory()
-	}
+	group.appendRoundEnd(record)
 	group.deleteBlobs(getSealedSumBlobs(study.CommittedRound)...)
 	group.startNextRound(study)
 	return &statev1.DecisionResult{Outcome: record.Outcome}

@@ -6,6 +6,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
@@ -28,7 +29,7 @@ const (
 	SaltKeySize = 32
 	saltSize    = 16
 
-	separatorReason = "separator: earlier records have unsalted digests"
+	separatorReason = restorerecord.SeparatorReason
 )
 
 func (group *Group) setSaltKey(command *statev1.SetSaltKey) *statev1.DecisionResult {
@@ -49,6 +50,20 @@ func (group *Group) restrictHistory() {
 	outcome := &pomonav1.Outcome{State: stateAborted, Reason: separatorReason}
 	group.appendHistory(&pomonav1.AuditRecord{Outcome: outcome, RequestDigest: group.deriveSalt(outcome)})
 	group.salt.RestrictedCount = group.historyLength
+}
+
+// appendRoundEnd appends the record that ends a charged round. It has the position and the digests of its commit, which
+// may precede the key. Before version 3 it then keeps them unsalted, which restricts every record up to it.
+func (group *Group) appendRoundEnd(record *pomonav1.AuditRecord) {
+	switch {
+	case record.Position >= group.salt.GetUnsaltedCount():
+		group.appendHistory(record)
+	case group.hasThirdVersion():
+		group.appendHistory(group.saltDigests(record))
+	default:
+		group.appendHistory(record)
+		group.restrictHistory()
+	}
 }
 
 func (group *Group) deriveSalt(named subject) []byte {

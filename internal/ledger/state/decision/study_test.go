@@ -8,6 +8,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 func newThirdVersionStudyGroup(t *testing.T) *testGroup {
@@ -128,5 +129,17 @@ func TestValueThatIsStillArrivingDoesNotExpire(t *testing.T) {
 	}
 	if rejection := group.checkStaged(blob); rejection != nil {
 		t.Error(rejection)
+	}
+}
+
+func TestRestoreReplaysASkippedRound(t *testing.T) {
+	group := newThirdVersionStudyGroup(t)
+	restorer := &Restorer{group: group.Group}
+	restorer.replayAttempt(&pomonav1.AuditRecord{Outcome: &pomonav1.Outcome{
+		Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: testStudy, Round: 1, Attempt: 3}},
+		State:   stateAborted, Reason: evaluation.SkipReason,
+	}})
+	if study := group.getTestStudy(); study.CurrentRound != 2 || study.LatestAttempt != 0 {
+		t.Errorf("study is %v, expected round 2 without an attempt", study)
 	}
 }

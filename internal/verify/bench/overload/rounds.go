@@ -16,6 +16,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
@@ -29,7 +30,8 @@ const (
 	// slotLeadTime lets the clients' polls reach the aggregator before their slot starts.
 	slotLeadTime        = 20 * time.Millisecond
 	releasePollInterval = 200 * time.Millisecond
-	// roundHospitalCount hospitals have one client each. The first names the whole cohort.
+	// roundHospitalCount hospitals have one client each. The first names the whole cohort. Each other names one
+	// further patient, because a round needs patients of three hospitals.
 	roundHospitalCount = secagg.MinHospitalCount
 )
 
@@ -47,6 +49,8 @@ type roundLoad struct {
 	studies [][roundHospitalCount]*client.Study
 	// cohorts are shared by the studies. Each keeps its own, or the cost of a round would grow with the charge log.
 	cohorts [][]client.PatientIndex
+	// extraPatients has, for each agent but the first, its patient beside each cohort.
+	extraPatients [][]client.PatientIndex
 
 	mutex        sync.Mutex // guards the fields below
 	nextFreeSlot int
@@ -71,13 +75,18 @@ func prepareRounds(ctx context.Context, job *job, agentConfigPaths []string) (*r
 	for cohortIndex := range largeCohortCount {
 		load.cohorts = append(load.cohorts, slices.Sorted(slices.Values(job.listIndexes(cohortIndex))))
 	}
+	for _, path := range agentConfigPaths[1:] {
+		if err := load.enrollExtraPatients(ctx, path); err != nil {
+			return nil, err
+		}
+	}
 	for _, path := range agentConfigPaths {
-		config, err := client.LoadConfig(path)
+		agentConfig, err := client.LoadConfig(path)
 		if err != nil {
 			return nil, err
 		}
-		config.AccountDirectory = ""
-		agent, err := client.NewAgent(config)
+		agentConfig.AccountDirectory = ""
+		agent, err := client.NewAgent(agentConfig)
 		if err != nil {
 			return nil, err
 		}
@@ -91,6 +100,23 @@ func prepareRounds(ctx context.Context, job *job, agentConfigPaths []string) (*r
 	return load, submissions.Wait()
 }
 
+func (load *roundLoad) enrollExtraPatients(ctx context.Context, agentConfigPath string) error {
+	loaded, err := config.Load(agentConfigPath)
+	if err != nil {
+		return err
+	}
+	enrollment := client.Enrollment{Hospital: loaded.Identity.GetPrincipal().Hospital, Policy: ledgerjob.PolicyName}
+	for cohortIndex := range largeCohortCount {
+		number := load.PatientCount + len(load.extraPatients)*largeCohortCount + cohortIndex
+		enrollment.Tokens = append(enrollment.Tokens, ledgerjob.MakeToken(load.Seed, number))
+	}
+	enrolled, err := load.operator.EnrollTokens(ctx, enrollment)
+	if err == nil {
+		load.extraPatients = append(load.extraPatients, enrolled.Patients)
+	}
+	return err
+}
+
 func (load *roundLoad) createStudy(ctx context.Context, studyIndex int) error {
 	model, err := client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{bystanderParameterCount}}})
 	if err != nil {
@@ -98,7 +124,7 @@ func (load *roundLoad) createStudy(ctx context.Context, studyIndex int) error {
 	}
 	spec := newStudySpec(formatStudyName(studyIndex), load.getSlotStart(studyIndex), roundPeriod)
 	spec.RoundCount, spec.NoiseMultiplier = 10_000, ledgerjob.NoiseMultiplier
-	spec.ClientCount, spec.MaxCohortSize, spec.MaxDropout = roundHospitalCount, uint64(load.OperationSize), new(0.0)
+	spec.ClientCount, spec.MaxCohortSize, spec.MaxDropout = roundHospitalCount, uint64(load.OperationSize+len(load.extraPatients)), new(0.0)
 	spec.JoinTimeout, spec.UploadTimeout = durationpb.New(roundJoinTimeout), durationpb.New(roundUploadTimeout)
 	approval, err := load.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds())
 	for index := 0; err == nil && index < len(load.agents); index++ {
@@ -146,6 +172,8 @@ func (load *roundLoad) runRound(ctx context.Context, ledger *client.Ledger, _ in
 				key.round = attempt.GetID().GetRound()
 				admission.number = key.studyIndex % len(load.cohorts)
 				cohort = load.cohorts[admission.number]
+			} else {
+				cohort = append(cohort, load.extraPatients[clientIndex-1][key.studyIndex%len(load.cohorts)])
 			}
 			update, err := attempt.Join(ctx, cohort)
 			if err != nil {

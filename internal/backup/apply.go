@@ -49,7 +49,8 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 	if err := checkRestoreUnused(ctx, source, index.Id, witness); err != nil {
 		return err
 	}
-	if err := (snapshot{source, index}).adoptManifest(ctx, configuration); err != nil {
+	// A restore that has a manifest was checked for a missing one when it was prepared.
+	if err := (snapshot{source, index}).adoptManifest(ctx, configuration, len(index.Manifest) > 0); err != nil {
 		return err
 	}
 	importGroup := func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {

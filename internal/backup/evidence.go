@@ -20,6 +20,8 @@ type Evidence struct {
 	ReceiptDirectories, PartiesWithoutReceipts []string
 	// WithdrawnDigests are further withdrawals, from hospitals' own records of consent.
 	WithdrawnDigests []patient.Digest
+	// IgnoresMissingManifest states that a manifest of which the backup has only the digest never came into force.
+	IgnoresMissingManifest bool
 }
 
 // auditTail is the part of one decision group's log, in one verified copy, that follows the backup.

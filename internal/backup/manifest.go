@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -13,9 +15,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// adoptManifest moves configuration forward to the newest of the manifests in the backup's index and its catalog, so that a
-// restore from an earlier manifest file undoes no revocation.
-func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *config.Config) error {
+// adoptManifest moves configuration forward to the newest of the manifests in the backup's catalog and its index, so that a
+// restore from an earlier manifest file undoes no revocation. It fails if the catalog has the digest of a still later one,
+// unless ignoresMissingManifest is true.
+func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *config.Config, ignoresMissingManifest bool) error {
 	if err := checkDeployment(snapshot.index, configuration.Identity.GetManifest()); err != nil {
 		return err
 	}
@@ -24,18 +27,45 @@ func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *confi
 		if err != nil {
 			return err
 		}
-		for _, compressed := range [][]byte{snapshot.index.Manifest, opened.ReadManifest(0)} {
-			if err := adoptGzipManifest(configuration, compressed); err != nil {
-				return fmt.Errorf("the manifest of backup %s: %w", snapshot.index.Id, err)
-			}
-		}
-		// A backup of version 2 has only the digests, and its last one may be of a publication that failed.
-		if recorded, known := uint64(len(opened.ListManifestDigests())), configuration.Identity.GetManifest().Sequence; recorded > known {
-			slog.Warn("the backup records a later manifest and lacks its file; if the hospitals have it, pin it and prepare the restore again",
-				"recorded_sequence", recorded, "sequence", known)
-		}
-		return nil
+		return adoptRecordedManifests(configuration, snapshot.index, opened.ReadManifest(0), opened.ListManifestDigests(), ignoresMissingManifest)
 	})
+}
+
+// adoptRecordedManifests is adoptManifest for a catalog that has storedFile, in gzip, and digests.
+func adoptRecordedManifests(
+	configuration *config.Config, index *statev1.BackupIndex, storedFile []byte, digests [][]byte, ignoresMissingManifest bool,
+) error {
+	err := adoptGzipManifest(configuration, storedFile)
+	if err == nil {
+		err = adoptGzipManifest(configuration, index.Manifest)
+		// A backup's index has the file of the host that made it, where a manifest may have been pinned and later abandoned.
+		if errors.Is(err, identity.ErrForkedChain) && index.SourceId == "" &&
+			!contradictsDigests(configuration.Identity.GetManifest(), digests) {
+			slog.Warn("ignoring a manifest that was pinned on the backup's host and never published", "error", err)
+			err = nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the manifest of backup %s: %w", index.Id, err)
+	}
+	// Version 2 stored only the digests, and the last one may be of a publication that failed.
+	if known := configuration.Identity.GetManifest().Sequence; uint64(len(digests)) > known && !ignoresMissingManifest {
+		return fmt.Errorf("backup %s records manifest %d with digest %x and lacks its file, and %s has manifest %d: "+
+			"copy it from a hospital and run 'pomona manifest pin --in-force', or if its publication failed, "+
+			"run 'pomona restore prepare --ignore-missing-manifest'",
+			index.Id, len(digests), digests[len(digests)-1], configuration.ManifestPath, known)
+	}
+	return nil
+}
+
+// contradictsDigests reports whether digests, which start at the first manifest, have another one for a link of manifest's chain.
+func contradictsDigests(manifest *identity.Manifest, digests [][]byte) bool {
+	for link := range manifest.IterateChain() {
+		if digest := link.GetDigest(); link.Sequence <= uint64(len(digests)) && !bytes.Equal(digests[link.Sequence-1], digest[:]) {
+			return true
+		}
+	}
+	return false
 }
 
 // adoptGzipManifest does nothing if compressed is empty.

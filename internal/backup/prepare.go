@@ -101,7 +101,7 @@ func writeRestore(
 	ctx context.Context, backup snapshot, restoreID string, configuration *config.Config,
 	evidence Evidence, worstCase WorstCase,
 ) (*Report, error) {
-	if err := backup.adoptManifest(ctx, configuration); err != nil {
+	if err := backup.adoptManifest(ctx, configuration, evidence.IgnoresMissingManifest); err != nil {
 		return nil, err
 	}
 	source, index, manifest, now := backup.source, backup.index, configuration.Identity.GetManifest(), time.Now()

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -43,4 +48,35 @@ func TestRevokedKeyIsNotCertifiedUnderAnotherName(t *testing.T) {
 		testutil.RequireNoError(t, os.Remove(stem+".crt"))
 		checkErrorText(t, "agent init without the certificate", issueCredential(second, false), "--replace-key")
 	}
+}
+
+func TestOneOfConcurrentRequestsCreatesTheKey(t *testing.T) {
+	directory := t.TempDir()
+	options, principal := requestOptions{stem: filepath.Join(directory, "ada")}, testutil.Must(identity.ParsePrincipal("researcher/ada"))
+	// The lock stops the command between its check for the key and its write, as another command's write would.
+	lock := testutil.Must(config.LockDirectory(directory))
+	result := make(chan error, 1)
+	go func() { result <- options.writeFiles(principal, nil) }()
+	testutil.WaitUntil(t, "the command awaits the lock or has ended", func() bool {
+		stacks := make([]byte, 16<<20)
+		return len(result) > 0 || bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("config.LockDirectory"))
+	})
+	otherKey := identity.GenerateSigningKey().EncodePEM()
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(options.stem+".key", otherKey, privateFileMode), lock.Close()))
+	if err := <-result; !errors.Is(err, fs.ErrExist) || !bytes.Equal(testutil.Must(os.ReadFile(options.stem+".key")), otherKey) {
+		t.Errorf("the error is %v, expected fs.ErrExist and the other command's key", err)
+	}
+}
+
+func TestOutputFileReplacesNoPrivateKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "output")
+	for _, key := range [][]byte{
+		identity.GenerateSigningKey().EncodePEM(), identity.GenerateTrusteeKeys().EncodePEM(), testutil.Must(repository.GenerateKey()),
+	} {
+		testutil.RequireNoError(t, os.WriteFile(path, key, privateFileMode))
+		_, err := createOutputFile("--output", path)
+		checkErrorText(t, "createOutputFile", err, "holds a private key")
+	}
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("an earlier output"), privateFileMode))
+	testutil.Must(createOutputFile("--output", path)).discard()
 }

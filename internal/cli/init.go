@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,8 @@ configurations. The smallest description with five replicas is:
   roles = ["ledger", "aggregator"]
 
 Run the command again with more machines to extend the deployment. That keeps every key, certificate and
-edited setting.
+edited setting, and creates no second key for files that were moved away. A later --manifest than the
+directory's must pass the checks of 'pomona manifest pin'.
 
 Without --manifest, it also creates the hospitals and trustees, and DIRECTORY holds their private keys. That
 suits only tests, so it needs --insecure-test-keys unless every host is a loopback address.`,
@@ -49,6 +51,14 @@ suits only tests, so it needs --insecure-test-keys unless every host is a loopba
 			if manifestPath != "" {
 				if description.Operator, err = readOperator(manifestPath, authorityKeyPath); err != nil {
 					return err
+				}
+				// provision.Init reports a file that cannot be read.
+				pinnedPath := filepath.Join(directory, provision.ManifestFileName)
+				if existing, err := config.ReadManifest(pinnedPath); err == nil {
+					if err := checkPin(pinnedPath, existing, description.Operator.GetManifest()); err != nil {
+						return fmt.Errorf("--manifest: %w; or if the consortium already uses it, first run "+
+							"'pomona manifest pin %s --manifest %s --in-force'", err, quoteShellWord(manifestPath), quoteShellWord(pinnedPath))
+					}
 				}
 			}
 			inventory, err := provision.Init(directory, description)

@@ -273,26 +273,6 @@ process adopts it within a few seconds. The command can be repeated.`,
 	}
 }
 
-// checkPinnedRemovals stands in for the ledger's check of charged rounds, which a pin on a ledger node or an aggregator skips.
-// Offline, a round of any earlier committee may be pending, and it is sure to survive only the removal of f trustees.
-func checkPinnedRemovals(manifestPath string, existing, offered *identity.Manifest) error {
-	if offered.Sequence <= existing.Sequence || offered.CountRemovedTrustees(existing) == 0 {
-		return nil
-	}
-	configPath, isServer := config.FindRoundServer(manifestPath)
-	if !isServer {
-		return nil
-	}
-	for earlier := range offered.IterateChain() {
-		if count := offered.CountRemovedTrustees(earlier); count > earlier.GetMaxFaultyTrusteeCount() {
-			return fmt.Errorf("%s uses this file, and manifest %d lacks %d trustees of manifest %d, which a charged round may need: "+
-				"publish it instead, or pass --in-force if the consortium already uses it or no study awaits a release",
-				configPath, offered.Sequence, count, earlier.Sequence)
-		}
-	}
-	return nil
-}
-
 func (app *application) newManifestPinCommand() *cobra.Command {
 	var manifestPath, digestText string
 	var isInForce bool
@@ -306,8 +286,9 @@ An existing file is replaced only by a descendant. A new one needs --digest, whi
 other hospitals, and not only from the operator.
 
 A descendant that was drafted over 7 days ago needs --in-force. If it came into force only now, the audit log
-of the days since would never verify again. So does one that removes a trustee whom a charged round may need,
-if a ledger node's or an aggregator's configuration beside the file uses it.`,
+of the days since would never verify again. On the file of a ledger node, an aggregator or 'pomona init',
+so does one that removes a trustee whom a charged round may need, or that revokes by name that ledger node or
+a majority of a group.`,
 		Args: requireFiles,
 		RunE: func(_ *cobra.Command, paths []string) error {
 			offered, err := readSignedManifest(paths)
@@ -319,11 +300,8 @@ if a ledger node's or an aggregator's configuration beside the file uses it.`,
 				return newUsageError("--digest is missing, and %s does not exist yet: get the digest from the other hospitals",
 					manifestPath)
 			case err == nil && !isInForce:
-				if err := offered.CheckDraftAges(existing.Sequence, time.Now()); err != nil {
-					return fmt.Errorf("%w, or pass --in-force if the consortium already uses it", err)
-				}
-				if err := checkPinnedRemovals(manifestPath, existing, offered); err != nil {
-					return err
+				if err := checkPin(manifestPath, existing, offered); err != nil {
+					return fmt.Errorf("%w; or pass --in-force if the consortium already uses it, or the ledger is to be restored", err)
 				}
 			}
 			if digestText != "" {
@@ -342,7 +320,7 @@ if a ledger node's or an aggregator's configuration beside the file uses it.`,
 	}
 	command.Flags().StringVar(&manifestPath, "manifest", "", "the pinned manifest's `FILE`")
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the manifest, as the other hospitals state it")
-	command.Flags().BoolVar(&isInForce, "in-force", false, "the consortium already uses the manifest, so check neither its age nor its trustees")
+	command.Flags().BoolVar(&isInForce, "in-force", false, "the consortium already uses the manifest, so skip the checks of its age, trustees and revocations")
 	requireFlags(command, "manifest")
 	return command
 }

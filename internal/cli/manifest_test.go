@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/ops/provision"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -61,4 +63,21 @@ func TestPinOnAServerRefusesRemovalsThatAChargedRoundMayNotSurvive(t *testing.T)
 			t.Errorf("step %d: the output is %q, expected %q", index, output, step.expected)
 		}
 	}
+}
+
+func TestPinOnALedgerNodeRefusesItsLockout(t *testing.T) {
+	cluster := testutil.Must(localcluster.Open(localcluster.Options{Directory: t.TempDir()}))
+	testutil.RequireNoError(t, cluster.Close())
+	first, path := cluster.Deployment.GetManifest(), filepath.Join(cluster.Directory, "manifest.json")
+	checkRevocations := func(principals ...string) error {
+		return checkPin(path, first, identitytest.SignSuccessor(t, cluster.Deployment, func(draft *identity.Draft) {
+			for _, principal := range principals {
+				identitytest.RevokePrincipal(principal)(draft)
+			}
+		}))
+	}
+	checkErrorText(t, "a majority", checkRevocations("ledger/2", "ledger/3"), "no majority")
+	checkErrorText(t, "a node that uses the file", checkRevocations("ledger/3"), "the voter 3")
+	testutil.RequireNoError(t, os.Remove(provision.GetConfigPath(cluster.Directory, "ledger-3")))
+	testutil.RequireNoError(t, checkRevocations("ledger/3"))
 }

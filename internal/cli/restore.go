@@ -52,6 +52,8 @@ everything else in that time. Nothing can check them: values that are too low un
 		"comma-separated `NAMES` of the hospitals, or "+receipt.OperatorParty+", that confirm they have no receipts")
 	flags.StringArrayVar(&withdrawalPaths, "withdrawals", nil,
 		"token `FILE` of further patients who have withdrawn consent; repeatable")
+	flags.BoolVar(&evidence.IgnoresMissingManifest, "ignore-missing-manifest", false,
+		"the publication of a manifest that the backup records, and that no hospital has, failed")
 	flags.TimeVar(&worstCase.LossTime, "lost-at", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after which the lost ledger committed nothing (default now)")
 	flags.Float64Var(&worstCase.AllowanceShare, "unrecorded-share", 0,

@@ -81,7 +81,9 @@ func serveRole(ctx context.Context, loaded *config.Config, run func(context.Cont
 		// this copy, which follows the same files.
 		go rotation.NewFollower(loaded, slog.New(slog.DiscardHandler)).Run(ctx, func(context.Context) error { return nil })
 	default:
-		go rotation.NewFollower(loaded, nil).FollowLedger(ctx, loaded.NewDialer(), loaded.LedgerAddresses)
+		follower := rotation.NewFollower(loaded, nil)
+		follower.PollsAtStart = true
+		go follower.FollowLedger(ctx, loaded.NewDialer(), loaded.LedgerAddresses)
 	}
 	if err := monitoring.Run(ctx, loaded, getVersion(), run); err != nil && !errors.Is(err, ctx.Err()) {
 		return err

@@ -108,7 +108,7 @@ func ParseClaimedPrincipal(data []byte) (Principal, error) {
 func (manifest *Manifest) CheckIssuance(principal Principal, key SigningPublicKey) error {
 	for _, revocation := range manifest.Revocations {
 		if revocation.Key == key {
-			return fmt.Errorf("manifest %d revokes this key, as that of %s: pass --replace-key to the command that created it",
+			return fmt.Errorf("manifest %d revokes this key, as that of %s: create a new one with --replace-key",
 				manifest.Sequence, revocation.Principal)
 		}
 	}

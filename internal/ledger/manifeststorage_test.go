@@ -1,9 +1,12 @@
 package ledger_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +16,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -135,4 +139,72 @@ func TestPublicationKeepsEachGroupAMajority(t *testing.T) {
 	cluster := ledgertest.Start(t, singleNodeTopology)
 	lockout := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("ledger/1"))
 	checkError(t, publishManifest(t, cluster, lockout), apierror.InvalidArgument, "no majority of its voters [1]")
+}
+
+func TestPublicationCountsAStoppedNodeAsLost(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+	cluster.StopNodes(3)
+	revokeNode := func(principal string) error {
+		return publishManifest(t, cluster, identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal(principal)), 1)
+	}
+	checkError(t, revokeNode("ledger/2"), apierror.Conflict, "only the available voters [1]")
+	testutil.WaitUntil(t, "the stopped node is revoked", func() bool { return revokeNode("ledger/3") == nil })
+}
+
+func TestNodeThatMissedAPublicationAsksItsPeersBeforeItServes(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+	cluster.StopNodes(2, 3)
+	resetManifest(t, cluster, 3)
+	// A peer that accepts connections and never answers prolongs the start.
+	listener := testutil.Must(net.Listen("tcp", cluster.Addresses[1]))
+	defer listener.Close()
+	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
+	revoked := cluster.NewClient("researcher/ada", 3)
+	testutil.RequireNoError(t, cluster.Configs[0].AdoptManifest(second))
+	cluster.StartNodes(3)
+	testutil.WaitUntil(t, "the node has manifest 2", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		if response, err := revoked.GetManifest(ctx, &pomonav1.GetManifestRequest{}); err == nil {
+			t.Fatalf("the node served the revoked principal, with manifest %d", response.Sequence)
+		}
+		return cluster.Configs[2].Identity.GetManifest().Sequence == 2
+	})
+}
+
+func TestCallerSuppliesAManifestOfWhichTheCatalogHasOnlyTheDigest(t *testing.T) {
+	t.Parallel()
+	revocation := identitytest.RevokePrincipal("researcher/ada")
+	for name, test := range map[string]struct {
+		change           func(*identity.Draft)
+		caller           string
+		isRecorded       bool
+		expectedSequence uint64
+	}{
+		"recorded":          {revocation, "aggregator/first", true, 2},
+		"other digest":      {revocation, "operator/admin", false, 1},
+		"hospital":          {revocation, "hospital/hospital-0/admin", true, 1},
+		"removes a trustee": {identitytest.ReplaceTrustee(0, "127.0.0.1:1"), "operator/admin", true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := ledgertest.Start(t, singleNodeTopology)
+			second := identitytest.SignSuccessor(t, cluster.Deployment, test.change)
+			firstDigest, secondDigest := cluster.Deployment.GetManifest().GetDigest(), second.GetDigest()
+			if !test.isRecorded {
+				secondDigest[0]++
+			}
+			command := statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordManifest{
+				RecordManifest: &statev1.RecordManifest{Digests: [][]byte{firstDigest[:], secondDigest[:]}},
+			}})
+			testutil.WaitUntil(t, "the digest is recorded", func() bool {
+				return callLeader(t, cluster, sharding.Catalog, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.CatalogResult{}) != nil
+			})
+			follower := rotation.Follower{Manifests: identity.NewManifestStore(second)}
+			testutil.RequireNoError(t, follower.FetchManifest(t.Context(), cluster.NewClient(test.caller)))
+			checkEqual(t, "sequence", getManifestSequence(t, cluster, 1), test.expectedSequence)
+		})
+	}
 }

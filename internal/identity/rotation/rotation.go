@@ -47,6 +47,8 @@ type Follower struct {
 	// IsCurrent, if set, reports whether another follower of the ledger has found no manifest after sequence.
 	// FollowLedger then skips its polls, except for the first at each node, so that the other need not be trusted.
 	IsCurrent func(sequence uint64) bool
+	// PollsAtStart makes Run poll before its first interval, for a server, which accepts revoked callers until it has.
+	PollsAtStart bool
 }
 
 // NewFollower returns the follower of a configuration's files.
@@ -66,9 +68,13 @@ func (follower Follower) AdoptManifest(encoded []byte) error {
 	return follower.Manifests.AdoptManifest(offered)
 }
 
-// FetchManifest asks the ledger once for a newer manifest, and adopts it.
+// FetchManifest asks the ledger once for a newer manifest, and adopts it. It supplies its own to a ledger that has lost one.
 func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error {
-	response, err := ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: follower.Manifests.GetManifest().Sequence})
+	manifest := follower.Manifests.GetManifest()
+	response, err := ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: manifest.Sequence})
+	if response.GetIsManifestMissing() {
+		response, err = ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: manifest.Sequence, Manifest: manifest.EncodeJSON()})
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
@@ -105,11 +111,17 @@ func (follower Follower) Run(ctx context.Context, fetches ...func(context.Contex
 	defer running.Wait()
 	if follower.Files != nil {
 		watcher := &fileWatcher{configuration: follower.Files, logger: logger}
-		running.Go(func() { repeatUpdate(ctx, logger, "cannot reload the identity's files", watcher.reloadChangedFiles) })
+		running.Go(func() {
+			repeatUpdate(ctx, logger, pollInterval, "cannot reload the identity's files", watcher.reloadChangedFiles)
+		})
+	}
+	firstDelay := pollInterval
+	if follower.PollsAtStart {
+		firstDelay = 0
 	}
 	for _, fetch := range fetches {
 		running.Go(func() {
-			repeatUpdate(ctx, logger, "cannot adopt the ledger's manifest", func() error {
+			repeatUpdate(ctx, logger, firstDelay, "cannot adopt the ledger's manifest", func() error {
 				ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 				defer cancel()
 				// An unreachable ledger is reported by the calls that need it.
@@ -123,9 +135,9 @@ func (follower Follower) Run(ctx context.Context, fetches ...func(context.Contex
 }
 
 // repeatUpdate logs each run of equal errors once.
-func repeatUpdate(ctx context.Context, logger *slog.Logger, message string, update func() error) {
+func repeatUpdate(ctx context.Context, logger *slog.Logger, firstDelay time.Duration, message string, update func() error) {
 	var previousText string
-	for transport.Sleep(ctx, pollInterval) == nil {
+	for delay := firstDelay; transport.Sleep(ctx, delay) == nil; delay = pollInterval {
 		if err := update(); err == nil {
 			previousText = ""
 		} else if err.Error() != previousText {

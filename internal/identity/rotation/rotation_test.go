@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -110,4 +112,28 @@ func TestFollowerReadsANewerFileAndRepairsAnOlderOne(t *testing.T) {
 	testutil.RequireNoError(t, config.WriteSyncedFile(loaded.ManifestPath, deployment.GetManifest().EncodeJSON(), 0o600))
 	testutil.WaitUntil(t, "the file has manifest 2 again",
 		func() bool { return testutil.Must(config.ReadManifest(loaded.ManifestPath)).Sequence == 2 })
+}
+
+func TestOnlyASuccessfulFetchConfirmsTheManifest(t *testing.T) {
+	t.Parallel()
+	deployment := identitytest.NewDeployment(t, identity.DeploymentOptions{})
+	follower := rotation.Follower{Manifests: deployment.ManifestStore}
+	for _, answer := range [][]byte{[]byte("{"), nil} {
+		err := follower.FetchManifest(t.Context(), fixedLedger(answer))
+		if isConfirmed := deployment.IsConfirmedSince(time.Time{}); isConfirmed != (answer == nil) {
+			t.Errorf("after the answer %q with error %v, IsConfirmedSince is %t", answer, err, isConfirmed)
+		}
+	}
+}
+
+func TestServerPollsAtItsStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		startTime := time.Now()
+		rotation.Follower{PollsAtStart: true}.Run(ctx, func(context.Context) error { cancel(); return nil })
+		if delay := time.Since(startTime); delay != 0 {
+			t.Errorf("the first poll is after %s, expected no delay", delay)
+		}
+	})
 }

@@ -32,6 +32,8 @@ type Exchange struct {
 	router     *router.Router
 	placements *placementcache.Cache
 	nodeID     uint64
+	// synchronized is closed once the node has asked each peer for its manifest.
+	synchronized chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	// encoded is the file of encodedManifest, which every process asks for at about the same time.
@@ -51,6 +53,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 		placements: placements,
 		nodeID:     configuration.Ledger.NodeID,
 
+		synchronized:   make(chan struct{}),
 		copiedManifest: configuration.Identity.GetManifest(),
 	}
 }
@@ -58,6 +61,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 // Run follows the node's files, its replica of the catalog and its peers until ctx ends. Each has its own goroutine, so that a
 // source that hangs delays no other.
 func (exchange *Exchange) Run(ctx context.Context) {
+	exchange.synchronizeManifest(ctx)
 	// A revoked or disconnected voter still answers, with an old manifest, so each poll asks the next one.
 	turn := exchange.nodeID
 	pollVoter := func(ctx context.Context) error {
@@ -70,7 +74,7 @@ func (exchange *Exchange) Run(ctx context.Context) {
 		}
 		return nil
 	}
-	exchange.follower.Run(ctx, pollVoter, exchange.adoptCatalogManifest, exchange.recordPinnedManifest)
+	exchange.follower.Run(ctx, pollVoter, exchange.adoptCatalogManifest, exchange.recordPinnedManifest, exchange.checkRecordedDigests)
 }
 
 // StoresManifests reports whether the cluster version lets commands carry manifests and their sequences.

@@ -14,12 +14,11 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
-// pushTimeout bounds a publication's wait for one node.
+// pushTimeout bounds the wait for the other nodes, in a publication and at the start.
 const pushTimeout = 2 * time.Second
 
 // CheckStepFunc returns an error if next, which descends from the manifest in force, must not replace it now.
@@ -53,6 +52,9 @@ func (exchange *Exchange) PublishManifest(
 		}
 		next := selectNextStep(current, offered)
 		if next.Sequence > current.Sequence {
+			if err := exchange.checkAvailableMajorities(ctx, current, next); err != nil {
+				return nil, err
+			}
 			if err := checkStep(ctx, current, next); err != nil {
 				return nil, err
 			}
@@ -149,24 +151,6 @@ func (exchange *Exchange) verifyPublication(current, offered *identity.Manifest)
 				"each must run 'pomona manifest pin' instead", link.Sequence)
 		}
 	}
-	return cmp.Or(offered.CheckDraftAges(current.Sequence, time.Now()), exchange.checkMajorities(current, offered))
-}
-
-// checkMajorities refuses the revocation, by name, of the nodes that a group needs for a majority. Such a node cannot be
-// certified again, and replacing it takes that majority.
-func (exchange *Exchange) checkMajorities(current, offered *identity.Manifest) error {
-	listRevoked := func(manifest *identity.Manifest, voters []uint64) []uint64 {
-		return slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool {
-			return !slices.Contains(manifest.Revocations, identity.Revocation{Principal: identity.NewLedgerPrincipal(voter).String()})
-		})
-	}
-	for _, group := range exchange.placements.GetPlacement().Groups {
-		revoked := listRevoked(offered, group.Voters)
-		if 2*len(revoked) >= len(group.Voters) && len(revoked) > len(listRevoked(current, group.Voters)) {
-			return fmt.Errorf("manifest %d revokes every certificate of nodes %v, which leaves %s no majority of its voters %v: "+
-				"revoke their old .crt files instead, or replace the nodes first",
-				offered.Sequence, revoked, sharding.GroupID(group.GroupId), group.Voters)
-		}
-	}
-	return nil
+	return cmp.Or(offered.CheckDraftAges(current.Sequence, time.Now()),
+		CheckMajorities(exchange.placements.GetPlacement().Groups, current, offered))
 }

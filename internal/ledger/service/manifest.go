@@ -12,15 +12,20 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // GetManifest implements LedgerService.
 func (service *Service) GetManifest(ctx context.Context, request *pomonav1.GetManifestRequest) (*pomonav1.GetManifestResponse, error) {
+	isMissing, err := service.manifests.RecoverManifest(ctx, transport.GetPrincipal(ctx).Role, request)
+	if err != nil {
+		return nil, err
+	}
 	sequence, encoded := service.manifests.GetNewerManifest(request.KnownSequence)
 	if err := acquireResponseBytes(ctx, len(encoded)); err != nil {
 		return nil, err
 	}
-	return &pomonav1.GetManifestResponse{Sequence: sequence, Manifest: encoded}, nil
+	return &pomonav1.GetManifestResponse{Sequence: sequence, Manifest: encoded, IsManifestMissing: isMissing}, nil
 }
 
 // PublishManifest implements LedgerService.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -36,8 +37,11 @@ func createSyncedDirectory(path string, syncDirectory func(string) error) error 
 }
 
 // RestrictDirectory creates a directory that only this user can enter, or removes the others' access to an existing one.
-// A volume that belongs to another user, and that this one enters through its group, keeps the group's access.
-func RestrictDirectory(path string) error {
+// On a volume that belongs to another user it keeps the group's access, and removes everyone else's from the entries instead:
+// from those that exist, and through the process's umask from later ones.
+func RestrictDirectory(path string) error { return restrictDirectory(path, os.Chmod) }
+
+func restrictDirectory(path string, changeMode func(string, fs.FileMode) error) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return CreatePrivateDirectory(path)
@@ -48,11 +52,20 @@ func RestrictDirectory(path string) error {
 	if !info.IsDir() || info.Mode()&os.ModeSticky != 0 {
 		return fmt.Errorf("%s has mode %s, expected a directory that is not shared with other users", path, info.Mode())
 	}
-	if err := os.Chmod(path, info.Mode()&^0o077); err != nil && info.Mode()&0o007 != 0 {
-		return fmt.Errorf("%s has mode %04o, expected no access for other users: run 'chmod o= %s' as its owner: %w",
-			path, info.Mode().Perm(), path, err)
+	if changeMode(path, info.Mode()&^0o077) == nil || info.Mode()&0o007 == 0 {
+		return nil
 	}
-	return nil
+	slog.Warn("other users can enter the directory; run 'chmod o=' on it as its owner", "path", path, "mode", info.Mode())
+	syscall.Umask(syscall.Umask(0o077) | 0o007)
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		// A symbolic link has no mode of its own, and an entry such as lost+found is not this user's.
+		if info, infoErr := entry.Info(); infoErr == nil && info.Mode()&os.ModeSymlink == 0 && info.Mode()&0o007 != 0 &&
+			int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+			err = errors.Join(err, changeMode(filepath.Join(path, entry.Name()), info.Mode()&^0o007))
+		}
+	}
+	return err
 }
 
 // CheckPrivatePath returns an error unless a file or directory belongs to this user, and grants

@@ -70,3 +70,25 @@ func TestOneOfConcurrentCreationsSucceeds(t *testing.T) {
 		t.Errorf("%d creations succeeded, expected 1", count)
 	}
 }
+
+func TestRestrictDirectoryOnAVolumeOfAnotherUser(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o022))
+	for _, mode := range []fs.FileMode{0o777, 0o775 | fs.ModeSetgid} {
+		syscall.Umask(0o022)
+		volume := t.TempDir()
+		testutil.RequireNoError(t, os.Chmod(volume, mode))
+		testutil.RequireNoError(t, os.Mkdir(filepath.Join(volume, "existing"), 0o755))
+		testutil.RequireNoError(t, restrictDirectory(volume, func(path string, mode fs.FileMode) error {
+			if path == volume {
+				return fs.ErrPermission
+			}
+			return os.Chmod(path, mode)
+		}))
+		testutil.RequireNoError(t, os.Mkdir(filepath.Join(volume, "later"), 0o755))
+		for _, name := range []string{"existing", "later"} {
+			if actual := testutil.Must(os.Stat(filepath.Join(volume, name))).Mode().Perm(); actual != 0o750 {
+				t.Errorf("on a volume with mode %s, %s has mode %s, expected 0750", mode, name, actual)
+			}
+		}
+	}
+}

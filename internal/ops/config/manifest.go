@@ -32,9 +32,9 @@ func LoadManifest(path string) (*identity.Manifest, error) {
 	return ReadManifest(config.ManifestPath)
 }
 
-// FindRoundServer returns the configuration, in the directory of manifestPath, of a ledger node or an aggregator that uses that
-// file. pomona init writes both into one directory.
-func FindRoundServer(manifestPath string) (configPath string, found bool) {
+// ListRoundServers returns the configurations, in the directory of manifestPath, of the ledger nodes and aggregators that use that
+// file. pomona init writes both into one directory. They have no Identity, because a certificate may have expired.
+func ListRoundServers(manifestPath string) (servers []*Config) {
 	manifestInfo, _ := os.Stat(manifestPath)
 	entries, _ := os.ReadDir(filepath.Dir(manifestPath))
 	for _, entry := range entries {
@@ -43,14 +43,15 @@ func FindRoundServer(manifestPath string) (configPath string, found bool) {
 		}
 		config, err := loadFile(filepath.Join(filepath.Dir(manifestPath), entry.Name()),
 			func(config *Config, data []byte) error { return DecodeTOML(data, &config.File) })
-		if err != nil || (config.Ledger == nil && config.Aggregator == nil) {
+		if err != nil || config.Server == nil || (config.Aggregator == nil && (config.Ledger == nil || config.Ledger.Validate() != nil)) {
 			continue
 		}
+		config.Server.DataDirectory = config.resolvePath(config.Server.DataDirectory)
 		if info, err := os.Stat(config.resolvePath(config.ManifestPath)); err == nil && os.SameFile(info, manifestInfo) {
-			return config.Path, true
+			servers = append(servers, config)
 		}
 	}
-	return "", false
+	return servers
 }
 
 // PinManifest makes the file at path hold the newer of its manifest and offered, durably, and

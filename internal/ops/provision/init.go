@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -185,12 +186,24 @@ func (planned plannedConfig) writeFiles(deployment *identity.Deployment, previou
 	if isExistingNode && config.IsMissingFile(planned.directory) {
 		return nil
 	}
+	// An earlier key stays valid wherever it was moved, and the revocation of a second one would miss it.
+	isMoved := previous != nil && !isExistingNode && !planned.hasFile(planned.file.CertificatePath) && !planned.hasFile(planned.file.PrivateKeyPath)
+	if isMoved {
+		slog.Warn("created no second key for a principal whose files are gone; to replace a lost one, run 'pomona certificate request'",
+			"principal", planned.principal.String(), "config", planned.getPath())
+		if config.IsMissingFile(planned.getPath()) {
+			return nil
+		}
+	}
 	if err := os.MkdirAll(filepath.Join(planned.directory, KeyDirectoryName), privateDirectoryMode); err != nil {
 		return err
 	}
 	manifest := deployment.GetManifest()
 	if _, err := config.PinManifest(filepath.Join(planned.directory, ManifestFileName), manifest); err != nil || isExistingNode {
 		return err
+	}
+	if isMoved {
+		return planned.updateConfig(previous)
 	}
 	if trustee := planned.file.Trustee; trustee != nil {
 		index, _ := manifest.FindTrustee(planned.principal.Name)

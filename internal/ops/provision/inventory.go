@@ -39,6 +39,15 @@ func (inventory *Inventory) ListServers(role identity.Role) []Server {
 	return slices.DeleteFunc(slices.Clone(inventory.Servers), func(server Server) bool { return server.Role != role })
 }
 
+// ListHosts returns each server's host once, in order.
+func (inventory *Inventory) ListHosts() (hosts []string) {
+	for _, server := range inventory.Servers {
+		hosts = append(hosts, server.Host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
 // ListRelayAddresses returns the relays of a client's hospital, and nil for any other role.
 func (inventory *Inventory) ListRelayAddresses(principal identity.Principal) (addresses []string) {
 	for _, server := range inventory.Servers {

@@ -15,6 +15,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
+// hasFile reports whether relativePath exists in the directory of planned.
+func (planned plannedConfig) hasFile(relativePath string) bool {
+	return !config.IsMissingFile(filepath.Join(planned.directory, relativePath))
+}
+
 // createCredential writes the key and the certificate of planned unless they exist. A certificate is never replaced, because
 // its key may be deployed, and a revocation needs it. A key that is missing beside its certificate has been moved to its machine.
 func (planned plannedConfig) createCredential(deployment *identity.Deployment) error {
@@ -30,6 +35,9 @@ func (planned plannedConfig) createCredential(deployment *identity.Deployment) e
 	}
 	key, err := parseFile(keyPath, identity.ParseSigningKey)
 	if err != nil {
+		return err
+	}
+	if err := deployment.GetManifest().CheckIssuance(planned.principal, key.GetPublicKey()); err != nil {
 		return err
 	}
 	certificate, err := deployment.Authorities[planned.principal.Hospital].IssueCertificate(

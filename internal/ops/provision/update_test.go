@@ -94,3 +94,21 @@ func TestRepeatedInitPinsTheNewerManifestOnEveryMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedInitCreatesNoSecondKeyForMovedFiles(t *testing.T) {
+	directory := t.TempDir()
+	inventory := testutil.Must(initFromText(directory, sampleText))
+	for _, path := range []string{
+		filepath.Join(directory, KeyDirectoryName, "auditor.key"), filepath.Join(directory, KeyDirectoryName, "auditor.crt"),
+		GetMachineDirectory(directory, inventory.ListServers(identity.RoleAggregator)[0].Host),
+	} {
+		testutil.RequireNoError(t, os.Rename(path, filepath.Join(t.TempDir(), "moved")))
+	}
+	before := readKeyFiles(t, directory)
+	testutil.Must(initFromText(directory, sampleText))
+	for path := range readKeyFiles(t, directory) {
+		if _, found := before[path]; !found {
+			t.Errorf("%s was created again", path)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package manifestexchange
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+)
+
+// synchronizeManifest adopts what the node missed while it was down, and ends the wait in WrapHandler. The polls report errors.
+func (exchange *Exchange) synchronizeManifest(ctx context.Context) {
+	defer close(exchange.synchronized)
+	exchange.exchangeWithAllPeers(ctx)
+	_ = exchange.adoptCatalogManifest(ctx)
+}
+
+// WrapHandler delays the public API until Run has asked each peer once, for at most pushTimeout, so that a node
+// that missed a publication serves no revoked principal.
+func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
+	initial := exchange.getManifest()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-exchange.synchronized:
+		default:
+			select {
+			case <-exchange.synchronized:
+			case <-request.Context().Done():
+			}
+			// The transport closes a revoked caller's connection asynchronously.
+			if request.Context().Err() != nil || exchange.getManifest() != initial {
+				transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d is updating its manifest", exchange.nodeID))
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

@@ -211,7 +211,7 @@ func TestInvalidBudgetCallsChangeNothing(t *testing.T) {
 		{getError(f.operator.ListBudgets(ctx, &pomonav1.ListBudgetsRequest{Shard: 1 << 16})), apierror.InvalidArgument, "shard is 65536"},
 		{getError(f.aggregator.GetEnrollment(ctx, &pomonav1.GetEnrollmentRequest{Shard: 3})), apierror.InvalidArgument, "shard is 3"},
 		{reserve(func(request *reserveRequest) { request.Key = "" }), apierror.InvalidArgument, "key has length 0"},
-		{reserve(func(request *reserveRequest) { request.Key = "a\nb" }), apierror.InvalidArgument, `key is "a\nb"`},
+		{reserve(func(request *reserveRequest) { request.Key = "a\nb" }), apierror.InvalidArgument, "key has a control character at byte 1"},
 		{reserve(func(request *reserveRequest) { request.Timeout = durationpb.New(time.Minute) }), apierror.InvalidArgument, "timeout is 1m0s"},
 		{reserve(func(request *reserveRequest) { request.Mechanism = nil }), apierror.InvalidArgument, "noise_multiplier is 0"},
 		{reserve(func(request *reserveRequest) { request.Mechanism.NoiseMultiplier = math.Inf(1) }), apierror.InvalidArgument, "noise_multiplier is +Inf"},

@@ -186,7 +186,8 @@ func runNode(
 
 	mux := http.NewServeMux()
 	servicePath, serviceHandler := service.NewHandler(
-		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller)
+		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller,
+		service.NewReceiptInterceptor(configuration, policies, logger))
 	mux.Handle(servicePath, manifests.WrapHandler(requireQuorumForCopies(groups, serviceHandler)))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
 		transport.NewHandlerOptions())

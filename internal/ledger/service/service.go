@@ -69,7 +69,7 @@ type Service struct {
 func NewHandler(
 	ctx context.Context, nodeIdentity *identity.Identity, dialer *transport.Dialer, router *router.Router,
 	policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange,
-	controller *admission.Controller,
+	controller *admission.Controller, receipts connect.Interceptor,
 ) (string, http.Handler) {
 	service := &Service{
 		identity:    nodeIdentity,
@@ -87,7 +87,7 @@ func NewHandler(
 		service,
 		transport.NewHandlerOptions(),
 		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(decodeLargeBody),
-			connect.UnaryInterceptorFunc(service.interceptCall)),
+			connect.UnaryInterceptorFunc(service.interceptCall), receipts),
 	)
 	limiter := newMemoryLimiter(withholdLargeBodies(handler), service.admission, roundMemoryBytes, finishingMemoryBytes, otherMemoryBytes)
 	return servicePath, service.admitBeforeReading(limiter)

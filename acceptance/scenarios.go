@@ -27,6 +27,7 @@ var scenarios = []scenario{
 	{"ledger-nodes", true, newLedgerScenario(3, processActions)},
 	{"empty-disk", false, newDiskScenario(actionEmptyDisk)},
 	{"old-disk", false, newDiskScenario(actionOldDisk)},
+	{"damaged-file", false, (*injector).injectDamagedFile},
 	{"outdated-majority", true, (*injector).injectOutdatedMajority},
 	{"shard-outage", false, (*injector).injectShardOutage},
 	{"aggregator-at-admission", false, (*injector).injectAtAdmission},

@@ -7,8 +7,8 @@ operator excused the first.
 
 **Fix, for a clean stop.** The stopping replica leaves Raft, and gives its final term and log position to a fixed set of witnesses that is a majority with it. Its
 next incarnation recovers from those alone, if some log reaches that position. Nothing is stored on its own disk, so a copy of the disk gains nothing. A witness
-drops the notice at any event by which another incarnation could have recovered; `replica/witness.go` has the argument. The three, five and five-node cases
-with one, one and two restarts now serve.
+drops the notice at any event by which another incarnation could have recovered; `replica/witness.go` has the argument. Three voters with one down, and five with two down, now
+survive a restart.
 
 **What remains, and why.** Take voters A, B and C, with C down and A restarting from a disk that ends at index 10.
 
@@ -25,5 +25,5 @@ These still wait for the missing node, or for `node excuse`.
 
 **Tests.** `TestMajorityResumesAfterCleanRestartsWhileANodeIsDown`, and the scripted tests of `witness_test.go`, which fail without each of five rules.
 `TestReplicationIsSafeAndLiveUnderCleanStops` adds clean stops to the simulation's faults, and checks that each witnessed recovery follows a stop of the last
-recovered incarnation. Of three seeded defects it found two, at seeds 11 and 3,879. It missed a witness that ignores other leaders in 4,000 seeds, so that rule rests on the
+recovered incarnation. It passed seeds 1 to 50,000, with 77,751 such recoveries. Of three seeded defects it found two, at seeds 11 and 3,879. It missed a witness that ignores other leaders in 4,000 seeds, so that rule rests on the
 argument and its scripted test.

@@ -90,6 +90,33 @@ func TestRoundsContinueWhileAShardIsDown(t *testing.T) {
 	f.checkBudget(live, 3*costUnits, 0)
 }
 
+func TestReservedTokensResolveWhileTheirShardIsDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	var tokens []patient.Token
+	for position, index := range f.indexes {
+		if patient.GetShard(index) == 2 || position == f.findPatient(0) {
+			tokens = append(tokens, f.tokens[position])
+		}
+	}
+	unused, withdrawn := tokens[len(tokens)-1], tokens[len(tokens)-2]
+	testutil.Must(f.hospital.WithdrawConsent(f.ctx, &pomonav1.WithdrawConsentRequest{Token: withdrawn[:]}))
+	request := newReserveRequest("key", selectTokens(tokens...))
+	first := testutil.Must(f.NewClient("operator/admin", shardNodeID).ReserveBudget(f.ctx, request))
+	f.StopNodes(shardNodeID)
+
+	client := f.NewClient("operator/admin", decisionNodeID)
+	checkEqual(t, "repeated reservation", testutil.Must(client.ReserveBudget(f.ctx, request)), first)
+	commit := &pomonav1.CommitBudgetRequest{Key: "key", UnchargedPatients: selectTokens(unused, withdrawn)}
+	checkError(t, getError(client.CommitBudget(f.ctx, commit)), apierror.InvalidArgument, "position 1 was not admitted")
+	commit.UnchargedPatients = selectTokens(unused)
+	for range 2 {
+		checkEqual(t, "charged_count", testutil.Must(client.CommitBudget(f.ctx, commit)).Transaction.ChargedCount, uint64(len(tokens)-2))
+	}
+	f.StartNodes(shardNodeID)
+	f.checkBudget(slices.Index(f.tokens, unused), 0, 0)
+}
+
 func TestSlowShardDelaysOnlyItsOwnTransactionsOfABatch(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)

@@ -23,6 +23,10 @@ type Cohort struct {
 	NamedCount uint64
 	// Resolution is set if the patients were named by token.
 	Resolution *Resolution
+	// RecordsTokens makes a reservation store its tokens; see reservedtokens.go. It needs cluster version 3.
+	RecordsTokens bool
+	// tokens is set with Resolution.
+	tokens []patient.Token
 }
 
 // SelectSet returns the cohort of set. It fails if hospital did not enroll one
@@ -75,6 +79,7 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 		UnavailableShards: resolution.UnavailableShards,
 		NamedCount:        resolved.GetCardinality() + uint64(len(unresolved)),
 		Resolution:        resolution,
+		tokens:            tokens,
 	}, nil
 }
 

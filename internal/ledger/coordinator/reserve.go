@@ -147,6 +147,7 @@ func (protocol *Protocol) admitAnswers(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, answers []*statev1.ShardPatients,
 	cohort *Cohort,
 ) (*Reservation, error) {
+	cohort.addTokenPrefixes(answers)
 	subject, recorded := decision.MakeSubject(opened.Outcome), omitHashedSets(answers)
 	commands := makeAdmitCommands(subject, recorded, cohort.NamedCount, protocol.MaxAdmitBytes)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
@@ -173,11 +174,12 @@ func (protocol *Protocol) admitAnswers(
 func batchAnswers(answers []*statev1.ShardPatients, maxBatchBytes int) (batches [][]*statev1.ShardPatients) {
 	start, sizeBytes := 0, 0
 	for index, answer := range answers {
-		if index > start && sizeBytes+len(answer.PatientSet) > maxBatchBytes {
+		answerBytes := len(answer.PatientSet) + 8*len(answer.TokenPrefixes)
+		if index > start && sizeBytes+answerBytes > maxBatchBytes {
 			batches = append(batches, answers[start:index])
 			start, sizeBytes = index, 0
 		}
-		sizeBytes += len(answer.PatientSet)
+		sizeBytes += answerBytes
 	}
 	return append(batches, answers[start:])
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -17,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -72,6 +74,10 @@ func (service *Service) ReserveBudget(
 	if cohort.NamedCount == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "patients is empty, expected at least one patient")
 	}
+	if _, err := service.resolveReservedTokens(ctx, group, id, cohort); err != nil && apierror.GetReason(err) != apierror.NotFound {
+		return nil, err
+	}
+	cohort.RecordsTokens = service.members.Placements.GetClusterVersion() >= clusterversion.Third
 
 	shards := service.coordinator.ListReachableShards(cohort)
 	if refusal := cmp.Or(applyCeilings(costUnits, policies), cohort.CheckMajority(len(shards))); refusal != nil {
@@ -144,7 +150,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	if err != nil {
 		return nil, err
 	}
-	uncharged, err := service.encodeUncharged(ctx, request.UnchargedPatients)
+	uncharged, err := service.encodeUncharged(ctx, group, id, request.UnchargedPatients)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +163,9 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 
 // encodeUncharged does not check a set's enrollment, because the decision group
 // accepts only admitted patients.
-func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1.PatientSelection) ([]byte, error) {
+func (service *Service) encodeUncharged(
+	ctx context.Context, group sharding.GroupID, id *pomonav1.TransactionID, selection *pomonav1.PatientSelection,
+) ([]byte, error) {
 	if len(selection.GetTokens()) == 0 {
 		set, err := parseSet("uncharged_patients.patient_set", selection.GetPatientSet())
 		if err != nil {
@@ -169,11 +177,34 @@ func (service *Service) encodeUncharged(ctx context.Context, selection *pomonav1
 	if err != nil {
 		return nil, err
 	}
+	if hasEnded, err := service.resolveReservedTokens(ctx, group, id, cohort); err != nil || hasEnded {
+		// The decision group answers the commit of an ended transaction from the request's digest.
+		return nil, err
+	}
 	if len(cohort.UnavailableShards) > 0 {
 		return nil, apierror.New(apierror.Unavailable, "uncharged_patients has tokens of shards %v, which did not answer",
 			cohort.UnavailableShards)
 	}
+	if position := slices.Index(cohort.Resolution.IsResolved, false); position >= 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "uncharged_patients: the token at position %d was not admitted", position)
+	}
 	return cohort.EncodePatients(), nil
+}
+
+// resolveReservedTokens completes a cohort of tokens that has unavailable shards from the transaction's reservation. It
+// asks the decision group only for such a cohort, and otherwise reports that the transaction has not ended.
+func (service *Service) resolveReservedTokens(
+	ctx context.Context, group sharding.GroupID, id *pomonav1.TransactionID, cohort *coordinator.Cohort,
+) (hasEnded bool, err error) {
+	if cohort.Resolution == nil || len(cohort.UnavailableShards) == 0 {
+		return false, nil
+	}
+	described, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id))
+	if err != nil {
+		return false, err
+	}
+	service.coordinator.ResolveFromReservation(cohort, described)
+	return described.Reservation == nil, nil
 }
 
 // proposeCommit completes and proposes the commit of a round or a direct

@@ -1128,8 +1128,11 @@ type ShardPatients struct {
 	// These replace patient_set for an attempt, whose sets only the shards store.
 	PatientSetSha256 []byte `protobuf:"bytes,20,opt,name=patient_set_sha256,json=patientSetSha256,proto3" json:"patient_set_sha256,omitempty"`
 	PatientCount     uint64 `protobuf:"varint,21,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 3, for a direct transaction that named tokens: the first 8 bytes
+	// of each member's token digest, in order of index.
+	TokenPrefixes []uint64 `protobuf:"fixed64,22,rep,packed,name=token_prefixes,json=tokenPrefixes,proto3" json:"token_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardPatients) Reset() {
@@ -1188,6 +1191,13 @@ func (x *ShardPatients) GetPatientCount() uint64 {
 		return x.PatientCount
 	}
 	return 0
+}
+
+func (x *ShardPatients) GetTokenPrefixes() []uint64 {
+	if x != nil {
+		return x.TokenPrefixes
+	}
+	return nil
 }
 
 // AdvanceClock moves the logical clock forward, and expires the leases,
@@ -4635,13 +4645,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12:\n" +
 	"\badmitted\x18\x04 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12:\n" +
-	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"\x99\x01\n" +
+	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"\xc0\x01\n" +
 	"\rShardPatients\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
 	"patientSet\x12,\n" +
 	"\x12patient_set_sha256\x18\x14 \x01(\fR\x10patientSetSha256\x12#\n" +
-	"\rpatient_count\x18\x15 \x01(\x04R\fpatientCount\"%\n" +
+	"\rpatient_count\x18\x15 \x01(\x04R\fpatientCount\x12%\n" +
+	"\x0etoken_prefixes\x18\x16 \x03(\x06R\rtokenPrefixes\"%\n" +
 	"\fAdvanceClock\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x04R\x05nowMs\"5\n" +
 	"\x04Blob\x12\x0e\n" +

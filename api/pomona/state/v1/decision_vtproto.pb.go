@@ -1634,6 +1634,17 @@ func (m *ShardPatients) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TokenPrefixes) > 0 {
+		for iNdEx := len(m.TokenPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenPrefixes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenPrefixes)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.PatientCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatientCount))
 		i--
@@ -5850,6 +5861,9 @@ func (m *ShardPatients) SizeVT() (n int) {
 	}
 	if m.PatientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatientCount))
+	}
+	if len(m.TokenPrefixes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TokenPrefixes)*8)) + len(m.TokenPrefixes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10231,6 +10245,58 @@ func (m *ShardPatients) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 22:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TokenPrefixes = append(m.TokenPrefixes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TokenPrefixes) == 0 {
+					m.TokenPrefixes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TokenPrefixes = append(m.TokenPrefixes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenPrefixes", wireType)
 			}
 		default:
 			iNdEx = preIndex

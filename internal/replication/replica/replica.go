@@ -94,6 +94,8 @@ type peer struct {
 	needsBarrier    bool
 	source          *transferSource
 	appends         appendState
+	// snapshotBytes is the size of the pairs of the last snapshot that were read for the peer, until its transfers end.
+	snapshotBytes uint64
 	// stateHash is the latest one received.
 	stateHash StateHash
 	// comparedNonce is that of the last incarnation for which this replica proposed a hash entry.

@@ -15,6 +15,9 @@ const (
 	// up to these multiples of CheckpointBytes.
 	memoryRetentionFactor = 2
 	diskRetentionFactor   = 16
+	// The disk also keeps snapshotRetentionFactor times the size of a snapshot. If the link is faster than the log
+	// grows, less than that size is logged during the snapshot, and less again while those entries are copied.
+	snapshotRetentionFactor = 2
 	// Otherwise the disk keeps windowFactor times each checkpoint limit, and advances by 1/markDivisor of a limit.
 	windowFactor = 2
 	markDivisor  = 16
@@ -107,10 +110,15 @@ func (replica *Replica) trimDiskLog() {
 		replica.measureDistance(marks[droppedCount], applied) >= windowFactor*markDivisor {
 		droppedCount++
 	}
+	var snapshotBytes uint64
+	for _, peer := range replica.peers {
+		snapshotBytes = max(snapshotBytes, peer.snapshotBytes)
+	}
+	maxRetainedBytes := diskRetentionFactor*replica.limits.CheckpointBytes + snapshotRetentionFactor*snapshotBytes
 	retainAfter := func(index uint64) {
 		for position, start := range marks[:droppedCount] {
 			if index >= start.Index && index < marks[position+1].Index &&
-				retention.checkpoint.offset-start.offset <= diskRetentionFactor*replica.limits.CheckpointBytes {
+				retention.checkpoint.offset-start.offset <= maxRetainedBytes {
 				droppedCount = position
 			}
 		}

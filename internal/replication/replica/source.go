@@ -62,7 +62,9 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		}
 		replica.closeSource(sender)
 		source = replica.openSource(request)
-		sender.source = source
+		if sender.source = source; source.snapshot != nil {
+			sender.snapshotBytes = 0
+		}
 	}
 	if replica.comparison.isDiverged && source.snapshot != nil {
 		replica.closeSource(sender)
@@ -86,6 +88,9 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		}, func() {
 			source.isReading, source.latestChunk = false, chunk
 			if chunk != nil {
+				for _, pair := range chunk.Pairs {
+					sender.snapshotBytes += uint64(len(pair.Key) + len(pair.Value))
+				}
 				replica.send(sender.nodeID, chunk)
 			} else {
 				replica.closeSource(sender)
@@ -181,6 +186,9 @@ func (replica *Replica) tickSources() {
 	for _, peer := range replica.peers {
 		if source := peer.source; source != nil && !source.isReading && replica.tickCount >= source.expiryTick {
 			replica.closeSource(peer)
+		}
+		if peer.source == nil {
+			peer.snapshotBytes = 0
 		}
 	}
 }

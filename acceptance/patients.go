@@ -87,7 +87,7 @@ func (run *run) enrollPatients(ctx context.Context) error {
 		{&population.limited, "study-ceiling", 8, 0},
 		{&population.limited, "transaction-ceiling", 8, 0},
 		{&population.restated, "small", restatedPatientCount, 0},
-		{&population.noisy, "large", 2, 0},
+		{&population.noisy, "large", 8, 0},
 		{&population.bulk, "large", bulkPatientCount / 2, 0},
 		{&population.bulk, "small", bulkPatientCount / 2, smallUnits / 8},
 	} {

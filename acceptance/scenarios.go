@@ -32,6 +32,7 @@ var scenarios = []scenario{
 	{"shard-outage", false, (*injector).injectShardOutage},
 	{"aggregator-at-admission", false, (*injector).injectAtAdmission},
 	{"aggregator-at-commit", false, (*injector).injectAtCommit},
+	{"aggregator-isolated", false, (*injector).isolateAggregator},
 	{"trustees-and-relays", false, (*injector).injectHospitalFaults},
 	{"every-role", false, (*injector).injectIntoEveryRole},
 	{"kill-all", true, (*injector).killAllServers},

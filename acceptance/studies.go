@@ -40,7 +40,7 @@ var studies = map[string]Study{
 	largeModelStudy: {
 		NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01, Period: 3 * time.Second,
 	},
-	noisyStudy: {NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01},
+	noisyStudy: {NoiseMultiplier: 12, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01},
 }
 
 func (run *run) createStudies(ctx context.Context) error {

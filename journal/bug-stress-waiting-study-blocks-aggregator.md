@@ -6,5 +6,6 @@ Found by a model tester.
 - **Cause:** Memory for rounds was granted strictly in order, large rounds could take all of it, and a shed study waited without a deadline.
 - **Fix:** A round passes the first waiting one if it leaves enough for it. Large rounds leave an eighth of the memory, and a shed study tries again
   in each slot.
+  Large uploads likewise leave an eighth of the buffers.
 - **Cost:** Large rounds have an eighth less memory.
 - **Test:** `TestLargeRoundsDoNotBlockSmallOnes` and `TestSmallRoundsDoNotStarveALargeOne`.

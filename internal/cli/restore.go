@@ -84,10 +84,6 @@ everything else in that time. Nothing can check them: values that are too low un
 		if err != nil {
 			return err
 		}
-		if nodeIDs := report.NodesWithoutReceipts; len(nodeIDs) > 0 {
-			fmt.Fprintf(app.stderr, "Warning: --receipts lacks those of ledger nodes %v. A withdrawal that was sent to them "+
-				"through the API is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n", nodeIDs)
-		}
 		return app.printResult(report, func(writer io.Writer) { printRestoreReport(writer, report) })
 	})
 	return command
@@ -127,6 +123,10 @@ func printRestoreReport(writer io.Writer, report *backup.Report) {
 	for _, name := range slices.Sorted(maps.Keys(report.ChargedShares)) {
 		fmt.Fprintf(writer, "Policy %s:\tevery patient is charged %s%% of the allowance, and one enrolled later up to %s%%\n",
 			name, formatUpperBound(100*report.ChargedShares[name]), formatUpperBound(100*report.LaterChargedShares[name]))
+	}
+	if nodeIDs := report.NodesWithoutReceipts; len(nodeIDs) > 0 {
+		fmt.Fprintf(writer, "\nWarning: --receipts lacks those of ledger nodes %v. A withdrawal that was sent to them through the API\n"+
+			"is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n", nodeIDs)
 	}
 	fmt.Fprintf(writer, "\nTo accept this, add the next line to [ledger] on every node, "+
 		"and run 'pomona restore apply' on each.\nrestore_id = %q\n", report.RestoreID)

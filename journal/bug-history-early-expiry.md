@@ -6,6 +6,6 @@ Found by a model tester.
 
 **Cause.** A deadline was the logical clock plus the timeout, and the clock was still that of before the outage. The new leader's first step then added the whole outage. Leases and staged values had the same fault.
 
-**Fix.** From cluster version 3, a timeout starts at the clock's first step after its command, which also covers a clock that is late because the log is slow. Not counting outages at all would let repeated elections stop the clock. Timeouts and leases are now up to one step, normally 250 ms, longer. After two changes of leader in quick succession, the third leader's clock can still regain up to 1 s that the second had lost to a delayed log (`maxDelayCorrection`).
+**Fix.** From cluster version 3, a timeout starts at the clock's first step after its command, which also covers a clock that is late because the log is slow. Not counting outages at all would let repeated elections stop the clock. Timeouts and leases are now up to one step, normally 250 ms, longer.
 
 **Test.** `TestTimeoutExcludesTheOutageBeforeItsCommand`, which also pins the logic of version 2.

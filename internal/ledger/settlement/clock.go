@@ -15,14 +15,19 @@ const maxDelayCorrection = time.Second
 type ClockReading struct {
 	nowMs        uint64
 	observedTime time.Time
+	// term is the replica's Raft term at observedTime.
+	term uint64
 }
 
 // ObserveClock records that the replica's logical clock is nowMs at currentTime. Followers must call it too.
-func (reading *ClockReading) ObserveClock(nowMs uint64, currentTime time.Time) {
-	if !reading.observedTime.IsZero() && nowMs >= reading.nowMs {
-		if nowMs == reading.nowMs {
-			return
-		}
+func (reading *ClockReading) ObserveClock(nowMs, term uint64, currentTime time.Time) {
+	isFirst := reading.observedTime.IsZero()
+	if !isFirst && nowMs == reading.nowMs {
+		return
+	}
+	// Another leader's clock may omit an outage. Taking that for a delay would keep this reading ahead of that clock,
+	// and end early the timeouts that have started on it.
+	if !isFirst && nowMs > reading.nowMs && term == reading.term {
 		// A loaded log delivers each value late, and a new leader that continued from the latest one alone would lose
 		// that delay permanently. So observedTime is as early as the previous reading shows to be safe.
 		elapsed := currentTime.Sub(reading.observedTime)
@@ -30,7 +35,7 @@ func (reading *ClockReading) ObserveClock(nowMs uint64, currentTime time.Time) {
 		delay := elapsed - elapsed/100 - time.Duration(nowMs-reading.nowMs)*time.Millisecond
 		currentTime = currentTime.Add(-min(max(delay, 0), maxDelayCorrection))
 	}
-	*reading = ClockReading{nowMs, currentTime}
+	*reading = ClockReading{nowMs, currentTime, term}
 }
 
 // MakeAdvance returns the command that a leader proposes at currentTime.

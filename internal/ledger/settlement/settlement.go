@@ -52,7 +52,7 @@ func (replica Replica) Run(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		isRecovered := replica.readState(func(group *decision.Group) { reading.ObserveClock(group.GetNowMs(), time.Now()) })
+		isRecovered := replica.readState(func(group *decision.Group) { reading.ObserveClock(group.GetNowMs(), leadership.Term, time.Now()) })
 		if isRecovered && leadership.IsLeader {
 			replica.leadUntil(ctx, changed, reading)
 			continue

@@ -21,7 +21,7 @@ func (workload *workload) startSettlement(group uint32) {
 		workload.run.ReadReplicas(shardCount+group, func(view simulation.ReplicaView, machine statestore.StateMachine) {
 			decisions := versioned.Unwrap(machine).(*decision.Group)
 			reading, currentTime := readings[view.Core], time.Unix(0, 0).Add(view.Clock)
-			reading.ObserveClock(decisions.GetNowMs(), currentTime)
+			reading.ObserveClock(decisions.GetNowMs(), view.Term, currentTime)
 			readings[view.Core] = reading
 			if !view.IsLeader {
 				return

@@ -50,7 +50,7 @@ func (injector *injector) replaceTrustees(ctx context.Context) error {
 		stem := cluster.getPath("keys", trustee.name)
 		if err := errors.Join(
 			os.Rename(keyPaths[index], stem+"-manifest.key"),
-			cluster.runCommand(ctx, "certificate", "request", principal, "--out", stem),
+			cluster.runCommand(ctx, "certificate", "request", principal, "--out", stem, "--replace-key"),
 			cluster.runCommand(ctx, "certificate", "issue", stem+".csr", "--ca-key", cluster.getPath("keys", formatHospitalName(index)+"-ca.key")),
 		); err != nil {
 			return err

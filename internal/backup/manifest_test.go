@@ -29,7 +29,9 @@ func TestRestoreWithAnEarlierManifestFileKeepsRevocations(t *testing.T) {
 	// Manifest 3 follows the backup, and only the operator has it.
 	testutil.RequireNoError(t, cluster.Deployment.AdoptManifest(second))
 	third := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/bob"))
-	for expectedSequence, operatorFile := range map[uint64][]byte{2: first.EncodeJSON(), 3: third.EncodeJSON()} {
+	// The order matters, because the second restore starts from the first.
+	for index, operatorFile := range [][]byte{first.EncodeJSON(), third.EncodeJSON()} {
+		expectedSequence := uint64(index + 2)
 		testutil.RequireNoError(t, os.WriteFile(path, operatorFile, 0o600))
 		cluster.setRestoreID(cluster.LedgerNodes[0], testutil.Must(cluster.prepareRestore("--unrecorded-share=0.01")).RestoreID)
 		testutil.RequireNoError(t, os.WriteFile(path, first.EncodeJSON(), 0o600))

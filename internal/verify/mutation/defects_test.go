@@ -93,8 +93,8 @@ var defects = []defect{
 		ledgerChecks,
 	},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
-		"claims = append(claims, pass.slots.claimPatients(indexes))",
-		"claims = append(claims, 0)\n" +
+		"claims = append(claims, namings.claimPatients(indexes, random))",
+		"_ = random\nclaims = append(claims, 0)\n" +
 			"for offset, index := range indexes {\nif !denied.Contains(index) {\nclaims[len(claims)-1] |= 1 << offset\n}\n}",
 	}, []check{benchmarkRun}},
 	{"upload_added_twice", "training/secagg/round.go", []string{

@@ -137,8 +137,12 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 		lines = append(lines, "...")
 	}
 	err = fmt.Errorf("%s: conflict in %s (line %s): the ledger had another policy or prior spend for the patient, or the patient is overspent; "+
-		"the whole file is imported, the patient keeps the policy, and the stated prior spend is counted",
+		"the whole file is imported, and the patient keeps the policy",
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
+	if result.HasPriorSpend {
+		err = fmt.Errorf("%w\nThe hospital's highest prior spend counts as its total for the person. It is not added to its value for a merged "+
+			"token of that person, and may replace a value of cluster version 1: if those are separate spends, import their sum", err)
+	}
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+
 			"the patient has no allowance until you import at least that value at that order, under the policy that 'pomona budget show' names",

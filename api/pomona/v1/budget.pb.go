@@ -643,8 +643,8 @@ type EnrollPatientsResponse struct {
 	// Zero-based positions of the tokens that were first enrolled with another
 	// policy, whose prior spend has risen, or for which the hospital stated more
 	// before, and of those with a prior spend whose total exceeds the allowance or
-	// is unbounded. These keep their policy and gain the hospital, and the prior
-	// spend still counts.
+	// is unbounded, or that is new for a merged token. These keep their policy and
+	// gain the hospital, and the highest prior spend counts as its total.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`

@@ -2318,10 +2318,13 @@ type PriorSpendRecord struct {
 	PriorSpend    *TokenPriorSpend `protobuf:"bytes,3,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
 	OverlapSearch *OverlapSearch   `protobuf:"bytes,4,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
 	// For a duplicate: the call that named it as such has its access record.
-	HasMergeAccessRecord bool        `protobuf:"varint,5,opt,name=has_merge_access_record,json=hasMergeAccessRecord,proto3" json:"has_merge_access_record,omitempty"`
-	Merge                *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	HasMergeAccessRecord bool `protobuf:"varint,5,opt,name=has_merge_access_record,json=hasMergeAccessRecord,proto3" json:"has_merge_access_record,omitempty"`
+	// The values of the enrollments that named this token after its merge. They
+	// determine only conflicts.
+	ValuesAfterMerge []*PriorSpendValue `protobuf:"bytes,6,rep,name=values_after_merge,json=valuesAfterMerge,proto3" json:"values_after_merge,omitempty"`
+	Merge            *MergeState        `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PriorSpendRecord) Reset() {
@@ -2389,6 +2392,13 @@ func (x *PriorSpendRecord) GetHasMergeAccessRecord() bool {
 	return false
 }
 
+func (x *PriorSpendRecord) GetValuesAfterMerge() []*PriorSpendValue {
+	if x != nil {
+		return x.ValuesAfterMerge
+	}
+	return nil
+}
+
 func (x *PriorSpendRecord) GetMerge() *MergeState {
 	if x != nil {
 		return x.Merge
@@ -2404,11 +2414,14 @@ type TokenPriorSpend struct {
 	// The Rényi order of the token's policy.
 	Order uint32 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
 	// The value of an enrollment without merges_prior_spend, or zero, and the
-	// hospitals that had enrolled the patient when the shard entered version 3.
+	// hospitals that may have stated it. The empty name is the operator.
 	UnattributedUnits uint64   `protobuf:"varint,3,opt,name=unattributed_units,json=unattributedUnits,proto3" json:"unattributed_units,omitempty"`
 	SourceHospitals   []string `protobuf:"bytes,4,rep,name=source_hospitals,json=sourceHospitals,proto3" json:"source_hospitals,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only an equal value replaces unattributed_units, and no higher one: version 2
+	// added it to a declaration, or a presumed owner has declared less.
+	RequiresEqualValue bool `protobuf:"varint,5,opt,name=requires_equal_value,json=requiresEqualValue,proto3" json:"requires_equal_value,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TokenPriorSpend) Reset() {
@@ -2467,6 +2480,13 @@ func (x *TokenPriorSpend) GetSourceHospitals() []string {
 		return x.SourceHospitals
 	}
 	return nil
+}
+
+func (x *TokenPriorSpend) GetRequiresEqualValue() bool {
+	if x != nil {
+		return x.RequiresEqualValue
+	}
+	return false
 }
 
 type PriorSpendValue struct {
@@ -3352,20 +3372,22 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\x81\x03\n" +
+	"patientSet\"\xd1\x03\n" +
 	"\x10PriorSpendRecord\x12J\n" +
 	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
 	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12A\n" +
 	"\vprior_spend\x18\x03 \x01(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
 	"priorSpend\x12E\n" +
 	"\x0eoverlap_search\x18\x04 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x125\n" +
-	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\xbb\x01\n" +
+	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x12N\n" +
+	"\x12values_after_merge\x18\x06 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x10valuesAfterMerge\x121\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\xed\x01\n" +
 	"\x0fTokenPriorSpend\x128\n" +
 	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
 	"\x12unattributed_units\x18\x03 \x01(\x04R\x11unattributedUnits\x12)\n" +
-	"\x10source_hospitals\x18\x04 \x03(\tR\x0fsourceHospitals\"\x9a\x01\n" +
+	"\x10source_hospitals\x18\x04 \x03(\tR\x0fsourceHospitals\x120\n" +
+	"\x14requires_equal_value\x18\x05 \x01(\bR\x12requiresEqualValue\"\x9a\x01\n" +
 	"\x0fPriorSpendValue\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x14\n" +
@@ -3549,18 +3571,19 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	32, // 48: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
 	28, // 49: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
 	31, // 50: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	35, // 51: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	29, // 52: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	28, // 53: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	35, // 54: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	5,  // 55: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	31, // 56: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	5,  // 57: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	29, // 51: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	35, // 52: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	29, // 53: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	28, // 54: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	35, // 55: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	5,  // 56: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	31, // 57: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	5,  // 58: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }

@@ -2649,6 +2649,18 @@ func (m *PriorSpendRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.ValuesAfterMerge) > 0 {
+		for iNdEx := len(m.ValuesAfterMerge) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ValuesAfterMerge[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.HasMergeAccessRecord {
 		i--
 		if m.HasMergeAccessRecord {
@@ -2728,6 +2740,16 @@ func (m *TokenPriorSpend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresEqualValue {
+		i--
+		if m.RequiresEqualValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.SourceHospitals) > 0 {
 		for iNdEx := len(m.SourceHospitals) - 1; iNdEx >= 0; iNdEx-- {
@@ -4514,6 +4536,12 @@ func (m *PriorSpendRecord) SizeVT() (n int) {
 	if m.HasMergeAccessRecord {
 		n += 2
 	}
+	if len(m.ValuesAfterMerge) > 0 {
+		for _, e := range m.ValuesAfterMerge {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Merge != nil {
 		l = m.Merge.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4545,6 +4573,9 @@ func (m *TokenPriorSpend) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequiresEqualValue {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10840,6 +10871,40 @@ func (m *PriorSpendRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMergeAccessRecord = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValuesAfterMerge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ValuesAfterMerge = append(m.ValuesAfterMerge, &PriorSpendValue{})
+			if err := m.ValuesAfterMerge[len(m.ValuesAfterMerge)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Merge", wireType)
@@ -11031,6 +11096,26 @@ func (m *TokenPriorSpend) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceHospitals = append(m.SourceHospitals, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresEqualValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresEqualValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,7 +24,7 @@ func (shard *Shard) hasThirdVersion() bool {
 type declarationBatch struct {
 	shard  *Shard
 	result *statev1.ShardResult
-	// raisedPositions has the positions whose person's total rose.
+	// raisedPositions has the conflicts that a retry would not find again, such as those whose person's total rose.
 	raisedPositions []uint32
 }
 
@@ -56,7 +56,34 @@ func (batch *declarationBatch) declareValue(position int, slot uint32, value *st
 	}
 	isRaised := total.units > previous.units || len(total.unboundedHospitals) > len(previous.unboundedHospitals)
 	isBelowEarlier := value.Units < total.unitsByHospital[value.Hospital] && !isMergedValue(record, value)
-	return batch.recordRise(position, isRaised) || isBelowEarlier || shard.isOverspent(index, record)
+	// A repetition of an unattributed value lowers a total in which that was added to the hospital's higher one.
+	isLowered := total.units < previous.units && !value.Shared
+	if isLowered {
+		batch.raisedPositions = append(batch.raisedPositions, uint32(position))
+	}
+	return batch.recordRise(position, isRaised) || isLowered || isBelowEarlier || shard.isOverspent(index, record)
+}
+
+// recordValueAfterMerge precedes [declarationBatch.declareValue] for the token that an enrollment names. It reports
+// whether that token is merged, and value is new for it. Such a value counts as the hospital's total for the person,
+// but may be a separate spend of the token, so it is a conflict even if the total does not rise.
+func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, value *statev1.PriorSpendValue) (isNew bool) {
+	shard := batch.shard
+	index := patient.MakeIndex(shard.id, slot)
+	if !shard.itemized.Contains(index) {
+		return false
+	}
+	record := shard.readConvertedPriorSpend(index)
+	if record.Merge == nil || repeatsUnattributedValue(record.PriorSpend, value) || isImpliedByAny(value, record.ValuesAfterMerge) ||
+		slices.ContainsFunc(record.PriorSpend.Values, func(earlier *statev1.PriorSpendValue) bool {
+			return earlier.DuplicateCount == 0 && impliesValue(earlier, value)
+		}) {
+		return false
+	}
+	record.ValuesAfterMerge = addPriorValue(record.ValuesAfterMerge, value)
+	shard.writePriorSpend(index, record)
+	batch.raisedPositions = append(batch.raisedPositions, uint32(position))
+	return true
 }
 
 func (batch *declarationBatch) recordRise(position int, isRaised bool) bool {
@@ -157,7 +184,12 @@ func (shard *Shard) storeInRecord(index patient.Index, record *statev1.PriorSpen
 		unattributedUnits = append(unattributedUnits, token.UnattributedUnits)
 	}
 	for _, value := range values {
-		record.PriorSpend.Values = addPriorValue(record.PriorSpend.Values, value, unattributedUnits...)
+		token := record.PriorSpend
+		token.Values = addPriorValue(token.Values, value, unattributedUnits...)
+		// Spend never falls, so a lower value indicates that the unattributed one has another owner.
+		if value.DuplicateCount == 0 && value.Units < token.UnattributedUnits && slices.Contains(listPresumedOwners(token), value.Hospital) {
+			token.RequiresEqualValue = true
+		}
 	}
 	shard.writePriorSpend(index, record)
 }
@@ -171,7 +203,7 @@ func sumRecordPriorSpend(record *statev1.PriorSpendRecord) priorSpendTotal {
 	return sumPersonPriorSpend(listTokenPriorSpends(record), record.PriorSpend.Order)
 }
 
-// readConvertedPriorSpend returns the patient's record in the format of version 3.
+// readConvertedPriorSpend returns the patient's record in the format of version 3, with the same total.
 func (shard *Shard) readConvertedPriorSpend(index patient.Index) *statev1.PriorSpendRecord {
 	record := shard.readPriorSpend(index)
 	if record.PriorSpend != nil {
@@ -181,17 +213,20 @@ func (shard *Shard) readConvertedPriorSpend(index patient.Index) *statev1.PriorS
 	converted := &statev1.TokenPriorSpend{
 		Order: shard.policies[shard.policyIDs[slot]].Order, UnattributedUnits: record.UnattributedUnits,
 	}
-	sources := listHospitalNames(shard.hospitals, index)
+	sources := append([]string{""}, listHospitalNames(shard.hospitals, index)...)
 	for _, declaration := range record.Declarations {
 		value := &statev1.PriorSpendValue{Hospital: declaration.Hospital, Units: declaration.Units, Order: converted.Order}
 		if declaration.Unbounded {
 			value.Order = 0
 		}
 		converted.Values = addPriorValue(converted.Values, value)
+		if declaration.Units != record.UnattributedUnits {
+			continue
+		}
 		if declaration.RepeatsUnattributed {
 			converted.UnattributedUnits = 0
-		} else if declaration.Units == record.UnattributedUnits {
-			// Version 2 found that this hospital had not enrolled the patient before.
+		} else {
+			// Version 2 counted this equal value separately.
 			sources = slices.DeleteFunc(sources, func(name string) bool { return name == declaration.Hospital })
 		}
 	}
@@ -202,7 +237,7 @@ func (shard *Shard) readConvertedPriorSpend(index patient.Index) *statev1.PriorS
 		}
 	}
 	if converted.UnattributedUnits > 0 {
-		converted.SourceHospitals = sources
+		converted.SourceHospitals, converted.RequiresEqualValue = sources, len(record.Declarations) > 0
 	}
 	record.PriorSpend, record.Declarations, record.UnattributedUnits = converted, nil, 0
 	return record

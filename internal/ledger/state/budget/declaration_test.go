@@ -80,8 +80,13 @@ func TestDeclarationsGiveTheDocumentedTotalInAnyOrder(t *testing.T) {
 			[]testValue{{"north", 20, 8, true}, {"south", 20, 8, true}}, 20},
 		"unbounded at version 2": {0, nil, []testValue{{"north", 10, 4, false}}, []testValue{{"north", 10, 4, false}, {"north", 15, 8, false}}, 15},
 		"only source raises":     {30, north, nil, []testValue{{"north", 35, 8, false}, {"south", 0, 8, false}}, 35},
-		"only source lowers":     {30, north, nil, []testValue{{"north", 5, 8, false}}, 30},
-		"raised at version 2":    {30, north, []testValue{{"north", 35, 8, false}}, []testValue{{"north", 35, 8, false}}, 35},
+		"only source lowers":     {30, north, nil, []testValue{{"north", 5, 8, false}}, 35},
+		"lower and higher":       {30, north, nil, []testValue{{"north", 5, 8, false}, {"north", 35, 8, false}}, 65},
+		"lower and equal":        {30, north, nil, []testValue{{"north", 5, 8, false}, {"north", 30, 8, false}}, 30},
+		"raised at version 2":    {30, north, []testValue{{"north", 35, 8, false}}, []testValue{{"north", 35, 8, false}}, 65},
+		"repeated at version 3":  {30, north, []testValue{{"north", 35, 8, false}}, []testValue{{"north", 30, 8, false}}, 35},
+		"enrolled at version 2":  {30, nil, []testValue{{"north", 20, 8, false}}, []testValue{{"north", 20, 8, false}}, 50},
+		"operator raises":        {30, nil, nil, []testValue{{"", 35, 8, false}, {"north", 5, 8, false}}, 40},
 		"repeated and raised":    {30, both, nil, []testValue{{"north", 30, 8, false}, {"north", 35, 8, false}}, 35},
 		"one of two raises":      {30, both, nil, []testValue{{"north", 35, 8, false}}, 65},
 		"both sources raise":     {30, both, nil, []testValue{{"north", 35, 8, false}, {"south", 40, 8, false}}, 75},
@@ -115,6 +120,24 @@ func TestRandomDeclarationsCommute(t *testing.T) {
 			if units := newUpgradedShard(t, unattributedUnits, sources).applyShuffled(random, values); units != expectedUnits {
 				t.Fatalf("seed %d: %+v after %d units from %q give both %d and %d", seed, values, unattributedUnits, sources, units, expectedUnits)
 			}
+		}
+	}
+}
+
+func TestConversionKeepsTheTotalOfSecondVersion(t *testing.T) {
+	hospitals := []string{"north", "south", "west", ""}
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		unattributedUnits, sources := 10*random.Uint64N(3), hospitals[:random.IntN(3)]
+		earlier := make([]testValue, random.IntN(5))
+		for position := range earlier {
+			earlier[position] = testValue{hospitals[random.IntN(4)], 10 * random.Uint64N(4), 8, random.IntN(4) == 0}
+		}
+		shard := newUpgradedShard(t, unattributedUnits, sources, earlier...)
+		expectedUnits := shard.applyShuffled(random, nil)
+		// Only a command with a value converts every record, so a new hospital declares one unit.
+		if units := shard.applyShuffled(random, []testValue{{"east", 1, 8, false}}); units != expectedUnits+1 {
+			t.Fatalf("seed %d: %+v after %d units from %q give %d, expected %d", seed, earlier, unattributedUnits, sources, units, expectedUnits+1)
 		}
 	}
 }

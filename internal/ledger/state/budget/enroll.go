@@ -80,6 +80,7 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 		case !command.MergesPriorSpend:
 			isConflict = isConflict || hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits
 		case value != nil:
+			isConflict = batch.recordValueAfterMerge(position, slot, value) || isConflict
 			isConflict = batch.declareValue(position, slot, value) || isConflict
 		case priorSpendUnits > 0:
 			isConflict = batch.declareSecondVersionValue(position, slot, declarer, command) || isConflict
@@ -96,7 +97,7 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 	if isThirdVersion {
 		batch.recordRequest(command.RequestId, len(digests))
 	} else {
-		shard.recordEnrollmentCounts(command.RequestId, response)
+		shard.recordEnrollmentCounts(command.RequestId, response, false)
 	}
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
 	shard.recordAccess(command.Caller, access, response.PatientIndexes...)

@@ -53,6 +53,7 @@ func joinMergeStates(stored, received *statev1.MergeState) *statev1.MergeState {
 	default:
 		for position, duplicate := range stored.Duplicates {
 			duplicate = proto.CloneOf(duplicate)
+			duplicate.RequiresEqualValue = duplicate.RequiresEqualValue || received.Duplicates[position].RequiresEqualValue
 			for _, value := range received.Duplicates[position].Values {
 				duplicate.Values = addPriorValue(duplicate.Values, value, duplicate.UnattributedUnits)
 			}

@@ -132,23 +132,32 @@ func sumPersonPriorSpend(tokens []*statev1.TokenPriorSpend, order uint32) priorS
 	return total
 }
 
+// listPresumedOwners returns the source hospitals of the token's unattributed value, or the operator if it has none.
+// Version 1 left no record of the operator's enrollments, so the operator is never excluded for certain.
+func listPresumedOwners(token *statev1.TokenPriorSpend) []string {
+	if len(token.SourceHospitals) > 1 && token.SourceHospitals[0] == "" {
+		return token.SourceHospitals[1:]
+	}
+	return token.SourceHospitals
+}
+
 // attributePriorValue returns what the unattributed value of the token at position adds to declared, or nil. The value
-// belongs to a source hospital, or the operator, that has declared the same units, and otherwise to the only source.
-// Among several sources, it is assumed to belong to the one for which it adds the most.
+// belongs to a source that has declared the same units. Unless RequiresEqualValue is set, it otherwise belongs to the
+// only presumed owner, or is replaced once each of several has declared more.
 func attributePriorValue(token *statev1.TokenPriorSpend, position int, declared []rangeValue) *statev1.PriorSpendValue {
 	if token.UnattributedUnits == 0 {
 		return nil
 	}
 	attributed := &statev1.PriorSpendValue{Hospital: unknownHospital, Units: token.UnattributedUnits, Order: token.Order}
-	unitsByHospital := map[string]uint64{}
+	hasHigherValue := map[string]bool{}
 	for _, value := range declared {
 		if !value.containsRange(rangeValue{firstPosition: position, lastPosition: position}) {
 			continue
 		}
-		if value.DuplicateCount == 0 {
-			unitsByHospital[value.Hospital] = max(unitsByHospital[value.Hospital], value.Units)
+		if value.DuplicateCount == 0 && value.Units > token.UnattributedUnits {
+			hasHigherValue[value.Hospital] = true
 		}
-		if value.Units != token.UnattributedUnits || value.Hospital != "" && !slices.Contains(token.SourceHospitals, value.Hospital) {
+		if !repeatsUnattributedValue(token, value.PriorSpendValue) {
 			continue
 		}
 		if value.DuplicateCount == 0 && value.Order >= token.Order {
@@ -156,18 +165,19 @@ func attributePriorValue(token *statev1.TokenPriorSpend, position int, declared 
 		}
 		attributed.Hospital, attributed.Shared = value.Hospital, value.Shared
 	}
-	switch {
-	case attributed.Hospital != unknownHospital || len(token.SourceHospitals) == 0:
-	case len(token.SourceHospitals) == 1:
-		attributed.Hospital = token.SourceHospitals[0]
-	default:
-		coveredUnits := attributed.Units
-		for _, name := range token.SourceHospitals {
-			coveredUnits = min(coveredUnits, unitsByHospital[name])
-		}
-		attributed.Units -= coveredUnits
+	switch owners := listPresumedOwners(token); {
+	case attributed.Hospital != unknownHospital || token.RequiresEqualValue || len(owners) == 0:
+	case len(owners) == 1:
+		attributed.Hospital = owners[0]
+	case !slices.ContainsFunc(owners, func(name string) bool { return !hasHigherValue[name] }):
+		return nil
 	}
 	return attributed
+}
+
+// repeatsUnattributedValue reports whether value equals the token's unattributed value, and is from one of its sources.
+func repeatsUnattributedValue(token *statev1.TokenPriorSpend, value *statev1.PriorSpendValue) bool {
+	return value.Units == token.UnattributedUnits && slices.Contains(token.SourceHospitals, value.Hospital)
 }
 
 // valueSelection is one hospital's values for disjoint ranges of tokens.

@@ -11,7 +11,7 @@ import (
 
 // A shard remembers what its latest enrollments changed, so that a retry gets the answer of the first application.
 //
-//	"#raised" request ID:8   the positions whose prior spend rose, as a patient set (cluster version 3)
+//	"#raised" request ID:8   the positions whose prior spend changed, as a patient set (cluster version 3)
 const (
 	// maxRecentEnrollmentCount covers the retries of every import that can run at once.
 	maxRecentEnrollmentCount = 4096
@@ -19,11 +19,12 @@ const (
 )
 
 // recordEnrollmentCounts remembers the counts of response, or restores those of the request's first application.
-func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse) {
+// hasRaisedPositions marks a first application even if the counts are zero.
+func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse, hasRaisedPositions bool) {
 	if requestID == 0 {
 		return
 	}
-	if response.EnrolledCount > 0 || response.RaisedPriorSpendCount > 0 {
+	if response.EnrolledCount > 0 || response.RaisedPriorSpendCount > 0 || hasRaisedPositions {
 		kept := shard.recentEnrollments[max(0, len(shard.recentEnrollments)+1-maxRecentEnrollmentCount):]
 		shard.recentEnrollments = append(kept, &statev1.RecentEnrollment{
 			RequestId: requestID, EnrolledCount: response.EnrolledCount, RaisedPriorSpendCount: response.RaisedPriorSpendCount,
@@ -46,11 +47,11 @@ func (batch *declarationBatch) recordRequest(requestID uint64, tokenCount int) {
 	if len(shard.recentEnrollments) > 0 {
 		oldest = shard.recentEnrollments[0]
 	}
-	shard.recordEnrollmentCounts(requestID, response)
-	if oldest.GetRaisedPriorSpendCount() > 0 && shard.recentEnrollments[0] != oldest {
+	shard.recordEnrollmentCounts(requestID, response, len(batch.raisedPositions) > 0)
+	if oldest != nil && shard.recentEnrollments[0] != oldest {
 		shard.store.Delete(makeRaisedPositionsKey(oldest.RequestId))
 	}
-	if requestID == 0 || response.RaisedPriorSpendCount == 0 {
+	if requestID == 0 {
 		return
 	}
 	key := makeRaisedPositionsKey(requestID)
@@ -60,7 +61,10 @@ func (batch *declarationBatch) recordRequest(requestID uint64, tokenCount int) {
 		shard.store.Set(key, patient.EncodeSet(raised))
 		return
 	}
-	encoded, _ := shard.store.Get(key)
+	encoded, found := shard.store.Get(key)
+	if !found {
+		return
+	}
 	conflicts := patient.OpenPackedSet(encoded).Unpack()
 	conflicts.AddMany(response.ConflictPositions)
 	response.ConflictPositions = slices.DeleteFunc(conflicts.ToArray(), func(position uint32) bool { return int(position) >= tokenCount })

@@ -76,7 +76,7 @@ func (protocol *Protocol) readToken(ctx context.Context, shard uint32, query *st
 		if err := protocol.readUnreadStudies(ctx, result.Balance); err != nil {
 			return tokenBudget{}, err
 		}
-		return tokenBudget{summarizeBalance(result.Balance, resolutions), result.Balance}, nil
+		return tokenBudget{summarizeBalance(result.Balance, resolutions), result.Balance, resolutions}, nil
 	}
 }
 

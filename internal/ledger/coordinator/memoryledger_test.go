@@ -39,8 +39,8 @@ func makePolicy(id uint32, epsilon float64, order uint32) *pomonav1.Policy {
 	return &pomonav1.Policy{Id: id, Epsilon: epsilon, Delta: 1e-6, Order: order, CapacityUnits: capacityUnits}
 }
 
-// memoryLedger is an [Environment] with real shards and a real catalog. Of the decision groups it has only the access
-// logs, whose pages have one record, and take more than half of accessScanDuration each.
+// memoryLedger is an [Environment] with real shards and a real catalog. Of the decision groups it has only holdResolution
+// and the access logs, whose pages have one record, and take more than half of accessScanDuration each.
 type memoryLedger struct {
 	*Coordinator
 	t *testing.T
@@ -56,6 +56,8 @@ type memoryLedger struct {
 	callsUntilFailure int
 	isFailing         bool
 	transactionCount  uint64
+	// holdResolution answers every query for a hold. If it is nil, the state of each hold is unknown.
+	holdResolution *statev1.HoldResolution
 }
 
 func newMemoryLedger(t *testing.T, version uint32) *memoryLedger {
@@ -126,6 +128,9 @@ func (ledger *memoryLedger) executeCall(call router.Call) error {
 }
 
 func (ledger *memoryLedger) queryDecisionGroup(group uint32, query *statev1.DecisionQuery) *statev1.DecisionResult {
+	if holds := query.GetResolveHolds(); holds != nil {
+		return &statev1.DecisionResult{Resolutions: slices.Repeat([]*statev1.HoldResolution{ledger.holdResolution}, len(holds.Sequences))}
+	}
 	ledger.time = ledger.time.Add(accessScanDuration * 2 / 3)
 	page, records, position := accesslog.Page{Query: query.GetListAccessRecords()}, ledger.accessLogs[group], 0
 	if cursor := page.Query.Cursor; len(cursor) > 0 {

@@ -34,12 +34,17 @@ type Merge struct {
 	Caller                      *statev1.Caller
 	// AssumesUnsampled is MergePatientsRequest.assume_unsampled.
 	AssumesUnsampled bool
+	// IsCanceled, unless it is nil, reports that the caller has left. The call then omits step 5, whose result, such as
+	// an overspend, nobody would receive.
+	IsCanceled func() bool
 }
 
 // tokenBudget is the state of one token by itself, with its statement.
 type tokenBudget struct {
 	*pomonav1.GetBudgetResponse
 	balance *statev1.Balance
+	// resolutions has one element, possibly nil, for each hold of balance.
+	resolutions []*statev1.HoldResolution
 }
 
 // MergePatients takes a merge as far as it can without waiting. Call it again until isFinished is true.
@@ -67,12 +72,13 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
 	}
+	tokens[0].addUnresolvedHolds()
 	scan, isComplete, err := protocol.searchAccessLog(ctx, tokens)
 	if err != nil {
 		return false, err
 	}
 	update := &statev1.UpdateMerge{TokenDigest: result.Person.TokenDigests[0], State: &statev1.MergeState{TokenCount: scan.TokenCount}}
-	if isComplete {
+	if isComplete = isComplete && (merge.IsCanceled == nil || !merge.IsCanceled()); isComplete {
 		overlapUnits, err := protocol.boundOverlap(ctx, scan, merge.AssumesUnsampled)
 		if err != nil {
 			return false, err
@@ -152,12 +158,27 @@ func (protocol *Protocol) readPerson(ctx context.Context, person *statev1.Person
 	return tokens, nil
 }
 
-// isSpendFinal is false also if a later merge has changed the person since the catalog was read.
+// isSpendFinal is false also if a later merge has changed the person since the catalog was read. It ignores the
+// holds of a finished merge's kept token, because those that preceded the merge are decided.
 func isSpendFinal(tokens []tokenBudget) bool {
 	return !slices.ContainsFunc(tokens, func(token tokenBudget) bool {
 		state := token.balance.Merge
-		return int(state.GetTokenCount()) != len(tokens) || token.Provisional || token.ReservedUnits > 0 && !state.Finished
+		return int(state.GetTokenCount()) != len(tokens) || (token.Provisional || token.ReservedUnits > 0) && !state.Finished
 	})
+}
+
+// addUnresolvedHolds makes the statement of a provisional read an upper bound, by counting each hold with an unknown
+// state as charged. One may precede a finished merge, whose overlap a repeated call could otherwise lower.
+func (token tokenBudget) addUnresolvedHolds() {
+	for position, hold := range token.balance.Holds {
+		switch state := token.resolutions[position].GetState(); {
+		case state == statev1.HoldState_HOLD_STATE_DECIDED || state == statev1.HoldState_HOLD_STATE_UNDECIDED:
+		case hold.Study == "":
+			token.Statement.DirectTransactionUnits += hold.HeldUnits
+		default:
+			addUnsettledCharge(token.Statement, hold.Study, hold.HeldUnits)
+		}
+	}
 }
 
 // makeFinalUpdate returns the command of step 5.

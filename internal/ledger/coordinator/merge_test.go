@@ -113,11 +113,58 @@ func TestRepeatedValuesOfMergedTokensAreNoConflict(t *testing.T) {
 		number               int
 		units, expectedUnits uint64
 		isConflict           bool
-	}{{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, false}, {0, 7, 7, false}, {1, 5, 7, true}, {1, 8, 8, true}, {0, 8, 8, false}} {
+	}{
+		{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, true}, {0, 4, 7, false}, {0, 7, 7, true}, {0, 7, 7, false},
+		{1, 5, 7, true}, {1, 8, 8, true}, {1, 8, 8, false}, {0, 8, 8, true}, {0, 8, 8, false},
+	} {
 		response := testutil.Must(ledger.enrollToken("north", highPolicy, step.number, step.units))
 		if ledger.expectCommitted(0, step.expectedUnits); (len(response.ConflictPositions) > 0) != step.isConflict {
 			t.Errorf("step %+v: response is %v", step, response)
 		}
+	}
+}
+
+func TestNewValueOfAMergedTokenIsAConflict(t *testing.T) {
+	for earlierNumber := range 2 {
+		ledger, tokens := newEnrolledLedger(t, clusterversion.Third, 2), []patient.Token{makeToken(0), makeToken(1)}
+		testutil.Must(ledger.enrollToken("north", highPolicy, earlierNumber, 1))
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		newPositions := []uint32{uint32(1 - earlierNumber)}
+		// The second call is a retry of the first, and the third a repeated import.
+		for _, step := range []struct {
+			requestID         uint64
+			expectedPositions []uint32
+		}{{1 << 20, newPositions}, {1 << 20, newPositions}, {1 << 21, nil}} {
+			response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, step.requestID, "north", highPolicy, tokens, []uint64{1, 1}, false))
+			if !slices.Equal(response.ConflictPositions, step.expectedPositions) || response.RaisedPriorSpendCount != 0 {
+				t.Errorf("step %+v: response is %v", step, response)
+			}
+			ledger.restartShards()
+		}
+	}
+}
+
+func TestRepeatedMergeFinishesBesideAnUnresolvedHold(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger.chargeTokens(10, false, 1)
+	// The log lacks the direct spend, so the overlap is twice the smaller amount.
+	ledger.accessLogs[0] = nil
+	merge := ledger.makeMerge(0, 1)
+	merge.AssumesUnsampled = true
+	reserve := &statev1.Reserve{
+		Id: &statev1.HoldID{Sequence: 1}, CostUnits: slices.Repeat([]uint64{4}, len(memoryPolicies)),
+		PatientSet: patient.EncodeSet(patient.NewSet(ledger.getIndex(0))),
+	}
+	ledger.callShard(ledger.findShard(merge.KeptDigest), &statev1.ShardCommand{Operation: &statev1.ShardCommand_Reserve{Reserve: reserve}})
+	if testutil.Must(ledger.MergePatients(t.Context(), merge)) {
+		t.Fatal("the first merge finished, expected it to wait for the unresolved hold")
+	}
+	ledger.holdResolution = &statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_DECIDED, ChargedUnits: 4}
+	testutil.Must(ledger.finishMerge(merge))
+	ledger.holdResolution = nil
+	isFinished := testutil.Must(ledger.MergePatients(t.Context(), merge))
+	if response := ledger.readBudget(0); !isFinished || !response.Provisional || response.Merge.OverlapUnits != 2*4 {
+		t.Errorf("isFinished is %t with %v, expected true, a provisional read and overlap_units 8", isFinished, response)
 	}
 }
 
@@ -172,6 +219,18 @@ func TestPendingMergeShowsWithdrawalAndOutlastsAnImport(t *testing.T) {
 	}
 	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
 	ledger.expectCommitted(0, 5)
+}
+
+func TestCanceledMergeStaysPending(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	merge := ledger.makeMerge(0, 1)
+	merge.IsCanceled = func() bool { return true }
+	isFinished := testutil.Must(ledger.MergePatients(t.Context(), merge))
+	if admitted := ledger.chargeTokens(1, false, 0, 1); isFinished || len(admitted) > 0 {
+		t.Errorf("isFinished is %t and tokens %v are admitted, expected false and none", isFinished, admitted)
+	}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	ledger.expectCommitted(0, 0)
 }
 
 func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {

@@ -26,12 +26,14 @@ func (service *Service) MergePatients(
 			clusterversion.Third, version)
 	}
 	// The catalog may record the merge after the caller has left, and the tokens must then be denied at once.
+	callerCtx := ctx
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	keptDigest, duplicateDigest := kept.GetDigest(), duplicate.GetDigest()
 	isFinished, err := service.coordinator.MergePatients(ctx, coordinator.Merge{
 		KeptDigest: keptDigest[:], DuplicateDigest: duplicateDigest[:],
 		Caller: describeCaller(ctx), AssumesUnsampled: request.AssumeUnsampled,
+		IsCanceled: func() bool { return callerCtx.Err() != nil },
 	})
 	if !isFinished {
 		return &pomonav1.MergePatientsResponse{}, err

@@ -10,13 +10,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 )
 
-// The refusals between version 1 and version 2.
+// The refusals between version 1 and a later one.
 var (
 	diskRefusal          = regexp.MustCompile(`format version is 2, expected 1`)
-	oldAggregatorRefusal = regexp.MustCompile(`aggregator/\S+ has version 1, but this ledger node has version 2`)
-	oldNodeRefusal       = regexp.MustCompile(`ledger/\d+ has version 1, but this ledger node has version 2`)
+	oldAggregatorRefusal = regexp.MustCompile(`aggregator/\S+ has version 1, but this ledger node has version [2-9]`)
+	oldNodeRefusal       = regexp.MustCompile(`ledger/\d+ has version 1, but this ledger node has version [2-9]`)
 	raftRefusal          = regexp.MustCompile(`pomona-raft/2.*expected.*pomona-raft/1`)
-	newAggregatorRefusal = regexp.MustCompile(`the cluster has version 1, and this aggregator needs version 2`)
+	newAggregatorRefusal = regexp.MustCompile(`the cluster has version 1, and this aggregator needs version [2-9]`)
 )
 
 var steps = map[string]func(*stepRun){
@@ -27,6 +27,10 @@ var steps = map[string]func(*stepRun){
 	"ledger":         (*stepRun).upgradeLedgerOneAtATime,
 	"rollback-early": (*stepRun).rollBackBeforeRise,
 	"rollback-late":  (*stepRun).rollBackAfterRise,
+
+	"rolling-ledger":      (*stepRun).rollLedger,
+	"rolling-aggregators": (*stepRun).rollAggregators,
+	"rolling-back":        (*stepRun).rollLedgerBack,
 }
 
 // upgradeTogether is the runbook's procedure.

@@ -4,10 +4,9 @@ Found by a model tester. A `__getitem__` that blocks for one patient made the ro
 
 **Cause.** Time was checked only between reads and between PyTorch calls.
 
-**Fix.** On the main thread, and in worker processes, `SIGALRM` interrupts a patient's reads and calls. Reading on a helper thread would
-break datasets that are bound to a thread, such as SQLite's, and an abandoned thread could later draw from another patient's random stream.
+**Open.** Interrupting the read with `SIGALRM` caused two worse bugs, [shifted records](bug-python-interrupted-read-shifts-records.md) and a
+[dataset that never loaded](bug-python-lazy-dataset-never-loads.md), and was removed. Reading on a helper thread would break datasets that
+are bound to a thread, such as SQLite's, and an abandoned thread could later draw from another patient's random stream. A forked reader
+would share the dataset's file offsets and connections.
 
-**Cost.** Four system calls for each patient. A trainer on another thread, and native code that ignores signals, still cannot be
-interrupted.
-
-**Test.** `test_patient_whose_item_blocks_costs_no_other_patient` and `test_patient_whose_call_blocks_costs_no_other_patient`.
+**Test.** `test_patient_who_blocks_does_not_make_the_round_late` is expected to fail.

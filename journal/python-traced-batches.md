@@ -34,12 +34,13 @@ The comparison with the loop, the probes for row independence and for random dra
 invariance stays, because equal formulas do not give equal bits. It is still empirical, and sizes are still multiples of 32.
 
 The test of the allowlist found that PyTorch's scalar and SIMD kernels disagree on the derivatives of `elu` and `hardswish` at NaN. A plain
-loop has that ambiguity too. `prod` is left out, because one zero selects another formula for the whole batch, and so is `max` without a
+loop has that ambiguity too, so the test's reference pads its input to a multiple of 64, which selects the SIMD kernel as a batch does.
+`prod` is left out, because one zero selects another formula for the whole batch, and so is `max` without a
 dimension if it has a gradient, because `vmap` does not divide that among ties.
 
-One of 600 random compositions differed from the loop, for a patient with the value 10,000 under attention. Perturbing the weights by 1e-7
-moved the batch's error against float64 between 0.01 and 0.11, and the float32 loop's between 0.02 and 0.18. So both were rounding, and
-the compositions now have finite values of at most 30. The test of single operations keeps 10,000.
+Seed 298 of 600 random compositions differed from the loop, for a patient with the value 10,000 under attention. We first took that for
+rounding on both sides, and limited the values to 30. A model tester traced it to the reference: PyTorch's fused attention kernel and its
+own formula, which a batch uses, disagree at such scores. The test now runs under `sdpa_kernel(SDPBackend.MATH)`, with no limit on values.
 
 ## Cost
 

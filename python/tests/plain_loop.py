@@ -41,13 +41,13 @@ def compute_patient_gradients(build_pair, weights, dataset, owners, clip_norm):
     return gradients
 
 
-def check_round(build_pair, dataset, owners, weight_deviation=0.0, **options):
+def check_round(build_pair, dataset, owners, weight_deviation=0.0, build_reference=None, **options):
     """Check the sum against the plain loop, and that no patient changes another's part of it. Return the trainer."""
     model, loss_function = build_pair()
     trainer = LocalTrainer(model, dataset, owners, loss_function, **options)
     for weight in trainer.weights.values():
         weight += weight_deviation * torch.randn_like(weight)
-    gradients = compute_patient_gradients(build_pair, trainer.weights, dataset, owners, 1)
+    gradients = compute_patient_gradients(build_reference or build_pair, trainer.weights, dataset, owners, 1)
     finite_gradients = [gradient for gradient in gradients if gradient is not None]
     assert len(finite_gradients) >= len(gradients) / 4
     full_sum, patients = trainer.run_round(), np.unique(owners)

@@ -1,5 +1,9 @@
 """Every batched operation gives a plain call's gradients, also for ties and for values that are not finite."""
 
+import math
+from contextlib import suppress
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -15,6 +19,9 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 OWNERS = np.repeat(np.arange(72), [1, 2, 3] * 24)
 
+# At NaN, the derivatives of PyTorch's own scalar and SIMD kernels differ.
+SIMD_DEPENDENT_NAMES = "elu selu celu hardswish"
+
 # Each sample gets the function, a tensor with dimensions (row, 4, 6), and integers with dimensions (row, 6).
 SAMPLES = {
     """
@@ -22,8 +29,7 @@ SAMPLES = {
     relu6 leaky_relu gelu silu mish softplus softsign logsigmoid hardtanh hardsigmoid mT float
     double cpu contiguous clone triu tril normalize instance_norm logical_not
     """: lambda f, x, k: f(x),
-    # At NaN, the derivatives of PyTorch's own scalar and SIMD kernels differ.
-    "elu selu celu hardswish": lambda f, x, k: f(x.where(~x.isnan(), 0)),
+    SIMD_DEPENDENT_NAMES: lambda f, x, k: f(x),
     "zeros_like ones_like": lambda f, x, k: x + f(x),
     "sqrt rsqrt reciprocal log log1p": lambda f, x, k: f(x.abs() + 0.5),
     "long int bool": lambda f, x, k: f(x.nan_to_num().clamp(-9, 9)),
@@ -135,12 +141,18 @@ def limit_row_counts(monkeypatch):
     monkeypatch.setattr(_planning, "_MAX_ROWS_PER_SLOT", 3)
 
 
-def check_function(function, loss_function=compute_weighted_loss):
+def call_with_padding(function, values, *_):
+    """With a multiple of 64 values, a plain call uses only the SIMD kernel, as a batch does."""
+    return function(functional.pad(values.flatten(), (0, -values.numel() % 64)))[: values.numel()].view_as(values)
+
+
+def check_function(function, loss_function=compute_weighted_loss, reference=None):
     torch.manual_seed(0)
     codes = torch.randint(4, (len(OWNERS), 6))
     codes[::17, 0], codes[5::23, 1] = -1, 4
     dataset = [((values, row), row) for values, row in zip(generate_values(OWNERS, 4, 6), codes, strict=True)]
     options = {"example_item": dataset[0], "max_batch_row_count": 96}
+    options["build_reference"] = lambda: (FunctionModel(reference or function), loss_function)
     return check_round(lambda: (FunctionModel(function), loss_function), dataset, OWNERS, **options)
 
 
@@ -154,7 +166,8 @@ def test_batched_operation_matches_plain_call(function):
         trainer = check_function(lambda *arguments: sample(function, *arguments))
     else:
         sample = find_sample(SAMPLES, name)
-        trainer = check_function(lambda x, k, w: sample(function, x, k))
+        reference = partial(call_with_padding, function) if name in SIMD_DEPENDENT_NAMES.split() else None
+        trainer = check_function(lambda x, k, w: sample(function, x, k), reference=reference)
     assert trainer.get_strategy() == "rows", trainer.engine.sequential_reason
     assert set(trainer.engine.plan.formats) == {1, 2, 3}
 
@@ -170,7 +183,21 @@ def convolve_2d(values, weight, **options):
     return functional.conv2d(convolve_channels(values), weights, weight[-4:], **options)
 
 
+def compute_causal_attention(values, weight, padding_mask=None):
+    """The mask also has finite biases, which PyTorch ignores if there is no `padding_mask`."""
+    hidden = values.nan_to_num(0, 0, 0).clamp(-3, 3).transpose(0, 1)
+    mask = torch.full((4, 4), -math.inf).triu(1) + torch.arange(4)
+    arguments = 6, 2, weight[:36].view(6, 6).repeat(3, 1), None, None, None, False, 0.0, weight[36:].view(6, 6), None
+    options = {"key_padding_mask": padding_mask, "need_weights": False, "attn_mask": mask, "is_causal": True}
+    return functional.multi_head_attention_forward(hidden, hidden, hidden, *arguments, **options)[0].transpose(0, 1)
+
+
 ARGUMENT_VARIANTS = {
+    "causal hint": lambda x, k, w: compute_causal_attention(x, w),
+    "causal hint with padding": lambda x, k, w: compute_causal_attention(x, w, k[:, :4].float()),
+    "infinite logits": lambda x, k, w: functional.binary_cross_entropy_with_logits(
+        x[:, 0] + torch.where(k == 0, -math.inf, 0.0), (k > 1).float(), reduction="none"
+    ),
     "reductions of all values": lambda x, k, w: x.sum() + x.mean() + x.amax() + x.var() + x.std(unbiased=False),
     "indexes of all values": lambda x, k, w: x * x.argmax() + x.argmin() + (x > 3).any() + (x > -3).all(),
     "several dimensions": lambda x, k, w: x.sum((0, -1), True) + x.logsumexp((1, 2), True) + x.amin((-2, 0), True),
@@ -269,6 +296,12 @@ def handle_invalid_code(values, codes, weight):
         return values
 
 
+def suppress_invalid_code(values, codes, weight):
+    with suppress(IndexError):
+        return functional.embedding(codes, weight.view(4, 18))
+    return values
+
+
 def handle_every_exception(values, codes, weight):
     try:
         return values * (2 if values.nan_to_num().sum() > 20 else 1)
@@ -295,6 +328,8 @@ UNBATCHED_FUNCTIONS = {
     "write to the base of a view": write_to_base,
     "gradient hook": clamp_gradient,
     "handled exception": handle_invalid_code,
+    "suppressed exception": suppress_invalid_code,
+    "comparison with a wider scalar": lambda x, k, w: x * (k.to(torch.uint8) > k.sum() * 50)[:, None],
     "handled rejection": handle_every_exception,
     "identity with a custom gradient": lambda x, k, w: x + 2 * ReversedGradient.apply(x),
     "value read by TorchScript": lambda x, k, w: x + torch.jit.script(count_large_values)(x),

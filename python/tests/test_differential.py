@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from local_round import LocalTrainer
 from plain_loop import check_round, generate_values
@@ -122,9 +123,7 @@ def generate_dataset(owners):
     days = torch.randint(-4000, 4000, codes.shape) + torch.as_tensor(owners)[:, None] % 3 // 2 * (1 << 40)
     labels = torch.randint(3, (len(owners),))
     labels[::5], labels[11::71] = -100, 3
-    # With attention scores of 1e8, the plain loop's own float32 gradient is mostly rounding error.
     values = generate_values(owners, LENGTH, WIDTH)
-    values = values.clamp(-30, 30).where(values.isfinite(), values)
     return list(zip(zip(values, codes, days, strict=True), labels, strict=True))
 
 
@@ -164,5 +163,7 @@ def test_random_compositions_match_plain_loop(first_seed):
     strategies = set()
     for seed in range(first_seed, first_seed + 20):
         print(f"seed {seed}")
-        strategies.add(check_composition(seed))
+        # The fused kernel's backward pass loses precision at large scores, so it is no reference for a batch.
+        with sdpa_kernel(SDPBackend.MATH):
+            strategies.add(check_composition(seed))
     assert strategies == {"rows", "patients", "sequential"}

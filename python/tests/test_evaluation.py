@@ -52,6 +52,8 @@ def test_ambiguous_outputs_and_targets_are_refused(arrange_outputs, arrange_targ
         (-1, lambda outputs, targets: functional.cross_entropy(outputs, targets, ignore_index=-1)),
         (255, nn.CrossEntropyLoss(ignore_index=255)),
         (255, partial(functional.cross_entropy, ignore_index=255)),
+        (2, lambda outputs, targets: nn.CrossEntropyLoss(ignore_index=2)(outputs.view(-1, 3), targets.view(-1))),
+        (255, lambda outputs, targets: functional.nll_loss(outputs.log_softmax(1), targets, ignore_index=255)),
     ],
 )
 def test_rows_without_a_label_are_left_out(ignored_label, loss_function, vectorize):
@@ -69,8 +71,16 @@ def test_rows_without_a_label_are_left_out(ignored_label, loss_function, vectori
         (nn.BCELoss(), torch.sigmoid, [0.0, 1]),
         (nn.SoftMarginLoss(), torch.clone, [-1.0, 1]),
         (lambda outputs, targets: outputs.mul_(-1) * targets.mul_(-1), torch.clone, [0.0, 1]),
+        (lambda outputs, targets: nn.BCELoss()(outputs[:, 0], targets[:, 0]), lambda x: 1 - (-x).sigmoid(), [0.0, 1]),
+        (lambda outputs, targets: nn.BCELoss()(outputs.sigmoid(), targets), torch.clone, [0.0, 1]),
+        (lambda outputs, targets: -targets * outputs.log(), lambda x: x.sigmoid().squeeze(1)[:, None], [0.0, 1]),
+        (lambda outputs, targets: nn.SoftMarginLoss()(outputs, targets), torch.clone, [-1.0, 1]),
+        (lambda outputs, targets: nn.SoftMarginLoss()(outputs, 2 * targets - 1), torch.clone, [0.0, 1]),
     ],
-    ids=["smoothed labels", "probabilities", "signed labels", "loss in place"],
+    ids=[
+        *("smoothed labels", "probabilities", "signed labels", "loss in place", "wrapped probabilities"),
+        *("sigmoid in the loss", "own formula", "wrapped signed labels", "signs in the loss"),
+    ],
 )
 def test_binary_labels_and_probabilities_follow_the_loss(loss_function, activation, label_values, vectorize):
     classes = LABELS[:, None] % 2
@@ -122,3 +132,29 @@ def test_state_that_eval_derives_uses_the_weights_of_each_round(is_initially_mer
         update = trainer.weights["update"] = torch.randn(1, 3)
         expected = functional.linear(inputs, frozen_weight + update, model.bias).sigmoid().flatten().numpy()
         assert trainer.run_round()["prediction"] == pytest.approx(expected, abs=1e-5)
+
+
+def test_losses_that_disagree_are_refused():
+    def compute_loss(outputs, targets):
+        return functional.cross_entropy(outputs, targets, ignore_index=0) + functional.cross_entropy(outputs, targets)
+
+    with pytest.raises(ValueError, match=r"differ in ignore_index \[-100, 0\]"):
+        evaluate_rows(build_identity(3), TensorDataset(torch.zeros(6, 3), LABELS), compute_loss, "multiclass")
+
+
+def test_loss_of_another_target_does_not_decide_which_rows_count():
+    def compute_loss(outputs, targets):
+        auxiliary_loss = functional.cross_entropy(outputs, targets["stages"], ignore_index=0)
+        return functional.cross_entropy(outputs, targets["labels"]) + auxiliary_loss
+
+    dataset = [(torch.zeros(3), {"labels": label, "stages": torch.tensor(1)}) for label in LABELS]
+    assert evaluate_rows(build_identity(3), dataset, compute_loss, "multiclass")["label"].tolist() == LABELS.tolist()
+
+
+def test_row_count_whose_outputs_do_not_fit_costs_only_that_patient(caplog):
+    model, dataset = build_identity(3, lambda logits: logits[-4:]), TensorDataset(torch.zeros(6, 3), LABELS)
+    arguments = model, dataset, [0] * 5 + [1], lambda outputs, targets: functional.cross_entropy(outputs, targets[-4:])
+    trainer = LocalTrainer(*arguments, task="multiclass")
+    assert set(trainer.engine.plan.formats) == {1, 2, 3, 4}
+    assert trainer.run_round()["patient"].tolist() == [1]
+    assert "1 patients count as zero {'EvaluationError': 1}" in caplog.text

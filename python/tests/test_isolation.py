@@ -1,5 +1,6 @@
 """The loop calls the caller's model, hooks and loss function, and no patient's state reaches the next one."""
 
+import importlib.util
 import sys
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from torch.utils.data import TensorDataset
 from local_round import LocalTrainer, compute_relative_error
 from model_cases import Composite
 from plain_loop import check_round
+from pomona._references import is_program_module
 from pomona.torch import get_trainable_parameters
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -144,15 +146,60 @@ def test_buffer_that_accumulates_activations_keeps_no_graph(dataset):
     check_round(build_pair, dataset, OWNERS)
 
 
-def test_state_that_cannot_be_restored_stops_training(dataset):
+@pytest.mark.parametrize("initial_length", [1, 2])
+def test_array_that_some_patients_resize_is_restored(dataset, initial_length):
     def resize_state(layer, rows):
-        layer.history.resize(len(layer.history) + 1, refcheck=False)
-        return layer(rows)
+        if rows.max() > 3:
+            layer.history.resize(len(layer.history) + 1, refcheck=False)
+        return layer(rows) * len(layer.history) / 1000
 
-    model = Composite(resize_state, nn.Linear(4, 1))
-    model.layers[0].history = np.zeros(2)
+    def build_pair():
+        model = Composite(resize_state, nn.Linear(4, 1))
+        model.layers[0].history = np.zeros(initial_length)
+        return model, lambda outputs, _: outputs
+
+    check_round(build_pair, dataset, OWNERS)
+
+
+def create_accumulating_loss(min_target):
+    """PyTorch cannot detach a view in place, so nothing removes the gradient function that this gives one."""
+    total = torch.zeros(2)[:1]
+    return lambda outputs, targets: total.add_(outputs.sum()) if targets.max() > min_target else outputs
+
+
+def test_state_that_cannot_be_restored_stops_training(dataset):
     with pytest.raises(ValueError, match="cannot be restored"):
-        LocalTrainer(model, dataset, OWNERS, nn.MSELoss())
+        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(-1))
+
+
+@pytest.mark.xfail(reason="later patients would see the state", raises=ValueError, strict=True)
+def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset):
+    assert LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(3)).run_round().any()
+
+
+class Experiment:
+    def __init__(self, items):
+        self.items = items
+
+    def compute_loss(self, outputs, targets):
+        return functional.mse_loss(outputs, targets)
+
+
+def test_list_of_items_is_neither_copied_nor_restored(dataset):
+    items = list(dataset)
+    trainer = LocalTrainer(nn.Linear(4, 1), items, OWNERS, Experiment(items).compute_loss, example_item=items[0])
+    replica = trainer.engine._sequential.replica
+    assert replica.loss_function.__self__.items is items
+    assert len(replica.tensors) == 2
+
+
+@pytest.mark.parametrize(("name", "is_program"), [("installed", False), ("installed_program", True)])
+def test_distribution_on_the_search_path_is_a_library(tmp_path, monkeypatch, name, is_program):
+    (tmp_path / "installed-1.dist-info").mkdir()
+    (tmp_path / "installed-1.dist-info/RECORD").write_text("installed/__init__.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    specification = importlib.util.spec_from_file_location(name, tmp_path / name / "__init__.py")
+    assert is_program_module(importlib.util.module_from_spec(specification)) == is_program
 
 
 def clamp_gradients(gradients):
@@ -271,6 +318,17 @@ def test_tensor_that_shares_memory_with_a_parameter_is_refused(create_alias):
     model.tied = create_alias(model.weight)
     with pytest.raises(ValueError, match=r"share memory: .* view of it in forward"):
         get_trainable_parameters(model)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_disjoint_blocks_of_one_matrix_are_separate_parameters(dataset, vectorize):
+    def build_pair():
+        model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4), nn.Linear(4, 1))
+        model[0].weight, model[1].weight = map(nn.Parameter, torch.randn(4, 8).chunk(2, dim=1))
+        return model, nn.MSELoss()
+
+    assert len(get_trainable_parameters(build_pair()[0])) == 6
+    check_round(build_pair, dataset, OWNERS, 0.1, vectorize=vectorize)
 
 
 def test_view_of_a_parameter_in_a_list_follows_it(dataset):

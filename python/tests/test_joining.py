@@ -1,6 +1,7 @@
 """Whether a hospital joins does not depend on its patients' records."""
 
 import math
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -8,9 +9,10 @@ import torch
 from torch import nn
 from torch.utils.data import Subset, TensorDataset, default_collate
 
-from local_round import Clock, LocalTrainer
+from local_round import Clock, LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from pomona import _engine, _rows, _time_limit
+from pomona._sequential import SequentialRunner
 
 SECRET_SAMPLE = {"sampling_rate": 0.5, "window_seconds": 20, "min_window_seconds": 10, "vectorize": False}
 EXAMPLE_ITEM = torch.zeros(4), torch.zeros(1)
@@ -125,18 +127,72 @@ def test_items_are_batched_with_a_secret_sample_only_if_declared_uniform(has_uni
     assert trainer.get_strategy() == ("rows" if has_uniform_shapes else "sequential")
 
 
-def test_timing_includes_a_call_for_each_row_of_varying_shape(clock):
+@pytest.mark.parametrize("item_count", [200, 800])
+def test_timing_includes_a_call_for_each_row_of_varying_shape(clock, item_count):
     def advance_clock(layer, rows):
         clock.seconds += 1 / 32
         return layer(rows.mean(dim=1))
 
-    dataset = [(torch.ones(1 + row % 7, 4), torch.ones(1)) for row in range(200)]
+    dataset = [(torch.ones(1 + row % 7, 4), torch.ones(1)) for row in range(item_count)]
     options = SECRET_SAMPLE | {"vectorize": True, "example_item": dataset[6], "load_seconds_per_patient": 0}
     model = Composite(advance_clock, nn.Linear(4, 1))
-    trainer = LocalTrainer(model, dataset, np.arange(200) % 20, nn.MSELoss(), **options)
+    trainer = LocalTrainer(model, dataset, np.arange(item_count) % 20, nn.MSELoss(), **options)
     duration, clock.seconds = trainer.prepare_rounds(), 0
     assert trainer.run_round().any()
     assert clock.seconds < duration.required_seconds < 10
+
+
+class FeatureModel(nn.Linear):
+    def __init__(self, join_features):
+        super().__init__(4, 1)
+        self.join_features = join_features
+
+    def forward(self, features):
+        return super().forward(torch.cat(self.join_features(features), dim=1))
+
+
+class KeywordFeatureModel(FeatureModel):
+    def forward(self, **features):
+        return super().forward(features)
+
+
+class NamedFeatureModel(FeatureModel):
+    def forward(self, age, visits, **_):
+        return super().forward([age, visits])
+
+
+def create_reordered_trainer(model, sampling_rate):
+    """Return a trainer whose example has another key order than the items, and the plain loop's sum."""
+    dataset = [({"age": torch.randn(1), "visits": torch.randn(3)}, torch.randn(1)) for _ in range(20)]
+    example_item = {"visits": torch.zeros(3), "age": torch.zeros(1)}, torch.zeros(1)
+    options = {"example_item": example_item, "load_seconds_per_patient": 0, "has_uniform_shapes": True}
+    trainer = LocalTrainer(model, dataset, range(20), nn.MSELoss(), sampling_rate=sampling_rate, **options)
+    call_model = model if type(model) is FeatureModel else lambda features: model(**features)
+    return trainer, sum_clipped_gradients(model, compute_losses(call_model, dataset, range(20), nn.MSELoss()))
+
+
+@pytest.mark.parametrize("model", [FeatureModel(lambda x: [x["age"], x["visits"]]), NamedFeatureModel(list)])
+def test_items_with_another_key_order_are_batched(model):
+    trainer, expected = create_reordered_trainer(model, 0.5)
+    with patch.object(SequentialRunner, "run_patient") as run_patient:
+        assert compute_relative_error(trainer.run_round(), expected) < 1e-5
+    assert run_patient.call_count == 0
+
+
+@pytest.mark.parametrize("sampling_rate", [1, 0.5])
+@pytest.mark.parametrize(
+    "model",
+    [
+        FeatureModel(lambda features: list(features.values())),
+        FeatureModel(lambda features: list({**features}.values())),
+        KeywordFeatureModel(lambda features: list(features.values())),
+    ],
+)
+def test_model_that_iterates_over_keys_gets_the_order_of_the_items(model, sampling_rate, caplog):
+    trainer, expected = create_reordered_trainer(model, sampling_rate)
+    assert compute_relative_error(trainer.run_round(), expected) < 1e-5
+    assert trainer.get_strategy() == ("rows" if sampling_rate == 1 else "sequential")
+    assert ("20 patients differ from example_item" in caplog.text) == (sampling_rate == 1)
 
 
 def test_timing_includes_the_collation_of_items(clock, monkeypatch):

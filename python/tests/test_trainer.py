@@ -2,14 +2,12 @@
 
 import copy
 import itertools
+import os
 import random
-import signal
+import sys
 import threading
 import timeit
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from functools import partial
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -17,13 +15,12 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
-from torch.utils.data import Dataset, TensorDataset
+from torch.utils.data import ConcatDataset, Dataset, TensorDataset
 
 from local_round import Clock, LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from pomona import _layers, _time_limit
 from pomona._clipping import CLIP_FRACTION
-from pomona._interruption import call_with_timeout
 from pomona._references import find_generators
 from pomona._sequential import SequentialRunner
 from pomona._vectorized import BatchRunner
@@ -127,6 +124,48 @@ def test_generator_deep_inside_a_dataset_is_found():
     for _ in range(9):
         owner = SimpleNamespace(**{f"field_{index}": index for index in range(100)}, inner=owner)
     assert find_generators(owner) == [generator]
+
+
+def add_imported_noise(inputs):
+    import program_settings
+
+    return inputs + program_settings.generator.normal()
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_generator_in_another_module_does_not_couple_patients(is_imported, monkeypatch):
+    settings = ModuleType("program_settings")
+    settings.__file__, settings.generator = __file__, np.random.default_rng(0)
+    monkeypatch.setitem(sys.modules, "program_settings", settings)
+    dataset = TransformedDataset(add_imported_noise if is_imported else lambda x: x + settings.generator.normal())
+    trainer = LocalTrainer(nn.Linear(8, 1), dataset, range(30), nn.MSELoss(), example_item=EXAMPLE_ITEM)
+    assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
+
+
+def test_generator_of_each_concatenated_dataset_is_found():
+    parts = [TensorDataset(torch.ones(1)) for _ in range(100)]
+    for part in parts:
+        part.generator = np.random.default_rng(0)
+    assert find_generators(ConcatDataset(parts)) == [part.generator for part in parts]
+
+
+RANDOM_DRAWS = {
+    "NumPy's global generator": lambda: np.random.rand(),
+    "Python's global generator": lambda: random.random(),
+    "generator in a variable": lambda: MODULE_GENERATOR.random(),
+    "unseeded NumPy generator": lambda: np.random.default_rng().random(),
+    "unseeded Python generator": lambda: random.Random().random(),
+    "operating system": lambda: os.urandom(1)[0],
+}
+
+
+@pytest.mark.parametrize("name", RANDOM_DRAWS)
+def test_draw_that_rarely_matters_is_not_frozen_into_a_trace(name):
+    draw_value = RANDOM_DRAWS[name]
+    model = Composite(lambda layer, rows: layer(-rows if draw_value() == 0.5 else rows), nn.Linear(4, 1))
+    trainer = LocalTrainer(model, TensorDataset(torch.ones(20, 4), torch.ones(20, 1)), range(20), nn.MSELoss())
+    assert trainer.get_strategy() == "sequential"
+    assert "random generator" in trainer.engine.sequential_reason
 
 
 def test_state_outside_the_model_is_refused():
@@ -323,36 +362,40 @@ def test_invalid_patients_count_as_zero_and_add_no_work(column, caplog):
 
 
 class BlockingDataset(Dataset):
-    """Item 3 waits for an event that is never set, and retries after any exception."""
+    """Reading item 3 takes 0.5 s."""
 
     def __getitem__(self, index):
-        while index == 3:
-            with suppress(Exception):
-                threading.Event().wait()
+        if index == 3:
+            threading.Event().wait(0.5)
         return torch.full((8,), float(index)), torch.ones(1)
 
 
 @pytest.mark.parametrize("vectorize", [True, False])
-def test_patient_whose_item_blocks_costs_no_other_patient(vectorize, caplog):
-    options = {"example_item": EXAMPLE_ITEM, "window_seconds": 30, "vectorize": vectorize}
-    trainer = LocalTrainer(nn.Linear(8, 1), BlockingDataset(), range(6), nn.MSELoss(), **options)
-    assert trainer.run_round().tolist() == trainer.run_round([0, 1, 2, 4, 5]).tolist()
-    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
-    assert (signal.getsignal(signal.SIGALRM), signal.getitimer(signal.ITIMER_REAL)) == (signal.SIG_DFL, (0, 0))
+def test_slow_read_is_not_interrupted(vectorize, caplog):
+    model, options = nn.Linear(8, 1), {"example_item": EXAMPLE_ITEM, "window_seconds": 10, "vectorize": vectorize}
+    check_against_loop(model, BlockingDataset(), range(6), nn.MSELoss(), **options)
+    assert not caplog.text
 
 
-@pytest.mark.xfail(reason="Python handles signals only in the main thread", strict=True)
-def test_read_that_blocks_another_thread_is_interrupted():
-    with ThreadPoolExecutor(1) as executor, pytest.raises(TimeoutError):
-        executor.submit(call_with_timeout, partial(threading.Event().wait, 0.5), 0.01).result()
+@pytest.mark.xfail(reason="a read or a call that blocks cannot be interrupted safely", strict=True)
+@pytest.mark.parametrize("owner", ["dataset", "model"])
+def test_patient_who_blocks_does_not_make_the_round_late(owner):
+    clock, rows = Clock(), TensorDataset(torch.arange(6.0)[:, None].expand(-1, 8), torch.ones(6, 1))
 
+    def block_for_patient(values):
+        if values.max() == 3:
+            threading.Event().wait(1.5)
+            clock.seconds += 1.5
+        return values
 
-def test_patient_whose_call_blocks_costs_no_other_patient(caplog):
-    model = Composite(lambda layer, rows: threading.Event().wait() if rows.max() == 3 else layer(rows), nn.Linear(1, 1))
-    dataset = TensorDataset(torch.arange(6.0)[:, None], torch.ones(6, 1))
-    trainer = LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=15)
-    assert trainer.run_round().tolist() == trainer.run_round([0, 1, 2, 4, 5]).tolist()
-    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
+    class RemoteDataset(Dataset):
+        def __getitem__(self, index):
+            return block_for_patient(rows[index][0]), rows[index][1]
+
+    model = Composite(lambda layer, x: layer(block_for_patient(x) if owner == "model" else x), nn.Linear(8, 1))
+    dataset, options = RemoteDataset() if owner == "dataset" else rows, {"example_item": EXAMPLE_ITEM}
+    LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=1, **options).run_round()
+    assert clock.seconds < 1
 
 
 def test_embedding_index_out_of_range_does_not_reach_other_patients():
@@ -380,15 +423,24 @@ def test_batch_size_accounts_for_activations():
     assert trainer.engine.plan.formats[1].batch_size == 32
 
 
-def test_patients_of_a_batch_that_runs_out_of_memory_are_trained_on(monkeypatch):
+def test_batch_that_runs_out_of_memory_is_not_recomputed_with_other_masks(monkeypatch):
     def raise_memory_error(*_):
         raise MemoryError
 
     dataset = TensorDataset(torch.randn(20, 4), torch.ones(20, 1))
     trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss())
-    expected = trainer.run_round()
     monkeypatch.setattr(BatchRunner, "run_batch", raise_memory_error)
-    assert compute_relative_error(trainer.run_round(), expected) < 1e-6
+    with pytest.raises(MemoryError):
+        trainer.run_round()
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_anomaly_detection_does_not_couple_patients():
+    model = nn.Sequential(nn.Linear(4, 8), nn.Dropout(0.5), nn.Linear(8, 1))
+    dataset = TensorDataset(torch.randn(20, 4), torch.ones(20, 1))
+    dataset.tensors[0][0, 0] = torch.nan
+    with torch.autograd.set_detect_anomaly(True):
+        assert measure_first_patient_effect(LocalTrainer(model, dataset, range(20), nn.MSELoss())) == 0
 
 
 def test_kernel_whose_rounding_depends_on_position_is_not_vectorized(monkeypatch):

@@ -68,6 +68,14 @@ def _bind_division(function: Any, result: Tensor, /, input: Tensor, other: Any, 
     return Call(function, (input, other), keywords)
 
 
+def _bind_comparison(function: Any, _: Any, /, input: Tensor, other: Any) -> Call:
+    # A plain call converts a tensor without dimensions to the other operand's dtype, and a batch promotes both.
+    if isinstance(other, Tensor):
+        has_same_dtype = torch.result_type(input, other) == torch.promote_types(input.dtype, other.dtype)
+        _require_condition(has_same_dtype, "a 0-dimensional operand of a wider dtype")
+    return Call(function, (input, other), {})
+
+
 def _bind_where(function: Any, _: Any, /, first: Any, second: Any, other: Any) -> Call:
     return Call(function, (first, second, other), {})
 
@@ -232,12 +240,13 @@ _BINDERS: dict[Any, str] = {
     _bind_separate: """
         abs add sub rsub __rsub__ mul __rdiv__ neg pow __pow__ __rpow__ square sqrt rsqrt reciprocal exp expm1 log log1p
         sin cos tanh sigmoid erf sign floor ceil round clamp clip clamp_min clamp_max maximum minimum nan_to_num detach
-        eq ne lt le gt ge __eq__ isnan isinf isfinite __invert__ __and__ __or__ logical_and logical_or logical_not
+        isnan isinf isfinite __invert__ __and__ __or__ logical_not
         relu relu6 leaky_relu elu selu celu gelu silu mish softplus softsign logsigmoid hardtanh hardsigmoid hardswish
         transpose swapaxes permute movedim t T mT matmul __matmul__ mm bmm baddbmm stack
         sum mean amax amin argmax argmin any all var std logsumexp
     """,
     _bind_division: "div true_divide floor_divide __floordiv__ remainder",
+    _bind_comparison: "eq ne lt le gt ge __eq__ logical_and logical_or",
     _bind_where: "where",
     _bind_masked_fill: "masked_fill",
     _bind_extremum: "max min",

@@ -53,7 +53,9 @@ def _compute_self_attention(
         return NotImplemented
     length, row_count, _ = query.shape
     masks = []
-    if (mask := options["attn_mask"]) is not None:
+    # In this case PyTorch ignores the values of attn_mask.
+    is_causal = bool(options["is_causal"]) and options["key_padding_mask"] is None
+    if (mask := options["attn_mask"]) is not None and not is_causal:
         masks.append(mask if mask.ndim == 2 else mask.reshape(row_count, head_count, length, length))
     if (mask := options["key_padding_mask"]) is not None:
         masks.append(mask[:, None, None])
@@ -61,7 +63,7 @@ def _compute_self_attention(
     projections = functional.linear(query, weight, bias).reshape(length, row_count, 3, head_count, -1).unbind(2)
     query, key, value = (projection.permute(1, 2, 0, 3) for projection in projections)
     mask = sum(masks[1:], masks[0]) if masks else None
-    outputs = _compute_attention(query, key, value, mask, drop_probability if options["training"] else 0)
+    outputs = _compute_attention(query, key, value, mask, drop_probability if options["training"] else 0, is_causal)
     return functional.linear(outputs.permute(2, 0, 1, 3).flatten(2), *output_parameters), None
 
 

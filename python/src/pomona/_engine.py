@@ -16,6 +16,8 @@ from numpy.typing import NDArray
 from torch.utils.data import Dataset
 
 from pomona._allowlist import VectorizationError
+from pomona._conventions import find_loss_convention
+from pomona._key_order import has_key_order, reads_key_order, reorder_keys
 from pomona._planning import MAX_BATCHED_ROW_COUNT, BatchPlan, BatchPlanner
 from pomona._preflight import (
     DEFAULT_ROW_COUNTS,
@@ -34,7 +36,7 @@ from pomona._rows import Layout, Rows, RowSource, collate_items, concatenate_row
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient, _logger
 from pomona._time_limit import PatientLimit
-from pomona._totals import Total
+from pomona._totals import EvaluationTotal, Total
 from pomona._tracing import CallTracer
 from pomona._vectorized import BatchRunner
 from pomona._weights import Tensors
@@ -115,9 +117,12 @@ class Engine:
         create_total: Callable[[], Total],
         is_training: bool,
         options: Options,
+        other_datasets: Sequence[object] = (),
     ) -> None:
         self._source, self._create_total, self._options = RowSource(dataset), create_total, options
-        self._sequential = SequentialRunner(replica := Replica(model, loss_function, is_training))
+        self._sequential = SequentialRunner(
+            replica := Replica(model, loss_function, is_training, [dataset, *other_datasets])
+        )
         self._synthetic_weights = generate_weights(replica.parameters)
         self._load_seconds = options.load_seconds_per_patient or 0.0
         # With a secret sample a late round is charged, so the timing must hold for any shapes up to the example's.
@@ -145,22 +150,28 @@ class Engine:
         self._synthetic_rows = self._synthetic.generate(self.patient_limit.typical_row_count)
         self._synthetic_source = self._source.substitute_rows(self._synthetic_rows, False)
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
-        self.pool = WorkerPool(RoundWorker(self._sequential, vectorized, self.patient_limit, create_total, tables))
+        self.pool = WorkerPool(
+            RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
+        )
+
+    def _run_synthetic_patient(self, rows: Rows) -> PatientResult:
+        result = self._sequential.run_patient([rows])
+        self._synthetic_total.add_patient(0, result)
+        return result
 
     def _run_preflight(self) -> None:
-        options, total = self._options, self._create_total()
-
-        def run_synthetic_patient(rows: Rows) -> PatientResult:
-            result = self._sequential.run_patient([rows])
-            total.add_patient(0, result)
-            return result
-
+        options, replica, self._synthetic_total = self._options, self._sequential.replica, self._create_total()
         layout = self._get_declared_layout()
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
-        self._synthetic = find_synthetic_rows(run_synthetic_patient, layout, options.example_item, row_counts)
+        self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
+        if isinstance(total := self._synthetic_total, EvaluationTotal):
+            convention = find_loss_convention(total.task, replica, map(self._synthetic.generate, row_counts))
+            self._create_total = partial(EvaluationTotal, total.task, convention)
+        self._reorders_keys = has_key_order(layout.structure)
         rows = self._synthetic.generate(row_counts[-1])
         check_repeatability(self._sequential, rows)
-        seconds = min(timeit.repeat(lambda: run_synthetic_patient(rows), repeat=2, number=1))
+        seconds = min(timeit.repeat(lambda: self._run_synthetic_patient(rows), repeat=2, number=1))
+        self.restoration_seconds = min(timeit.repeat(replica.run_empty_call, repeat=2, number=1))
         self._bytes_per_row = measure_activation_bytes(self._sequential, rows) / rows.row_count
         self.patient_limit = PatientLimit(
             load_seconds=max(_PATIENT_LOAD_SHARE * options.window_seconds, _MIN_PATIENT_SCALE * self._load_seconds),
@@ -193,6 +204,7 @@ class Engine:
             (not self._options.vectorize, "vectorize is False"),
             (self._assumes_varying_shapes, "pass has_uniform_shapes=True if all items have the shapes of example_item"),
             (self._sequential.device.type != "cpu", "the model is not on the CPU"),
+            (torch.is_anomaly_enabled(), "anomaly detection would fail a whole batch for one patient's NaN"),
             (not self._synthetic.is_varied, "the model gives no finite result for random rows"),
         ):
             if is_unsupported:
@@ -208,8 +220,21 @@ class Engine:
             self._bytes_per_row,
             options.max_batch_bytes,
             options.max_batch_row_count,
+            self._check_batched_rows,
         )
         return planner.create_plan(options.row_counts)
+
+    def _check_batched_rows(self, rows: Rows) -> None:
+        replica = self._sequential.replica
+        if not replica.is_training:
+            self._run_synthetic_patient(rows)  # An EvaluationError in a batch would end the round.
+        if self._reorders_keys and reads_key_order(replica, rows):
+            # Patients with another key order need the loop, and with a secret sample the timing must cover them.
+            if self._options.sampling_rate < 1:
+                raise VectorizationError(
+                    "the model or loss_function iterates over an item's dictionary: index it by key"
+                )
+            self._reorders_keys = False
 
     def prepare_rounds(self, row_counts: NDArray[np.intp]) -> RoundDuration:
         """Start the processes that a round can use, and set `max_row_count`. `row_counts` has each patient's."""
@@ -350,12 +375,7 @@ class Engine:
         with preserve_global_generators():
             list(self.pool.broadcast_task(self._create_start_task(weights, key)))
             run_tasks(self._create_batch_tasks(source, patients, key, outcome))
-            retry_indexes = set(outcome.retry_indexes)
-            remaining = [
-                patient
-                for patient in patients
-                if len(patient.row_indexes) not in self.plan.formats or patient._ledger_index in retry_indexes
-            ]
+            remaining = [patient for patient in patients if len(patient.row_indexes) not in self.plan.formats]
             run_tasks(self._create_patient_tasks(source, remaining, key, outcome))
         return RoundResult(list(self.pool.broadcast_task(RoundWorker.finish_round)), outcome)
 
@@ -376,10 +396,13 @@ class Engine:
             else:
                 typical: dict[Patient, Rows] = {}
                 for patient, parts in self._load_patients(source, batch, key, outcome):
-                    is_complete = parts[0].row_count == len(patient.row_indexes)
-                    if is_complete and parts[0].layout == self.patient_limit.typical_layout:
-                        typical[patient] = parts[0]
+                    layout = self.patient_limit.typical_layout
+                    first_part = reorder_keys(parts[0], layout.structure) if self._reorders_keys else parts[0]
+                    is_typical = len(parts) == 1 and first_part.layout == layout
+                    if is_typical and first_part.row_count == len(patient.row_indexes):
+                        typical[patient] = first_part
                     else:
+                        outcome.atypical_count += not is_typical
                         yield _create_patient_task(patient, parts)
                 if not typical:
                     continue

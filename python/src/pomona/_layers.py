@@ -247,6 +247,20 @@ class ProgramInterpreter:
         )
         return functional.binary_cross_entropy(input, target, **options)
 
+    def _run_binary_cross_entropy_with_logits(
+        self, input: torch.Tensor, target: torch.Tensor, reduction: str, **weights: torch.Tensor | None
+    ) -> torch.Tensor:
+        """vmap differentiates a decomposition, whose gradient is not finite at an infinite logit."""
+        operands: dict[str, Any] = {
+            name: self._unwrap_slots(tensor.expand(input.shape)).contiguous()
+            for name, tensor in {"input": input, "target": target, **weights}.items()
+            if tensor is not None
+        }
+        with temporarily_pop_interpreter_stack():
+            losses = functional.binary_cross_entropy_with_logits(**operands, reduction="none")
+        losses = self._wrap_slots(losses, input.shape)
+        return losses if reduction == "none" else losses.sum() if reduction == "sum" else losses.mean()
+
     def _run_dropout(self, input: torch.Tensor, p: float, spatial_rank: int) -> torch.Tensor:
         """The last `spatial_rank` dimensions share one mask value."""
         shape = (*input.shape[: input.ndim - spatial_rank], *[1] * spatial_rank)
@@ -268,5 +282,6 @@ _HANDLERS: dict[Any, Callable[..., Any]] = {
     functional.cross_entropy: ProgramInterpreter._run_cross_entropy,
     functional.nll_loss: ProgramInterpreter._run_nll_loss,
     functional.binary_cross_entropy: ProgramInterpreter._run_binary_cross_entropy,
+    functional.binary_cross_entropy_with_logits: ProgramInterpreter._run_binary_cross_entropy_with_logits,
     functional.dropout: ProgramInterpreter._run_dropout,
 }

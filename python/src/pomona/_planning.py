@@ -79,6 +79,8 @@ class BatchPlanner(NamedTuple):
     activation_bytes_per_row: float
     max_batch_bytes: int
     max_batch_row_count: int
+    # Raises if patients with the shape of these rows must not be batched, although their call has a trace.
+    check_rows: Callable[[Rows], None]
 
     def create_plan(self, row_counts: Sequence[int] | None) -> BatchPlan:
         """Return a plan that includes the lowest of `row_counts`, and add its traces to `vectorized`, or else raise."""
@@ -123,9 +125,10 @@ class BatchPlanner(NamedTuple):
         return BatchPlan(formats)
 
     def _trace_call(self, row_count: int) -> Trace:
-        trace = self.tracer.trace_call(self.generate_rows(row_count))
+        trace = self.tracer.trace_call(rows := self.generate_rows(row_count))
         if any(operation.call.function is functional.dropout for operation in trace.loss.operations):
             raise VectorizationError("loss_function uses dropout")
+        self.check_rows(rows)
         return trace
 
     def _run_synthetic_batch(self, batch_format: BatchFormat) -> BatchResult:

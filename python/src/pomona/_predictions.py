@@ -2,17 +2,11 @@
 
 import math
 from collections.abc import Callable, Mapping
-from functools import partial
 from typing import Any, NamedTuple
 
 import torch
-from torch import nn
-from torch.nn import functional
 from torch.utils._pytree import tree_leaves
 
-from pomona._replica import LossFunction
-
-_DEFAULT_IGNORE_INDEX = -100
 # The most by which a row's class probabilities may differ from 1 in sum.
 _PROBABILITY_TOLERANCE = 0.01
 
@@ -31,14 +25,17 @@ class Predictions(NamedTuple):
     is_valid: torch.Tensor
 
 
+class LossConvention(NamedTuple):
+    ignore_index: int = -100
+    # Whether the outputs are probabilities instead of logits, and whether the labels are -1 and 1.
+    has_probabilities: bool = False
+    has_signed_labels: bool = False
+
+
 class PredictionReader:
-    def __init__(self, task: str, loss_function: LossFunction) -> None:
-        function, options = loss_function, getattr(loss_function, "__dict__", {})
-        if isinstance(loss_function, partial):
-            function, options = loss_function.func, loss_function.keywords
-        self._task, self._ignore_index = task, options.get("ignore_index", _DEFAULT_IGNORE_INDEX)
-        self._has_probabilities = isinstance(function, nn.BCELoss) or function is functional.binary_cross_entropy
-        self._has_signed_labels = isinstance(function, nn.SoftMarginLoss) or function is functional.soft_margin_loss
+    def __init__(self, task: str, convention: LossConvention) -> None:
+        self._task = task
+        self._ignore_index, self._has_probabilities, self._has_signed_labels = convention
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -52,7 +49,7 @@ class PredictionReader:
             zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
             return Predictions(zeros, zeros, zeros == 0, zeros == 0)
         logits, labels = (
-            _flatten_rows(select_slots(_select_tensor(value, name, key)), name, row_count)
+            _flatten_rows(select_slots(select_tensor(value, name, key)), name, row_count)
             for value, name, key in ((outputs, "outputs", "logits"), (targets, "targets", "labels"))
         )
         logit_count, label_count = logits.shape[2], labels.shape[2]
@@ -87,7 +84,7 @@ class PredictionReader:
         return labels, is_labeled, (labels >= 0) & (labels < logit_count) & (labels == labels.round())
 
 
-def _select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
+def select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
     """Return the entry or attribute `key` of `value`, or else its only tensor."""
     selected = value.get(key, value) if isinstance(value, Mapping) else getattr(value, key, value)
     tensors = [leaf for leaf in tree_leaves(selected) if isinstance(leaf, torch.Tensor)]

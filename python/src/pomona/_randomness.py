@@ -5,12 +5,15 @@ by far more than the clip norm. Here a patient's stream depends only on the roun
 """
 
 import hashlib
+import os
 import pickle
 import random
+import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -30,6 +33,28 @@ def hash_generators(generators: Sequence[Any]) -> bytes:
     own_generators = [item for item in generators if not isinstance(item, torch.Generator)]
     states = torch.initial_seed(), np.random.get_state(), random.getstate(), own_generators
     return hashlib.blake2b(pickle.dumps(states)).digest()
+
+
+def detect_entropy_use(function: Callable[[], object]) -> bool:
+    """Return whether `function` gets randomness from the operating system, as `np.random.default_rng()` does."""
+    has_use = False
+
+    def inspect_event(frame: FrameType, event: str, argument: Any) -> None:
+        nonlocal has_use
+        if event == "c_call":
+            has_use |= argument is os.urandom
+        elif event == "call" and frame.f_code is random.Random.seed.__code__:
+            has_use |= frame.f_locals["a"] is None
+
+    previous: Any = sys.getprofile()
+    sys.setprofile(inspect_event)
+    try:
+        function()
+    finally:
+        sys.setprofile(previous if callable(previous) else None)
+        if hasattr(previous, "enable"):  # The profiler of cProfile is not callable.
+            previous.enable()
+    return has_use
 
 
 @contextmanager

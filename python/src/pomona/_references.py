@@ -1,6 +1,8 @@
 """Finds the objects that a model, a loss function or a dataset can reach from Python code."""
 
 import dis
+import gc
+import os
 import random
 import site
 import sys
@@ -10,7 +12,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial, partialmethod
-from itertools import islice
+from importlib.metadata import distributions
 from types import (
     BuiltinMethodType,
     CellType,
@@ -33,26 +35,27 @@ from pomona._weights import unwrap_module
 
 GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
 
-_LIBRARY_PATHS = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "<frozen")
+_LIBRARY_PATHS = (
+    *(sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "<frozen"),
+    *(os.path.dirname(path) + os.sep for path in (np.__file__, torch.__file__, __file__)),
+)
+_CONTAINER_TYPES = frozenset({list, tuple, dict})
 _SCALAR_TYPES = frozenset({str, bytes, int, float, bool, type(None)})
 # Instances of these packages' classes belong to the process, and other threads depend on their state.
 _PROCESS_PACKAGES = (
     *("_io.", "asyncio.", "concurrent.", "logging.", "multiprocessing.", "socket.", "subprocess.", "threading."),
     *("pomona.", "torch._dynamo.", "torch._ops.", "typing."),
 )
-# These bounds keep the search for generators out of a dataset's records.
-_MAX_DEPTH = 24
-_MAX_ELEMENT_COUNT = 64
-_MAX_OBJECT_COUNT = 100_000
 
 
 class ObjectGraph:
     """The objects that `roots` reach through attributes, containers, closures, and the program's own globals.
 
-    It leaves out datasets, and the globals and class attributes of installed libraries.
+    It leaves out datasets, `excluded`, and the globals and class attributes of installed libraries.
     """
 
-    def __init__(self, roots: Iterable[object]) -> None:
+    def __init__(self, roots: Iterable[object], excluded: Iterable[object] = ()) -> None:
+        self._excluded_ids = set(map(id, excluded))
         self.objects: dict[int, Any] = {}
         # The namespace and the name of each global variable that the program's functions may use.
         self.variables: dict[tuple[int, str], tuple[dict[str, Any], str]] = {}
@@ -62,16 +65,19 @@ class ObjectGraph:
         while self._pending:
             while self._pending:
                 kind: Any = type(value := self._pending.popleft())
-                if kind in _SCALAR_TYPES or id(value) in self.objects or issubclass(kind, Dataset | DataLoader):
+                if kind in _SCALAR_TYPES or id(value) in self.objects or self._is_excluded(value):
                     continue
-                if issubclass(kind, ModuleType):
+                if kind in _CONTAINER_TYPES:
+                    self.objects[id(value)] = value
+                    self._pending.extend((*value.values(), *value) if kind is dict else value)
+                elif issubclass(kind, ModuleType):
                     if is_program_module(value):
                         modules[id(value)] = value
                 elif issubclass(kind, nn.Module) and unwrap_module(value) is not value:
                     self._pending.append(unwrap_module(value))
                 elif not _is_process_resource(kind):
                     self.objects[id(value)] = value
-                    self._pending.extend(_iterate_references(value, None))
+                    self._pending.extend(_iterate_references(value))
                     if kind is FunctionType and is_program_code(value.__code__):
                         names |= _collect_names(value.__code__)
                         self._add_function(value)
@@ -80,6 +86,9 @@ class ObjectGraph:
 
     def select_instances(self, kinds: Any) -> list[Any]:
         return [value for value in self.objects.values() if issubclass(type(value), kinds)]
+
+    def _is_excluded(self, value: Any) -> bool:
+        return id(value) in self._excluded_ids or issubclass(type(value), Dataset | DataLoader)
 
     def _add_function(self, function: FunctionType) -> None:
         self._add_variables(function.__globals__, _collect_operands(function.__code__, "_GLOBAL"))
@@ -94,32 +103,46 @@ class ObjectGraph:
                 self._pending.append(namespace.get(name))
 
 
+class _DatasetGraph(ObjectGraph):
+    """It includes datasets, and leaves out the tensors and numeric arrays of their records."""
+
+    def _is_excluded(self, value: Any) -> bool:
+        kind = type(value)
+        return kind is torch.Tensor or (kind is np.ndarray and not value.dtype.hasobject)
+
+
 def find_generators(dataset: object) -> list[Any]:
     """Return, in breadth-first order, the generators other than PyTorch's global one that `dataset` references."""
+    generators = _DatasetGraph([dataset]).select_instances(GENERATOR_TYPES)
+    return [generator for generator in generators if generator is not torch.default_generator]
 
-    def iterate_references(value: Any) -> Iterator[object]:
-        yield from _iterate_references(value, _MAX_ELEMENT_COUNT)
-        if not issubclass(type(value), type | ModuleType):
-            yield from getattr(value, "__dict__", {}).values()
-        if type(value) is FunctionType and is_program_code(value.__code__):
-            yield from map(value.__globals__.get, _collect_operands(value.__code__, "_GLOBAL"))
 
-    found, level = {id(dataset): dataset}, [dataset]
-    for _ in range(_MAX_DEPTH):
-        references = (item for value in level for item in iterate_references(value) if id(item) not in found)
-        level = [found.setdefault(id(item), item) for item in islice(references, _MAX_OBJECT_COUNT)]
-    found.pop(id(torch.default_generator), None)
-    return [value for value in found.values() if isinstance(value, GENERATOR_TYPES)]
+@cache
+def _find_library_paths(search_paths: tuple[str, ...]) -> tuple[str, ...]:
+    """Add to `_LIBRARY_PATHS` the packages that are installed in another of `search_paths`, as by pip's --target."""
+    paths = set(_LIBRARY_PATHS)
+    for directory in map(os.path.abspath, search_paths):
+        for distribution in () if directory.startswith(_LIBRARY_PATHS) else distributions(path=[directory]):
+            # The RECORD of an editable installation does not list its sources.
+            for line in (distribution.read_text("RECORD") or "").splitlines():
+                name, separator, _ = line.partition(",")[0].partition("/")
+                if name:
+                    paths.add(os.path.join(directory, name) + (os.sep if separator else ""))
+    return tuple(paths)
+
+
+def _is_program_path(path: str) -> bool:
+    return not path.startswith(_find_library_paths(tuple(sys.path)))
 
 
 def is_program_code(code: CodeType) -> bool:
-    return not code.co_filename.startswith(_LIBRARY_PATHS)
+    return _is_program_path(code.co_filename)
 
 
 def is_program_module(module: ModuleType | None) -> bool:
     namespace = getattr(module, "__dict__", {})
     path = namespace.get("__file__")
-    return namespace.get("__name__") == "__main__" or (isinstance(path, str) and not path.startswith(_LIBRARY_PATHS))
+    return namespace.get("__name__") == "__main__" or (isinstance(path, str) and _is_program_path(path))
 
 
 def is_program_class(kind: type) -> bool:
@@ -144,7 +167,7 @@ def _is_process_resource(kind: type) -> bool:
     return any(f"{base.__module__}.".startswith(_PROCESS_PACKAGES) for base in bases)
 
 
-def _iterate_references(value: Any, max_element_count: int | None) -> Iterator[object]:
+def _iterate_references(value: Any) -> Iterator[object]:
     """Yield what `value` references, other than global variables."""
     kind: Any = type(value)
     if kind in _SCALAR_TYPES or issubclass(kind, (ModuleType, *GENERATOR_TYPES)):
@@ -153,14 +176,11 @@ def _iterate_references(value: Any, max_element_count: int | None) -> Iterator[o
         yield from value.__bases__
         yield from vars(value).values() if is_program_class(value) else _iterate_methods(value)
         return
-    if issubclass(kind, dict | MappingProxyType):
-        yield from islice(value.values(), max_element_count)
-        yield from islice(value, max_element_count)
-        yield getattr(value, "default_factory", None) if hasattr(kind, "default_factory") else None
-    elif issubclass(kind, list | tuple | set | frozenset | deque):
-        yield from islice(value, max_element_count)
+    if issubclass(kind, dict | MappingProxyType | list | tuple | set | frozenset | deque):
+        # Iteration would run a subclass's own methods, which may read records.
+        yield from gc.get_referents(value)
     elif issubclass(kind, np.ndarray):
-        yield from islice(value.flat, max_element_count) if value.dtype == object else ()
+        yield from value.flat if value.dtype == object else ()
     elif issubclass(kind, torch.Tensor):
         yield from (value._backward_hooks, value._post_accumulate_grad_hooks, value.grad if value.is_leaf else None)
     elif issubclass(kind, partial | partialmethod):

@@ -7,7 +7,7 @@ or if a tensor has hooks. The calls then use the caller's own objects, which are
 import copy
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any
 
@@ -36,11 +36,15 @@ class _CallDetector(TorchFunctionMode):
 class Replica:
     """Call `set_weights`, then use `isolate_call` for each patient, and then call `release_weights`."""
 
-    def __init__(self, model: nn.Module, loss_function: LossFunction, is_training: bool) -> None:
+    def __init__(
+        self, model: nn.Module, loss_function: LossFunction, is_training: bool, datasets: Sequence[object]
+    ) -> None:
         self.is_training = is_training
+        # Like a Dataset, a list of items is not state. Any other object may also hold the loss function's state.
+        self._item_lists = [dataset for dataset in datasets if type(dataset) in (list, tuple)]
         # Another thread's trainer may be using the same model.
         with global_generator_lock:
-            copies = _copy_objects(unwrap_module(model), loss_function)
+            copies = _copy_objects(unwrap_module(model), loss_function, self._item_lists)
             self.model, self.loss_function = copies or (unwrap_module(model), loss_function)
             self.parameters, self.frozen_tensors = split_tensors(self.model)
             # The names of the parameters that do not get the round's weights, by id.
@@ -49,17 +53,17 @@ class Replica:
         self._snapshots: list[StateSnapshot] = []
         # A caller of `isolate_call` clears it if the call cannot have written a tensor outside its version counter.
         self.has_untracked_access = True
-        self._signature = inspect.Signature()
+        self.signature = inspect.Signature()
         with suppress(ValueError):  # A TorchScript method has no signature.
-            self._signature = inspect.signature(self.model.forward)
+            self.signature = inspect.signature(self.model.forward)
 
     def set_weights(self, weights: Tensors) -> None:
         self.release_weights()
         with seed_generators(0):
-            initial_state = StateSnapshot(ObjectGraph([self.model, self.loss_function]))
+            initial_state = StateSnapshot(ObjectGraph([self.model, self.loss_function], self._item_lists))
             try:
                 self._prepare_model(weights)
-                graph = ObjectGraph([self.model, self.loss_function])
+                graph = ObjectGraph([self.model, self.loss_function], self._item_lists)
                 self.tensors: list[torch.Tensor] = graph.select_instances(torch.Tensor)
                 generators = graph.select_instances(GENERATOR_TYPES)
                 self.generators = [item for item in generators if item is not torch.default_generator]
@@ -107,26 +111,31 @@ class Replica:
                 except Exception as error:
                     raise RestorationError(
                         f"the state of the model or loss_function cannot be restored ({type(error).__name__}): assign "
-                        "a new value to an attribute instead of resizing an array or writing to a view in place"
+                        "a new value to an attribute instead of modifying a view in place"
                     ) from error
                 finally:
                     if not self._is_copy:
                         initial_state.restore_state(False)
 
+    def run_empty_call(self) -> None:
+        """Do the work that isolation adds to every call."""
+        with self.isolate_call(0):
+            self.has_untracked_access = False
+
     def call_model(self, inputs: Any) -> Any:
         """Pass a dictionary as keywords and a sequence as positional arguments, if `forward` accepts them."""
-        if isinstance(inputs, Mapping) and self._accepts_arguments((), inputs):
+        if isinstance(inputs, Mapping) and self.accepts_arguments((), inputs):
             return self.model(**inputs)
-        if isinstance(inputs, list | tuple) and len(inputs) > 1 and self._accepts_arguments(inputs, {}):
+        if isinstance(inputs, list | tuple) and len(inputs) > 1 and self.accepts_arguments(inputs, {}):
             return self.model(*inputs)
         return self.model(inputs)
 
     def compute_loss(self, outputs: Any, targets: Any) -> torch.Tensor:
         return self.loss_function(outputs, targets).mean()
 
-    def _accepts_arguments(self, arguments: Any, keywords: Any) -> bool:
+    def accepts_arguments(self, arguments: Any, keywords: Any) -> bool:
         try:
-            self._signature.bind(*arguments, **keywords)
+            self.signature.bind(*arguments, **keywords)
         except TypeError:
             return False
         return True
@@ -140,9 +149,12 @@ def has_gradient_hooks(tensor: torch.Tensor) -> bool:
     return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
 
 
-def _copy_objects(model: nn.Module, loss_function: LossFunction) -> tuple[nn.Module, LossFunction] | None:
+def _copy_objects(
+    model: nn.Module, loss_function: LossFunction, item_lists: Sequence[object]
+) -> tuple[nn.Module, LossFunction] | None:
     """Return None unless a deep copy is equivalent to the originals."""
-    tensors, parameters = ObjectGraph([model, loss_function]).select_instances(torch.Tensor), split_tensors(model)[0]
+    tensors = ObjectGraph([model, loss_function], item_lists).select_instances(torch.Tensor)
+    parameters = split_tensors(model)[0]
     parameter_ids = set(map(id, parameters.values()))
     for tensor in tensors:
         # deepcopy omits a tensor's hooks and a parameter's attributes, and separates a parameter from its aliases.
@@ -151,13 +163,14 @@ def _copy_objects(model: nn.Module, loss_function: LossFunction) -> tuple[nn.Mod
             return None
     # deepcopy refuses a tensor with a gradient function, such as the weight that weight_norm caches.
     copies: dict[int, Any] = {id(tensor): tensor.detach().clone() for tensor in tensors if not tensor.is_leaf}
+    copies |= {id(items): items for items in item_lists}
     try:
         with torch.no_grad():
             result = copy.deepcopy((model, loss_function), copies)
     except Exception:
         return None
     has_same_names = list(split_tensors(result[0])[0]) == list(parameters)
-    return result if has_same_names and copies.keys().isdisjoint(ObjectGraph(result).objects) else None
+    return result if has_same_names and copies.keys().isdisjoint(ObjectGraph(result, item_lists).objects) else None
 
 
 def _disable_compilation() -> AbstractContextManager[object]:

@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
-from pomona._interruption import call_with_timeout
 from pomona._randomness import seed_generators
 from pomona._references import find_generators
 
@@ -118,21 +117,18 @@ class RowSource:
     def load_rows(self, row_indexes: NDArray[np.intp], seed: int, timeout_seconds: float = math.inf) -> list[Rows]:
         """Return one patient's rows: as one part if their shapes are equal, and otherwise as one part each.
 
-        The rows that remain after `timeout_seconds` are left out, and reading is interrupted after twice that.
+        The rows that remain after `timeout_seconds` are left out. A read is never interrupted, because that could
+        leave the dataset in a state that affects later patients.
         """
         if self.table is not None:
             return [self.table.select_rows(torch.from_numpy(row_indexes))]
-        items: list[Any] = []
-
-        def read_items() -> None:
+        items = []
+        with seed_generators(seed, self._generators):
             deadline = time.monotonic() + timeout_seconds
             for index in row_indexes.tolist():
                 items.append(self._dataset[index])
                 if time.monotonic() > deadline:
                     break
-
-        with seed_generators(seed, self._generators):
-            call_with_timeout(read_items, 2 * timeout_seconds)
         with suppress(RuntimeError):  # The shapes differ.
             if not self._separates_rows:
                 return [collate_items(items)]

@@ -4,14 +4,12 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import nullcontext
-from functools import partial
 from typing import Any, NamedTuple
 
 import torch
 from torch.overrides import TorchFunctionMode, redispatch_function
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
-from pomona._interruption import call_with_timeout
 from pomona._replica import Replica
 from pomona._rows import Rows
 
@@ -85,7 +83,7 @@ class SequentialRunner:
             guard = _Guard(replica.stale_names, timeout_seconds)
             try:
                 with guard:
-                    loss, calls = call_with_timeout(partial(self._run_passes, parts, mode), timeout_seconds)
+                    loss, calls = self._run_passes(parts, mode)
             finally:
                 replica.has_untracked_access = guard.has_untracked_access
             return PatientResult(loss.detach(), calls, [item.grad for item in replica.parameters.values()])

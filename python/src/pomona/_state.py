@@ -208,6 +208,10 @@ def _restore_slot(slot: Any, owner: object, value: object) -> None:
 
 
 def _restore_array(values: NDArray[Any], content: NDArray[Any]) -> None:
-    is_comparable = values.shape == content.shape and values.flags.forc and values.strides == content.strides
+    if values.shape != content.shape:
+        values.resize(content.shape, refcheck=False)
+    if not values.flags.writeable:
+        values.flags.writeable = True
+    is_comparable = values.flags.forc and values.strides == content.strides
     if not is_comparable or _compare_memory(values.ctypes.data, content.ctypes.data, content.nbytes):
         np.copyto(values, content)

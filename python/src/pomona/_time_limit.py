@@ -40,7 +40,7 @@ class PatientLimit(NamedTuple):
 
     @property
     def max_seconds(self) -> float:
-        """A read that blocks is interrupted after twice `load_seconds`."""
+        """The read that is in progress after `load_seconds` still finishes."""
         return 2 * self.load_seconds + self.compute_seconds
 
     def select_row_indexes(self, patient: Patient) -> NDArray[np.intp]:

@@ -9,8 +9,7 @@ from numpy.typing import NDArray
 from torch.utils._pytree import tree_unflatten
 
 from pomona._clipping import ClippedSum
-from pomona._predictions import PredictionReader, Predictions
-from pomona._replica import LossFunction
+from pomona._predictions import LossConvention, PredictionReader, Predictions
 from pomona._sequential import PatientResult
 from pomona._study import _EVALUATED_ROW, encode_evaluations
 from pomona._vectorized import BatchResult
@@ -51,8 +50,8 @@ class GradientTotal:
 class EvaluationTotal:
     zeroing_cause = INVALID_LABEL_CAUSE
 
-    def __init__(self, task: str, loss_function: LossFunction) -> None:
-        self._reader = PredictionReader(task, loss_function)
+    def __init__(self, task: str, convention: LossConvention) -> None:
+        self.task, self._reader = task, PredictionReader(task, convention)
         self._encoded_rows: list[NDArray[np.void]] = [np.empty(0, _EVALUATED_ROW)]
 
     def add_patient(self, ledger_index: int, result: PatientResult) -> int:

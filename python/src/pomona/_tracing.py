@@ -29,7 +29,7 @@ from pomona._allowlist import (
     VectorizationError,
 )
 from pomona._decompositions import call_decomposed, is_fused
-from pomona._randomness import hash_generators
+from pomona._randomness import detect_entropy_use, hash_generators
 from pomona._references import is_program_code
 from pomona._replica import Replica, has_gradient_hooks
 from pomona._rows import Rows
@@ -257,20 +257,23 @@ class _Tracer(TorchFunctionMode):
 
 
 def _has_exception_handler() -> bool:
-    """Return whether a function of the program that the tracer has called contains a try statement."""
+    """Return whether a function of the program that the tracer has called has a try statement or is in a with block."""
     frame = inspect.currentframe()
     while frame is not None and frame.f_code is not _Tracer.record_call.__code__:
         is_own_code = frame.f_globals.get("__package__") == __package__
-        if not is_own_code and is_program_code(frame.f_code) and _has_try_statement(frame.f_code):
+        if not is_own_code and is_program_code(frame.f_code) and _may_handle_exception(frame.f_code, frame.f_lasti):
             return True
         frame = frame.f_back
     return False
 
 
 @cache
-def _has_try_statement(code: CodeType) -> bool:
-    names = [instruction.opname for instruction in dis.get_instructions(code)]
-    return names.count("PUSH_EXC_INFO") > names.count("WITH_EXCEPT_START")
+def _may_handle_exception(code: CodeType, offset: int) -> bool:
+    bytecode: Any = dis.Bytecode(code)
+    names = [instruction.opname for instruction in bytecode]
+    with_count = names.count("WITH_EXCEPT_START")
+    is_covered = any(entry.start <= offset < entry.end for entry in bytecode.exception_entries)
+    return names.count("PUSH_EXC_INFO") > with_count or (with_count > 0 and is_covered)
 
 
 class CallTracer:
@@ -294,6 +297,10 @@ class CallTracer:
     def trace_call(self, rows: Rows) -> Trace:
         """Raise an exception, usually VectorizationError, unless a batch can compute patients with such rows."""
         replica, parameters = self._replica, list(self._replica.parameters.values())
+        with replica.isolate_call(0):
+            inputs, targets = rows.copy_pair(torch.device("cpu"))
+            if detect_entropy_use(lambda: replica.compute_loss(replica.call_model(inputs), targets)):
+                raise VectorizationError("the model or loss_function creates a random generator without a seed")
         with replica.isolate_call(0):
             digest = hash_generators(replica.generators)
             inputs, targets = rows.copy_pair(torch.device("cpu"))

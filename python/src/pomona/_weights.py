@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Collection, Iterator, Mapping
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -101,9 +102,24 @@ def _find_nested_values(model: nn.Module) -> dict[str, Any]:
 
 
 def share_memory(left: torch.Tensor, right: torch.Tensor) -> bool:
-    """Return whether the address ranges of two tensors overlap."""
+    """Return whether two tensors have a byte in common."""
     (left_start, left_end), (right_start, right_end) = _get_address_range(left), _get_address_range(right)
-    return left_start < right_end and right_start < left_end
+    if left_start >= right_end or right_start >= left_end:
+        return False
+    return bool(np.shares_memory(_create_address_array(left), _create_address_array(right)))
+
+
+def _create_address_array(tensor: torch.Tensor) -> Any:
+    """Return an array with the addresses of `tensor`. It must not be read, because they may be a device's."""
+    size = tensor.element_size()
+    interface = {
+        "version": 3,
+        "data": (tensor.data_ptr(), True),
+        "typestr": f"|V{size}",
+        "shape": tuple(tensor.shape),
+        "strides": tuple(size * stride for stride in tensor.stride()),
+    }
+    return np.asarray(SimpleNamespace(__array_interface__=interface))
 
 
 def _get_address_range(tensor: torch.Tensor) -> tuple[int, int]:
@@ -141,7 +157,7 @@ def get_trainable_parameters(model: nn.Module) -> Tensors:
             if share_memory(parameter, other):
                 raise ValueError(
                     f"{other_name!r} and parameter {name!r} share memory: to tie them, use one nn.Parameter, and take "
-                    "any view of it in forward"
+                    "any view of it in forward; to separate them, clone() one"
                 )
         checked[name] = parameter
     frozen = find_frozen_tensors(model)

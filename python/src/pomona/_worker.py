@@ -28,21 +28,21 @@ class TableRows(NamedTuple):
 
 @dataclass
 class Outcome:
-    # The ledger indexes of the patients of a batch that ran out of memory, who must be computed alone.
-    retry_indexes: list[int] = field(default_factory=list)
     # The number of patients who count as zero, by cause. An exception's message could quote a record, so the cause is
     # only its type.
     zeroed_counts: Counter[str] = field(default_factory=Counter)
     truncated_count: int = 0
+    # The number of patients who are computed alone because their layout is not that of `example_item`.
+    atypical_count: int = 0
 
     @property
     def has_exception(self) -> bool:
-        return bool(self.retry_indexes or self.zeroed_counts.keys() - {NON_FINITE_CAUSE, INVALID_LABEL_CAUSE})
+        return bool(self.zeroed_counts.keys() - {NON_FINITE_CAUSE, INVALID_LABEL_CAUSE})
 
     def add_outcome(self, other: "Outcome") -> None:
-        self.retry_indexes += other.retry_indexes
         self.zeroed_counts += other.zeroed_counts
         self.truncated_count += other.truncated_count
+        self.atypical_count += other.atypical_count
 
 
 @dataclass
@@ -68,17 +68,18 @@ class RoundWorker:
     def add_batch(
         self, batch_format: BatchFormat, ledger_indexes: list[int], slot_counts: list[int], rows: Rows | TableRows
     ) -> Outcome:
-        """No record makes a batch raise, so its time does not depend on how many of its patients fail."""
+        """No record makes a batch raise, so its time does not depend on how many of its patients fail.
+
+        Any other error, such as a lack of memory, ends the round: the loop would give these patients other dropout
+        masks and other rounding, and its time was not planned for.
+        """
         assert self.vectorized is not None
         streams = BatchStreams(self._key, ledger_indexes, slot_counts)
         # The format was checked with one intra-op thread.
         with use_one_thread():
-            try:
-                result = self.vectorized.run_batch(
-                    batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams
-                )
-            except (MemoryError, RuntimeError):
-                return Outcome(retry_indexes=ledger_indexes)
+            result = self.vectorized.run_batch(
+                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams
+            )
             counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
         return Outcome(zeroed_counts=counts + Counter(result.failure_counts))
 
@@ -96,7 +97,7 @@ class RoundWorker:
         except Exception as error:
             # Ending the round would show the operator, without noise, that such a patient was sampled.
             return Outcome(zeroed_counts=Counter([type(error).__name__]))
-        return Outcome([], Counter({self._total.zeroing_cause: zeroed_count}), int(used_row_count < row_count))
+        return Outcome(Counter({self._total.zeroing_cause: zeroed_count}), int(used_row_count < row_count))
 
     def _resolve_rows(self, rows: Rows | TableRows) -> Rows:
         if isinstance(rows, Rows):

@@ -18,6 +18,7 @@ from torch.utils.data import Dataset
 
 from pomona._clipping import MAX_PATIENT_COUNT
 from pomona._engine import Engine, Options
+from pomona._predictions import LossConvention
 from pomona._randomness import global_generator_lock
 from pomona._replica import LossFunction
 from pomona._rows import find_table
@@ -45,6 +46,7 @@ __all__ = [
 
 _DEFAULT_MAX_BATCH_BYTES = 128 << 20
 _DEFAULT_MAX_BATCH_ROW_COUNT = 1024
+_MIN_REPORTED_RESTORATION_SECONDS = 0.005
 
 
 def train_model(
@@ -123,7 +125,8 @@ def train_model(
         declarations = example_item, row_counts, load_seconds_per_patient, has_uniform_shapes
         options = max_batch_bytes, max_batch_row_count, vectorize, *declarations
         settings = study.max_training_seconds, study.min_training_seconds, study.sampling_rate
-        with closing(_Trainer(study, model, loss_function, *options, *settings)) as trainer:
+        datasets = dataset, evaluation_dataset
+        with closing(_Trainer(study, model, loss_function, *options, *settings, datasets=datasets)) as trainer:
             study.training_seconds = trainer.estimate_seconds(dataset, is_evaluation=False)
             if study.evaluation_task is not None:
                 evaluation_seconds = trainer.estimate_seconds(evaluation_dataset, is_evaluation=True)
@@ -210,7 +213,15 @@ def _check_tensors(study: Study, model: torch.nn.Module, frozen_sha256: str | No
 class _Trainer:
     """Connects a study's rounds to one Engine for training and one for evaluation."""
 
-    def __init__(self, study: Study, model: torch.nn.Module, loss_function: LossFunction, *options: Any) -> None:
+    def __init__(
+        self,
+        study: Study,
+        model: torch.nn.Module,
+        loss_function: LossFunction,
+        *options: Any,
+        datasets: Sequence[object] = (),
+    ) -> None:
+        self._datasets = datasets
         self._study, self._model, self._loss_function, self._options = study, model, loss_function, Options(*options)
         with global_generator_lock:
             self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
@@ -228,9 +239,11 @@ class _Trainer:
                 raise ValueError(f"tokens has {patient_count} patients, expected at most {MAX_PATIENT_COUNT}")
             create_total: Any = partial(GradientTotal, list(self._shapes.values()), self._study.clip_norm)
             if is_evaluation:
-                create_total = partial(EvaluationTotal, str(self._study.evaluation_task), self._loss_function)
+                create_total = partial(EvaluationTotal, str(self._study.evaluation_task), LossConvention())
             arguments = self._model, self._loss_function, dataset, cohort.find_patients(cohort.ledger_indexes)
-            self._engines[is_evaluation] = Engine(*arguments, create_total, not is_evaluation, self._options)
+            self._engines[is_evaluation] = Engine(
+                *arguments, create_total, not is_evaluation, self._options, self._datasets
+            )
         return self._engines[is_evaluation]
 
     def estimate_seconds(self, dataset: Dataset[Any], is_evaluation: bool) -> float:
@@ -253,6 +266,15 @@ class _Trainer:
             if engine.sequential_reason
             else f"vectorized for patients with up to {max(engine.plan.formats)} rows",
         )
+        if engine.restoration_seconds > max(
+            engine.patient_limit.typical_seconds / 2, _MIN_REPORTED_RESTORATION_SECONDS
+        ):
+            _logger.warning(
+                "%s: restoring the objects that the model and loss_function reference takes %.3f s for each patient "
+                "who is computed alone: keep records in a Dataset, and clear flags.writeable of large NumPy arrays",
+                study.name,
+                engine.restoration_seconds,
+            )
         if truncated_count := np.count_nonzero(row_counts > engine.max_row_count):
             _logger.warning(
                 "%s: so that no round is late, %d patients contribute only their first %d rows: pass the typical "
@@ -304,5 +326,13 @@ class _Trainer:
                 outcome.zeroed_counts.total(),
                 dict(outcome.zeroed_counts),
                 outcome.truncated_count,
+            )
+        if outcome.atypical_count and self._options.has_uniform_shapes:
+            _logger.warning(
+                "%s: has_uniform_shapes is True, but %d patients differ from example_item in structure, shapes or "
+                "dtypes, and are computed one at a time, which can make rounds late; this count must not leave the "
+                "hospital",
+                self._study.name,
+                outcome.atypical_count,
             )
         return totals, outcome.zeroed_counts.total()

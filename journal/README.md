@@ -121,3 +121,10 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The checker's speed](checker-speed.md)
 - [Why the generator collapsed at the ceiling](generator-overload.md)
 - [Measuring overload](overload-benchmark.md)
+
+## Bugs
+
+Each `bug-*.md` is one bug: who found it, how it showed, its cause, its fix and its test. Two redesigns fixed several at once:
+
+- [One function for prior spend](prior-spend-function.md)
+- [A plain loop, and batches from a trace](python-traced-batches.md)

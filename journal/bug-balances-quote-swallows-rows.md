@@ -9,7 +9,7 @@ of the cell.
 `LazyQuotes` would have refused ordinary database exports. A quote that encloses a token, or is never closed, is refused. The property test found one more
 form: the second token follows the closing quote.
 
-**Cost.** An unclosed quote in the last row is now refused. An unquoted decimal comma and two unpaired quotes in one row can form a valid RFC 4180 row, which
+**Cost.** An unclosed quote in the last row is now refused. An unquoted decimal comma and two unpaired quotes in one row can form a complete, valid RFC 4180 row, which
 is read as such.
 
 **Test.** `TestScanReadsEveryRowOrRefusesFile`, and `FuzzReadRow` against encoding/csv.

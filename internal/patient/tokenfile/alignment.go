@@ -1,6 +1,7 @@
 package tokenfile
 
 import (
+	"encoding/csv"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +17,8 @@ var (
 	tokenLikePattern = regexp.MustCompile(`[0-9a-fA-F]{64}|[\w+/-]{43}=`)
 	// unpaddedTokenPattern requires the exact length and 2 zero bits at the end, which excludes most URLs and rules of dashes.
 	unpaddedTokenPattern = regexp.MustCompile(`(^|[^\w+/-])[\w+/-]{42}[AEIMQUYcgkosw048]($|[^\w+/-])`)
+	wholeTokenPattern    = regexp.MustCompile(`^(([0\\][xX])?[0-9a-fA-F]{64}|[\w+/-]{43}=?)$`)
+	decimalCommaPattern  = regexp.MustCompile(`^\+?\d+,\d+([eE][+-]?\d+)?$`)
 	numberPattern        = regexp.MustCompile(`^\+?[\d.,]*\d\.?([eE][+-]?\d+)?$`)
 )
 
@@ -31,36 +34,95 @@ func (header *header) checkRowBounds(row rawRow, encoding identity.TokenEncoding
 	fields, delimiter := row.fields, string(rune(header.delimiter))
 	multilineIndex := slices.IndexFunc(fields, func(field string) bool { return strings.Contains(field, "\n") })
 	if multilineIndex >= 0 || len(fields) < len(header.names) {
-		delimiterCount := len(fields) - 1
 		for index, field := range fields {
-			// If the cell's quote is literal text, another cell starts at its first delimiter or line end.
-			if start := strings.IndexAny(field, "\n"+delimiter); start >= 0 && containsToken(field[start:], encoding) {
+			// If the cell's quote is literal text, another row starts at its first line end, and the row's own token may
+			// follow its first delimiter.
+			separators := "\n"
+			if index <= header.tokenIndex {
+				separators += delimiter
+			}
+			if start := strings.IndexAny(field, separators); start >= 0 && containsToken(field[start:], encoding) {
 				return newEnclosedTokenError(index)
 			}
-			delimiterCount += strings.Count(field, delimiter)
 		}
-		// With the delimiters of two rows, the second one's token may follow the closing quote.
-		if multilineIndex >= 0 && delimiterCount >= 2*(len(header.names)-1) && header.hasSecondToken(fields, encoding) {
+		// If two lines are complete rows, the second one's token may follow the closing quote.
+		isRow := func(line string) bool { return header.hasTokenInPosition(line, encoding) }
+		if multilineIndex >= 0 && isRow(row.lines[0]) && slices.ContainsFunc(row.lines[1:], isRow) {
 			return newEnclosedTokenError(multilineIndex)
 		}
 	}
 	if row.hasOpenQuote {
 		return fmt.Errorf("column %d extends to the end of the file: close its quote", len(fields))
 	}
-	// Two joined rows have only blank surplus cells if the second one ends with blank cells.
-	if !isBlankRow(fields[min(len(header.names), len(fields)):]) || len(fields) > header.fieldCount && header.hasSecondToken(fields, encoding) {
+	if !isBlankRow(fields[min(len(header.names), len(fields)):]) {
 		return header.newSurplusError(row)
 	}
 	return nil
 }
 
-func (header *header) hasSecondToken(fields []string, encoding identity.TokenEncoding) bool {
-	for index, field := range fields {
-		if index != header.tokenIndex && containsToken(field, encoding) {
-			return true
-		}
+// hasTokenInPosition reports whether line, read without regard to quotes, is a complete row with a token.
+func (header *header) hasTokenInPosition(line string, encoding identity.TokenEncoding) bool {
+	cells, end := strings.Split(line, string(rune(header.delimiter))), header.tokenIndex+1
+	if len(cells) < len(header.names) {
+		return false
 	}
-	return false
+	if header.tokenIndex > 0 {
+		// Each surplus delimiter may precede the token.
+		end += len(cells) - len(header.names)
+	}
+	return slices.ContainsFunc(cells[header.tokenIndex:end], func(cell string) bool { return containsToken(cell, encoding) })
+}
+
+// checkTokenPosition refuses a row in which a hash of another column may have moved to the token's cell.
+func (header *header) checkTokenPosition(row rawRow, encoding identity.TokenEncoding) error {
+	fields, index := row.fields, header.tokenIndex
+	hasToken := func(field string) bool { return containsToken(field, encoding) }
+	// An unquoted delimiter moves the token to a later cell. That takes a column of text and one of hashes before it.
+	if surplusCount := len(fields) - header.fieldCount; surplusCount > 0 && index >= 2 &&
+		slices.ContainsFunc(fields[index+1:index+1+surplusCount], hasToken) {
+		return header.newSurplusError(row)
+	}
+	// A literal quote that joins cells moves the token to an earlier one.
+	if joinedIndex := slices.IndexFunc(fields[:index], header.containsDelimiter); joinedIndex >= 0 &&
+		slices.ContainsFunc(fields[joinedIndex+1:index], hasToken) && !header.isCompleteAndValid(row) {
+		return fmt.Errorf("the token is ambiguous, because column %d may join several cells: write every cell as in RFC 4180", joinedIndex+1)
+	}
+	return nil
+}
+
+func (header *header) containsDelimiter(field string) bool {
+	return strings.IndexByte(field, header.delimiter) >= 0
+}
+
+// isCompleteAndValid reports whether row has a cell for each column, and is valid RFC 4180.
+func (header *header) isCompleteAndValid(row rawRow) bool {
+	reader := csv.NewReader(strings.NewReader(strings.Join(row.lines, "\n")))
+	reader.Comma = rune(header.delimiter)
+	_, err := reader.Read()
+	return err == nil && len(row.fields) >= len(header.names)
+}
+
+// checkJoinedRows refuses two rows that lack the line end between them. They have only blank surplus cells if the second
+// one ends with blank cells. A second column of hashes looks the same, but then every row has surplus cells.
+func (header *header) checkJoinedRows(row rawRow, encoding identity.TokenEncoding) error {
+	if len(row.fields) <= header.fieldCount {
+		line := header.secondTokenLine
+		if header.hasRowWithoutSurplus, header.secondTokenLine = true, 0; line > 0 {
+			return fmt.Errorf("row has fewer columns than line %d, which has a second token: end that line after its first row, "+
+				"or remove its surplus delimiters", line)
+		}
+		return nil
+	}
+	for index, field := range row.fields {
+		if index == header.tokenIndex || !containsToken(field, encoding) {
+			continue
+		}
+		if header.hasRowWithoutSurplus || !wholeTokenPattern.MatchString(unwrapCell(field)) {
+			return header.newSurplusError(row)
+		}
+		header.secondTokenLine = row.firstLine
+	}
+	return nil
 }
 
 func newEnclosedTokenError(index int) error {
@@ -69,8 +131,12 @@ func newEnclosedTokenError(index int) error {
 
 // checkPriorSpendPosition refuses a row whose prior spend may be in another cell than the header states. It
 // requires a valid token, which shows that the cells up to the token are in position.
-func (header *header) checkPriorSpendPosition(row rawRow) error {
+func (header *header) checkPriorSpendPosition(row rawRow, capacityUnits uint64) error {
 	fields, index := row.fields, header.priorSpendIndex
+	if header.mayHideDecimalComma(row) {
+		return fmt.Errorf("%s may be split at a decimal comma, because a quote may join other cells: "+
+			"write a decimal point, and every cell as in RFC 4180", PriorSpendColumn)
+	}
 	if index < header.tokenIndex {
 		return nil
 	}
@@ -83,13 +149,34 @@ func (header *header) checkPriorSpendPosition(row rawRow) error {
 	}
 	// Some writers omit the blank cells at the end of a row. The row may also be truncated, or lack an earlier cell.
 	precedingFields := fields[header.tokenIndex+1 : min(index, len(fields))]
-	if len(fields) <= index && !row.hasLineEnd ||
+	isPossibleSpend := func(field string) bool {
+		_, err := parsePriorSpend(field, capacityUnits)
+		return isNumber(field) && err == nil
+	}
+	if len(fields) <= index && !row.hasLineEnd || slices.ContainsFunc(precedingFields, isPossibleSpend) ||
 		strings.TrimSpace(getField(fields, index)) == "" && slices.ContainsFunc(precedingFields, isNumber) ||
-		slices.ContainsFunc(precedingFields, func(field string) bool { return strings.IndexByte(field, header.delimiter) >= 0 }) {
+		slices.ContainsFunc(precedingFields, header.containsDelimiter) {
 		return fmt.Errorf("row has %d columns, expected %d, so its %s is ambiguous: write every cell, also an empty one",
 			len(fields), len(header.names), PriorSpendColumn)
 	}
 	return nil
+}
+
+// mayHideDecimalComma reports whether the prior spend and an adjacent cell may be one number, whose surplus cell is
+// hidden by a literal quote that joins other cells. A complete row that is valid RFC 4180 is read as such.
+func (header *header) mayHideDecimalComma(row rawRow) bool {
+	if header.delimiter != ',' || !slices.ContainsFunc(row.fields, header.containsDelimiter) {
+		return false
+	}
+	text := strings.Join(row.lines, "\n")
+	isSplitAfter := func(index int) bool {
+		if index < 0 || index+1 >= len(row.fields) {
+			return false
+		}
+		number := row.fields[index] + "," + row.fields[index+1]
+		return decimalCommaPattern.MatchString(number) && strings.Contains(text, number)
+	}
+	return (isSplitAfter(header.priorSpendIndex-1) || isSplitAfter(header.priorSpendIndex)) && !header.isCompleteAndValid(row)
 }
 
 func (header *header) newSurplusError(row rawRow) error {

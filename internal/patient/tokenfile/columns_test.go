@@ -30,6 +30,7 @@ func TestEnrollmentRefusesUnreadSpendColumns(t *testing.T) {
 		"privacy_loss", "PrivacyCost", "rdp", "rho_spent", "Rényi spend", "already_spent", "prior", "prior_spent",
 		"prior_spend_units", "remaining_budget", "spend_to_date", "DP cost", "used allowance",
 		"prior_spend_all_time", "Epsilon spent (last 5 years)", "LifeTimeEpsilon", "eps_30_days", "spent_all_time",
+		"spent_in_prior_years", "spent_previous_years", "spend_12_months", "spend_at_export_time", "all_time_spend", "12_months_spend",
 	} {
 		checkRefusal(t, "token,"+name+"\n$A,1\n", name, "would be ignored")
 		checkRefusal(t, "token,prior_spend,"+name+"\n$A,0.5,1\n$B,,1\n", name, "line 3: prior_spend is empty or 0")
@@ -65,6 +66,7 @@ func TestEnrollmentRefusesSeveralTokensForOneRecord(t *testing.T) {
 func TestEnrollmentAcceptsUnrelatedAndConsistentColumns(t *testing.T) {
 	for _, text := range []string{
 		"token,sepsis,steps,suspended,priority,prior_stroke,days_spent,cirrhosis,total_cost\n$A,1,1,1,1,1,1,1,1\n",
+		"token,total_time_spent,SpentHours,spend_2019_usd\n$A,1,1,1\n",
 		"token,prior_spend,epsilon_spent\n$A,0.5,1\n$B,,0.0\n",
 		"RuleId,Token,RecordId,site_id\nT1,$A,1,7\nT1,$A,1,7\nt1,$A,2,7\nT1,$B,3,7\n",
 		"token,mrn\n$A,\n$B,\n$A,NULL\n$B,NULL\n",

@@ -37,6 +37,9 @@ type header struct {
 	// An enrollment checks the columns that may state spend in another form, that identify a person's record, and
 	// that name the linkage rule which derived the token.
 	otherSpendIndexes, recordIndexes, ruleIndexes []int
+	// hasRowWithoutSurplus and secondTokenLine are the state of checkJoinedRows.
+	hasRowWithoutSurplus bool
+	secondTokenLine      int
 }
 
 // findHeader reads past any title, and returns the number and text of the line at which the table starts.

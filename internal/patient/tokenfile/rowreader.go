@@ -22,6 +22,10 @@ type rowReader struct {
 // rawRow is one row's cells, without their enclosing quotes. They may have white space around them.
 type rawRow struct {
 	fields []string
+	// lines is the row's text as the file has it, without line ends.
+	lines []string
+	// firstLine is the number of the first of lines.
+	firstLine int
 	// hasOpenQuote is true if the input ends inside the last cell's quotes.
 	hasOpenQuote bool
 	hasLineEnd   bool
@@ -36,6 +40,7 @@ func splitLine(text string, delimiter byte) []string {
 
 // readRow returns the next row, which is valid until the next call, or io.EOF.
 func (reader *rowReader) readRow() (rawRow, error) {
+	reader.row.lines, reader.row.firstLine = reader.row.lines[:0], reader.lineCount+1
 	rest, err := reader.readLine()
 	if err != nil {
 		return rawRow{}, err
@@ -65,7 +70,9 @@ func (reader *rowReader) readLine() (string, error) {
 	}
 	reader.lineCount++
 	text, reader.row.hasLineEnd = strings.CutSuffix(text, "\n")
-	return strings.TrimSuffix(text, "\r"), nil
+	text = strings.TrimSuffix(text, "\r")
+	reader.row.lines = append(reader.row.lines, text)
+	return text, nil
 }
 
 // readQuotedField completes a cell that starts with a quote. Its parameters and results are those of [strings.Cut].
@@ -75,7 +82,7 @@ func (reader *rowReader) readQuotedField(segment, rest string, hasNext bool) (_,
 	isQuoteOpen := true
 	for segment = segment[1:]; ; {
 		content.WriteString(segment)
-		isQuoteOpen = isQuoteOpen == (strings.Count(segment, `"`)%2 == 0)
+		isQuoteOpen = isQuoteOpen == (countUnescapedQuotes(segment)%2 == 0)
 		trimmed := strings.TrimRightFunc(segment, unicode.IsSpace)
 		if trailingQuoteCount := len(trimmed) - len(strings.TrimRight(trimmed, `"`)); trailingQuoteCount%2 == 1 {
 			text := content.String()
@@ -95,4 +102,16 @@ func (reader *rowReader) readQuotedField(segment, rest string, hasNext bool) (_,
 		}
 		segment, rest, hasNext = strings.Cut(rest, string(rune(reader.delimiter)))
 	}
+}
+
+// countUnescapedQuotes omits each quote that has a backslash before it and other text after it, as MySQL writes. RFC 4180
+// has no such quote.
+func countUnescapedQuotes(segment string) int {
+	count := strings.Count(segment, `"`)
+	for isFound := true; isFound; {
+		if _, segment, isFound = strings.Cut(segment, `\"`); segment != "" && segment[0] != '"' {
+			count--
+		}
+	}
+	return count
 }

@@ -101,14 +101,13 @@ func scanFields(input io.Reader, options Options, visit func(header *header, row
 	hasRow := false
 	for line := firstLine; ; {
 		limiter.byteCount = 0
-		nextLine := reader.lineCount + 1
 		raw, err := reader.readRow()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", line, err)
 		}
-		if line = nextLine; line > MaxLineCount {
+		if line = raw.firstLine; line > MaxLineCount {
 			return fmt.Errorf("the file has more than %d lines: split it", MaxLineCount)
 		}
 		row, err := header.parseRow(raw, options)
@@ -135,8 +134,11 @@ func (header *header) parseRow(raw rawRow, options Options) (row Row, err error)
 	if row.Token, err = ParseToken(getField(raw.fields, header.tokenIndex), options.Encoding); err != nil {
 		return Row{}, err
 	}
+	if err := cmp.Or(header.checkJoinedRows(raw, options.Encoding), header.checkTokenPosition(raw, options.Encoding)); err != nil {
+		return Row{}, err
+	}
 	if row.HasPriorSpend = header.priorSpendIndex >= 0; row.HasPriorSpend {
-		if err := header.checkPriorSpendPosition(raw); err != nil {
+		if err := header.checkPriorSpendPosition(raw, *options.CapacityUnits); err != nil {
 			return Row{}, err
 		}
 		row.PriorSpendUnits, err = parsePriorSpend(getField(raw.fields, header.priorSpendIndex), *options.CapacityUnits)

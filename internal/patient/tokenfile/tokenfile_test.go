@@ -60,6 +60,11 @@ func TestScanAcceptsExportVariants(t *testing.T) {
 		"quotes":              {"\"note\", \"token\"\n\"two\nlines, \"\"quoted\"\"\", \"$A\"\nx,\"$B\"\n", 2, 4},
 		"unescaped quotes":    {"note\ttoken\n\"no research\" by phone\t$A\nwrote \"stop\"\t$B\n", 2, 3},
 		"second hash column":  {"id,token,note,hash\n1,$A,\"a,\nb\",$B\n2,$B,,$A\n", 2, 4},
+		"hash and address":    {"token,hash,address\n$A,$B,\"1 Main St, Apt 2\nSpringfield, IL\"\n$B,$A,\n", 2, 4},
+		"address and hash":    {"token,address,hash\n$A,\"1 Main St, Apt 2\nSpringfield, IL\",$B\n$B,,$A\n", 2, 4},
+		"hash in a note":      {"token,note\n$A,\"scan, $B\nsigned\"\n$B,\n", 2, 4},
+		"hash and delimiter":  {"token,hash\n$A,$B,\n$B,$A,\n", 2, 3},
+		"backslash escapes":   {"token,note\n\"$A\",\"5'11\\\" tall, heavy\"\n\"$B\",\"C:\\\"\n", 2, 3},
 		"inner quotes":        {"note,token\n\"Doe, \\\"Bob\\\" Jr\",$A\n\"5'11\" tall\",$B\n", 2, 3},
 		"blank rows":          {"id,token\n\n1,$A\n,\n \n2,$B\n,,\n", 3, 6},
 		"title":               {"sep=;\n\"Token export, May;;\n;;\nid;token;\n1;$A;\n2;$B;\n", 5, 6},
@@ -106,6 +111,12 @@ func TestValidateRefusesInvalidFiles(t *testing.T) {
 		{"a,token,b,c,d\n,$A,\"open,,\nx\",$B,,,\n", "line 2: column 3 extends over rows with other tokens"},
 		{"a,token,b,c,d\n,$A,\"open,,\nx\",$B,\"y,,z\"\n", "line 2: column 3 extends over rows with other tokens"},
 		{"token,note\n$A,x$B,\n", "line 2: row has 3 columns, expected 2"},
+		{"token,note\n$A,x\n$A,$B,\n", "line 3: row has 3 columns, expected 2"},
+		{"token,note\n$A,$B,\n$A,x\n", "line 3: row has fewer columns than line 2"},
+		{"token,site,prior_spend,visits\n$A,0.5,0\n", "line 2: row has 3 columns, expected 4"},
+		{"token,prior_spend,name,note\n$A,0,5,\"Bob,5'11\" tall\n", "line 2: prior_spend may be split at a decimal comma"},
+		{"name,note,token,hash\n\"Bob,5'11\" tall,$A,$B\n", "line 2: the token is ambiguous"},
+		{"name,hash,token,note\nDoe, J,$B,$A,\n", "line 2: row has 5 columns, expected 4"},
 		{"token,prior_spend,comment\n$A,0,75,\n", "line 2: row has 4 columns, expected 3"},
 		{"token,name,site,prior_spend,comment\n$A,Doe, J,,0.5,\n", "line 2: row has 6 columns, expected 5"},
 		{"token,site,prior_spend\n$A,0.5\n", "line 2: row has 2 columns, expected 3"},
@@ -147,7 +158,8 @@ func TestScanReadsPriorSpend(t *testing.T) {
 func TestScanReadsPriorSpendOfUnambiguousRaggedRows(t *testing.T) {
 	for _, text := range []string{
 		"token,site,prior_spend,note\n$A,north,0.5\n$B,north\n", "token,prior_spend\n$A,0.5,\n$B\n",
-		"token,site,prior_spend,\n$A,7,0.5,\n$B,7,\n",
+		"token,site,prior_spend,\n$A,7,0.5,\n$B,7,\n", "token,year,prior_spend,note\n$A,1954,0.5\n$B,1954,0\n",
+		"token,prior_spend,visits,name\n$A,0.5,1,\n$B,0,5,\"Doe, J\"\n",
 	} {
 		if rows, err := readRows(expandTokens(text), hexOptions); err != nil || rows[0].PriorSpendUnits != 5e14 || rows[1].PriorSpendUnits != 0 {
 			t.Errorf("file %q: rows %v, error %v; expected prior spends 0.5 and 0", text, rows, err)
@@ -251,4 +263,12 @@ func BenchmarkValidate(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+}
+
+// This test shows an open bug, and is expected to fail: a cell ends at the first delimiter after an even number of quotes.
+func TestScanAcceptsDelimiterBetweenUnescapedInnerQuotes(t *testing.T) {
+	if _, err := readRows(expandTokens("token,note\n$A,\"said \"no, never\" today\"\n"), hexOptions); err == nil {
+		t.Fatal("the file is accepted: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the row is refused for a surplus cell")
 }

@@ -16,7 +16,7 @@ import (
 func TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens(t *testing.T) {
 	token := sha256.Sum256([]byte("a"))
 	base64Text, hexText := base64.StdEncoding.EncodeToString(token[:]), hex.EncodeToString(token[:])
-	expandTokens := strings.NewReplacer("$B", base64Text, "$H", hexText).Replace
+	expandTokens := strings.NewReplacer("$B", base64Text, "$H", hexText, "$U", strings.TrimSuffix(base64Text, "=")).Replace
 	withdrawal := &pomonav1.WithdrawPatientsRequest{}
 	for _, testCase := range []struct {
 		message        proto.Message
@@ -25,6 +25,10 @@ func TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens(t *testing.T) {
 		{withdrawal, `{"token": "$B"}`, `unknown field "token"`},
 		{withdrawal, `{"tokens": "$B", "tokens": "$B"}`, `duplicate field "tokens"`},
 		{withdrawal, `{"tokens": "$H$H"}`, "tokens is in hex"},
+		{withdrawal, `{"tokens": "$H\n$H\n"}`, "tokens is in hex"},
+		{&pomonav1.ReserveBudgetRequest{}, `{"patients": {"tokens": "$H\r\n$H\u000a"}}`, "tokens is in hex"},
+		{withdrawal, `{"tokens": "$U$U"}`, "separately encoded"},
+		{withdrawal, `{"tokens": "$U\n$U\n"}`, "separately encoded"},
 		{withdrawal, `{"tokens": "$B$B"}`, "invalid value for bytes field tokens"},
 		{withdrawal, `{"$B": true}`, "unknown field"},
 		{withdrawal, `{"tokens": $H}`, "syntax error (line 1:12)"},

@@ -35,18 +35,27 @@ func (run *run) withdrawFile(ctx context.Context, index int) error {
 			content = fmt.Appendf(content, "%x\n", newTokens[position][:])
 		}
 	}
+	// Half of the bulk patients are in a file of their own, which needs no --include-unenrolled.
 	var withdrawn []uint32
-	for range 200 {
+	enrolledContent := []byte("token\n")
+	for position := range 200 {
 		patient := drawElement(random, run.population.bulk)
 		token := run.population.tokens[patient]
-		withdrawn, content = append(withdrawn, patient), fmt.Appendf(content, "%x\n", token[:])
+		if withdrawn = append(withdrawn, patient); position%2 == 0 {
+			content = fmt.Appendf(content, "%x\n", token[:])
+		} else {
+			enrolledContent = fmt.Appendf(enrolledContent, "%x\n", token[:])
+		}
 	}
 	config, start := run.cluster.getPath(formatHospitalName(index%hospitalCount)+".toml"), run.getTime()
-	if err := errors.Join(os.WriteFile(path, content, 0o600), waitUntil(ctx, func(ctx context.Context) error {
-		err := run.cluster.runCommand(ctx, "patients", "withdraw", "--tokens", path, "--include-unenrolled", "--config", config)
-		run.recordError(err)
-		return err
-	})); err != nil {
+	runWithdrawal := func(content []byte, flags ...string) error {
+		return errors.Join(os.WriteFile(path, content, 0o600), waitUntil(ctx, func(ctx context.Context) error {
+			err := run.cluster.runCommand(ctx, append([]string{"patients", "withdraw", "--tokens", path, "--config", config}, flags...)...)
+			run.recordError(err)
+			return err
+		}))
+	}
+	if err := errors.Join(runWithdrawal(enrolledContent), runWithdrawal(content, "--include-unenrolled")); err != nil {
 		return err
 	}
 	interval := Interval{start, run.getTime()}

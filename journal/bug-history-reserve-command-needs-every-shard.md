@@ -9,4 +9,4 @@ Found by a model tester. The command exited with 1 after 30 s, although the API 
 **Cost.** A request has 32 bytes for each patient, and a shard has 3 s to resolve its tokens. A million patients took 4.3 to 4.6 s in place of 2.0 to 2.1 s.
 A file of more than 1,048,576 rows is still resolved first, and needs every shard.
 
-**Test.** `TestSelectTokenFileNeedsNoShard`.
+**Test.** `TestSelectTokenFileNeedsNoShard` and `TestReserveCommandAdmitsHealthyShardDuringOutage`.

@@ -4,10 +4,9 @@ Found by a model tester. With the wrong file, a hospital permanently withdrew a 
 
 **Cause.** A file may name tokens that the caller has not enrolled, and the command did not ask whether that was meant.
 
-**Fix.** The command refuses a hospital's file with such tokens, and lists their lines, unless it has `--include-unenrolled`. Refusing only tokens that others
+**Fix.** The command skips a hospital's rows with such tokens, lists their lines and exits with 1, unless it has `--include-unenrolled`. Refusing only tokens that others
 have enrolled would let a hospital probe for them. Deferring the withdrawal until the caller enrolls the token would ignore true withdrawals.
 
-**Cost.** A script that withdraws tokens before their enrollment needs the flag. Without it, the check needs every shard of the file before anyone is
-withdrawn. The API is unchanged.
+**Cost.** A script that withdraws tokens before their enrollment needs the flag. The API is unchanged.
 
 **Test.** `budget.txtar` and `merge.txtar`.

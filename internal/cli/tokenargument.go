@@ -22,7 +22,8 @@ func (session *session) parseTokenArguments(ctx context.Context, arguments []str
 			wordCount++
 		}
 	}
-	words, err := readWithContext(ctx, func() ([]string, error) { return readTokenWords(os.Stdin, wordCount) })
+	input := os.Stdin
+	words, err := readWithContext(ctx, func() ([]string, error) { return readTokenWords(input, wordCount) })
 	if err != nil {
 		return nil, err
 	}

@@ -150,8 +150,7 @@ func (session *session) resolveTokenInput(ctx context.Context, input *tokenInput
 	patients := patient.NewSet()
 	var problems tokenfile.Problems
 	err := input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
-		response, err := session.ResolvePatients(ctx,
-			&pomonav1.ResolvePatientsRequest{Tokens: patient.JoinTokens(convertAll(rows, getRowToken))})
+		response, err := session.ResolvePatients(ctx, &pomonav1.ResolvePatientsRequest{Tokens: joinRowTokens(rows)})
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
+)
+
+type withdrawalResult struct {
+	RowCount int `json:"row_count"`
+	// UnenrolledCount counts the rows whose token the caller has not enrolled. UnenrolledLines has the first of them.
+	UnenrolledCount int   `json:"unenrolled_count"`
+	UnenrolledLines []int `json:"unenrolled_lines"`
+}
+
+// withdrawalOutcome describes the rows of one shard, or of the whole file.
+type withdrawalOutcome struct {
+	// unenrolledLines have a token that the caller has not enrolled. failedLines were not confirmed, because of err.
+	unenrolledLines, failedLines []int
+	err                          error
+}
+
+func (app *application) withdrawTokenFile(ctx context.Context, session *session, path, column string, includesUnenrolled bool) error {
+	input, err := session.openTokenColumn(ctx, path, column)
+	if err != nil {
+		return fmt.Errorf("no patient was withdrawn: %w", err)
+	}
+	defer input.closeFile()
+	rowsByShard, err := session.splitRowsByShard(ctx, input)
+	if err != nil {
+		return fmt.Errorf("no patient was withdrawn: %w", err)
+	}
+	hospital := session.principal.Hospital
+	skipsUnenrolled := hospital != "" && !includesUnenrolled
+	outcome := session.withdrawShards(ctx, rowsByShard, skipsUnenrolled)
+
+	var errs []error
+	remainingCount := len(outcome.failedLines)
+	if outcome.err != nil {
+		errs = append(errs, fmt.Errorf("repeat the command for %s that may not be withdrawn (%s): %w",
+			formatCount(remainingCount, "row"), formatLines(outcome.failedLines), outcome.err))
+	}
+	if count := len(outcome.unenrolledLines); skipsUnenrolled && count > 0 {
+		remainingCount += count
+		errs = append(errs, fmt.Errorf("skipped %s whose token hospital %q has not enrolled (%s). These may be other hospitals' patients. "+
+			"If the file is right, pass --include-unenrolled to withdraw them too, permanently and at all hospitals",
+			formatCount(count, "row"), hospital, formatLines(outcome.unenrolledLines)))
+	}
+	if len(errs) > 0 {
+		return fmt.Errorf("%s: withdrew %d of %s:\n%w",
+			input.name, input.rowCount-remainingCount, formatCount(input.rowCount, "row"), errors.Join(errs...))
+	}
+	result := withdrawalResult{RowCount: input.rowCount, UnenrolledCount: len(outcome.unenrolledLines)}
+	result.UnenrolledLines = append([]int{}, outcome.unenrolledLines[:min(result.UnenrolledCount, maxListedConflictCount)]...)
+	return app.printResult(result, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Rows withdrawn:\t%d\nOf those, not enrolled by %s:\t%d\n",
+			result.RowCount, cmp.Or(hospital, "any hospital"), result.UnenrolledCount)
+	})
+}
+
+func (session *session) splitRowsByShard(ctx context.Context, input *tokenInput) ([][]tokenfile.Row, error) {
+	layout, err := session.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return nil, err
+	}
+	rowsByShard := make([][]tokenfile.Row, layout.GetShardCount())
+	err = input.processBatches(ctx, resolveBatchLength, func(_ context.Context, rows []tokenfile.Row) error {
+		for _, row := range rows {
+			shard := row.Token.GetDigest().GetShard(len(rowsByShard))
+			rowsByShard[shard] = append(rowsByShard[shard], row)
+		}
+		return nil
+	})
+	return rowsByShard, err
+}
+
+// withdrawShards calls all shards concurrently, so that none delays another. The result's lines are in ascending order.
+func (session *session) withdrawShards(ctx context.Context, rowsByShard [][]tokenfile.Row, skipsUnenrolled bool) (total withdrawalOutcome) {
+	outcomes := make([]withdrawalOutcome, len(rowsByShard))
+	var running sync.WaitGroup
+	for shard, rows := range rowsByShard {
+		running.Go(func() { outcomes[shard] = session.withdrawShardRows(ctx, rows, skipsUnenrolled) })
+	}
+	running.Wait()
+	for _, outcome := range outcomes {
+		total.unenrolledLines = append(total.unenrolledLines, outcome.unenrolledLines...)
+		total.failedLines = append(total.failedLines, outcome.failedLines...)
+		total.err = cmp.Or(total.err, outcome.err)
+	}
+	slices.Sort(total.unenrolledLines)
+	slices.Sort(total.failedLines)
+	return total
+}
+
+// withdrawShardRows stops if ResolvePatients fails, which needs only the shard of rows. It continues if
+// WithdrawPatients fails, which also needs the shard of each merged duplicate's kept token.
+func (session *session) withdrawShardRows(ctx context.Context, rows []tokenfile.Row, skipsUnenrolled bool) (outcome withdrawalOutcome) {
+	recordFailure := func(failedRows []tokenfile.Row, err error) {
+		outcome.failedLines = append(outcome.failedLines, convertAll(failedRows, func(row tokenfile.Row) int { return row.Line })...)
+		outcome.err = cmp.Or(outcome.err, err)
+	}
+	for start := 0; start < len(rows); start += resolveBatchLength {
+		batch := rows[start:min(start+resolveBatchLength, len(rows))]
+		if skipsUnenrolled {
+			response, err := session.ResolvePatients(ctx, &pomonav1.ResolvePatientsRequest{Tokens: joinRowTokens(batch)})
+			if err != nil {
+				recordFailure(rows[start:], err)
+				break
+			}
+			if batch = outcome.removeUnenrolled(batch, response.GetUnknownPositions()); len(batch) == 0 {
+				continue
+			}
+		}
+		response, err := session.WithdrawPatients(ctx, &pomonav1.WithdrawPatientsRequest{Tokens: joinRowTokens(batch)})
+		if err != nil {
+			recordFailure(batch, err)
+		} else if !skipsUnenrolled {
+			outcome.removeUnenrolled(batch, response.GetUnknownPositions())
+		}
+	}
+	return outcome
+}
+
+// removeUnenrolled records the lines of the rows at unknownPositions, which are in ascending order, and returns the other rows.
+func (outcome *withdrawalOutcome) removeUnenrolled(rows []tokenfile.Row, unknownPositions []uint32) (enrolledRows []tokenfile.Row) {
+	for position, row := range rows {
+		if _, isUnknown := slices.BinarySearch(unknownPositions, uint32(position)); isUnknown {
+			outcome.unenrolledLines = append(outcome.unenrolledLines, row.Line)
+		} else {
+			enrolledRows = append(enrolledRows, row)
+		}
+	}
+	return enrolledRows
+}
+
+func joinRowTokens(rows []tokenfile.Row) []byte {
+	return patient.JoinTokens(convertAll(rows, getRowToken))
+}
+
+// formatLines lists the first of lines, and counts the rest.
+func formatLines(lines []int) string {
+	const maxListedCount = 20
+	if len(lines) > maxListedCount {
+		return fmt.Sprintf("lines %v and %d more", lines[:maxListedCount], len(lines)-maxListedCount)
+	}
+	return fmt.Sprintf("lines %v", lines)
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +72,8 @@ func (app *application) newRunCommand(role identity.Role, run func(context.Conte
 
 // serveRole runs a server or an agent, with its metrics. A signal is its normal end, so it then returns nil.
 func serveRole(ctx context.Context, loaded *config.Config, run func(context.Context, *config.Config) error) error {
+	// Otherwise the runtime ends the process at the first log line after the reader of standard error has ended.
+	signal.Ignore(syscall.SIGPIPE)
 	logger := slog.With("process", loaded.Identity.GetPrincipal().String())
 	slog.SetDefault(slog.New(loglimit.NewHandler(logger.Handler())))
 	slog.Info("starting", "version", getVersion())

@@ -15,7 +15,11 @@ groups:
         annotations: {summary: "{{ $labels.group }} has held allowance for over a minute without progress"}
 
       - alert: PomonaQuorumLost
-        expr: max by (group) (pomona_replica_leader) == 0
+        # A group whose replicas are all down has no current series, so the groups are those of the last day.
+        expr: >
+          max by (group) (max_over_time(pomona_replica_leader[1d]))
+          unless
+          max by (group) (pomona_replica_leader) == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has no leader"}
@@ -53,7 +57,8 @@ groups:
         annotations: {summary: "{{ $labels.instance }} keeps shedding {{ $labels.method }}; the bottleneck is {{ $labels.resource }}"}
 
       - alert: PomonaNoAggregator
-        expr: max by (group) (pomona_aggregator_leases) == 0
+        # A partitioned replica keeps reporting the leases that it last saw.
+        expr: max by (group) (pomona_aggregator_leases and pomona_replica_leader == 1) == 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No aggregator runs the studies of {{ $labels.group }}"}

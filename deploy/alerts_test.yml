@@ -47,6 +47,7 @@ tests:
       - {series: 'pomona_replica_leader{group="elected",instance="b"}', values: 0 0 1x59}
       - {series: 'pomona_group_inactive_replicas{group="degraded",instance="b"}', values: 1x60}
       - {series: 'pomona_group_inactive_replicas{group="elected",instance="b"}', values: 1x20 0x40}
+      - {series: 'pomona_replica_leader{group="idle",instance="b"}', values: 1x60}
       - {series: 'pomona_aggregator_leases{group="idle",instance="b"}', values: 0x60}
       - {series: 'pomona_aggregator_leases{group="elected",instance="b"}', values: 2x60}
     promql_expr_test:
@@ -59,6 +60,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="PomonaQuorumLost",group="lost"}', value: 1}
           - {labels: '{alertname="PomonaReplicaInactive",group="degraded"}', value: 1}
+          - {labels: '{alertname="PomonaNoAggregator",group="idle"}', value: 1}
+
+  - name: outages
+    interval: 15s
+    input_series:
+      - {series: 'pomona_replica_leader{group="down",instance="a"}', values: 1 1 stale}
+      - {series: 'pomona_replica_leader{group="down",instance="b"}', values: 0 0 stale}
+      - {series: 'pomona_replica_leader{group="idle",instance="down"}', values: 1 1 stale}
+      - {series: 'pomona_replica_leader{group="idle",instance="a"}', values: 0 0 1x240}
+      - {series: 'pomona_replica_leader{group="idle",instance="partitioned"}', values: 0x240}
+      - {series: 'pomona_aggregator_leases{group="idle",instance="a"}', values: 1 0x240}
+      - {series: 'pomona_aggregator_leases{group="idle",instance="partitioned"}', values: 1x240}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="PomonaQuorumLost",group="down"}', value: 1}
           - {labels: '{alertname="PomonaNoAggregator",group="idle"}', value: 1}
 
   - name: processes

@@ -149,9 +149,9 @@ func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) 
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	sessionSemaphore := semaphore.NewWeighted(maxSessionCount)
+	sessionSemaphore := semaphore.NewWeighted(getSessionLimit())
 	for sessionSemaphore.Acquire(ctx, 1) == nil {
-		conn, err := listener.Accept()
+		conn, err := acceptConnection(ctx, listener)
 		if err != nil && ctx.Err() == nil {
 			return err
 		}

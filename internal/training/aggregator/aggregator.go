@@ -172,6 +172,7 @@ func (aggregator *aggregator) findRunner(study string) (*studyRunner, error) {
 	if !found {
 		return nil, newNotLeaseHolderError(study)
 	}
+	runner.(*studyRunner).recordRequest()
 	return runner.(*studyRunner), nil
 }
 

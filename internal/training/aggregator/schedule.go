@@ -47,6 +47,11 @@ func newSchedule(spec *studyspec.Spec) schedule {
 	}
 }
 
+// hasShortPeriod reports whether a failed attempt in every slot would flood the audit log.
+func (schedule schedule) hasShortPeriod() bool {
+	return schedule.period > 0 && schedule.period < minRetryPeriod
+}
+
 // getMinTrainingTime returns the shortest time between admission and the upload deadline that is
 // worth an attempt.
 func (schedule schedule) getMinTrainingTime() time.Duration {

@@ -96,6 +96,9 @@ func (runner *studyRunner) shedSlot(ctx context.Context, planned plan, shed over
 		defer cancel()
 		runner.shedRequest.waitForGrant(waitCtx)
 	}
+	if runner.definition.schedule.hasShortPeriod() {
+		return runner.waitBeforeRetry(ctx, planned)
+	}
 	return transport.Sleep(ctx, time.Until(planned.nextSlotStart))
 }
 

@@ -17,9 +17,10 @@ import (
 
 const (
 	// The delay after a failed attempt doubles from minRetryDelay to maxRetryDelay, and ends no
-	// later than the next slot's start.
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 30 * time.Second
+	// later than the next slot's start. With a period below minRetryPeriod, it doubles to minRetryPeriod instead.
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = 30 * time.Second
+	minRetryPeriod = time.Second
 	// ledgerPollInterval is the delay after any other failure, and while the study is not running.
 	ledgerPollInterval = 250 * time.Millisecond
 	// maxFailureDelay bounds its doubling. Each retry of a release reads the whole sum again.
@@ -36,6 +37,9 @@ type studyRunner struct {
 	logger      *slog.Logger
 	broadcaster *statusBroadcaster
 	cancel      context.CancelFunc
+	// firstRequest ends when a client first names the study, through recordRequest.
+	firstRequest  context.Context
+	recordRequest context.CancelFunc
 	// assignmentNumber is the study's when the runner started. The runner ends once it changes.
 	assignmentNumber uint64
 
@@ -74,12 +78,15 @@ type studyDefinition struct {
 }
 
 func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFunc) *studyRunner {
+	firstRequest, recordRequest := context.WithCancel(context.Background())
 	return &studyRunner{
-		aggregator:  aggregator,
-		name:        name,
-		logger:      slog.With("study", name),
-		broadcaster: newStatusBroadcaster(),
-		cancel:      cancel,
+		firstRequest:  firstRequest,
+		recordRequest: recordRequest,
+		aggregator:    aggregator,
+		name:          name,
+		logger:        slog.With("study", name),
+		broadcaster:   newStatusBroadcaster(),
+		cancel:        cancel,
 	}
 }
 
@@ -128,6 +135,14 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	}
 	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
 		return transport.Sleep(idleCtx, ledgerPollInterval)
+	}
+	if !study.GetReleasePending() && runner.firstRequest.Err() == nil {
+		// A study without clients holds no model. The next step reads the study again.
+		select {
+		case <-runner.firstRequest.Done():
+		case <-idleCtx.Done():
+		}
+		return nil
 	}
 	runner.record = study
 	if err := runner.loadDefinition(study); err != nil {
@@ -222,7 +237,9 @@ func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) 
 func (runner *studyRunner) waitBeforeRetry(ctx context.Context, failed plan) error {
 	runner.retryDelay = min(max(2*runner.retryDelay, minRetryDelay), maxRetryDelay)
 	delay := runner.retryDelay
-	if !failed.nextSlotStart.IsZero() {
+	if runner.definition.schedule.hasShortPeriod() {
+		delay = min(delay, minRetryPeriod)
+	} else if !failed.nextSlotStart.IsZero() {
 		delay = min(delay, time.Until(failed.nextSlotStart))
 	}
 	return transport.Sleep(ctx, delay)

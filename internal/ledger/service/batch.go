@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/batching"
@@ -17,6 +19,24 @@ import (
 // After its first success, a batch with allow_unfinished waits for the others as long again, and at least
 // minStragglerTimeout. That bounds what a slow shard adds to the calls that do not need it.
 const minStragglerTimeout = 100 * time.Millisecond
+
+// maxRunningSetCost bounds the cost of the patient sets that one batch reserves at a time. A batch is admitted as one
+// call, so all of its commands would otherwise precede those of every other caller in the shards' logs.
+const maxRunningSetCost = 256
+
+// runWithinSetCost calls run once setCosts has room for the patient set of call. A small set does not wait.
+func runWithinSetCost(
+	ctx context.Context, setCosts *semaphore.Weighted, call *pomonav1.TransactionCall,
+	run func(context.Context, *pomonav1.TransactionCall) (*pomonav1.TransactionResult, error),
+) (*pomonav1.TransactionResult, error) {
+	if cost := min(int64(computeSetCost(call.GetReserve().GetPatients().GetPatientSet())), maxRunningSetCost); cost > 0 {
+		if err := setCosts.Acquire(ctx, cost); err != nil {
+			return nil, apierror.New(apierror.Unavailable, "the call did not start before its batch ended; repeat it")
+		}
+		defer setCosts.Release(cost)
+	}
+	return run(ctx, call)
+}
 
 var unfinishedResult = &pomonav1.TransactionResult{
 	Kind: &pomonav1.TransactionResult_Error{
@@ -47,11 +67,11 @@ func (service *Service) BatchTransactions(
 	defer stragglerTimer.Stop()
 	startStragglerTimer := sync.OnceFunc(func() { stragglerTimer.Reset(max(minStragglerTimeout, time.Since(startTime))) })
 	var finishedCount atomic.Int32
-	allFinished := make(chan struct{})
+	allFinished, setCosts := make(chan struct{}), semaphore.NewWeighted(maxRunningSetCost)
 	for index, call := range request.Calls {
 		go func() {
 			memory.GrowStack()
-			result, err := service.runTransactionCall(ctx, call)
+			result, err := runWithinSetCost(ctx, setCosts, call, service.runTransactionCall)
 			if err != nil {
 				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: apierror.ConvertToDetail(err)}}
 			}

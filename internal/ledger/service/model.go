@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -39,6 +40,9 @@ func (service *Service) GetModel(
 	}
 	response := result.Model
 	study.redactModel(ctx, response.Model)
+	if err := study.acquireModelBytes(ctx, request, response.Model); err != nil {
+		return nil, err
+	}
 	stateRange := request
 	if !request.MetadataOnly {
 		if response.Weights, err = service.readRange(ctx, study, request, response.Weights, result.Weights); err != nil {
@@ -50,6 +54,24 @@ func (service *Service) GetModel(
 		response.OptimizerState, err = service.readRange(ctx, study, stateRange, response.OptimizerState, result.OptimizerState)
 	}
 	return response, err
+}
+
+// acquireModelBytes accounts for the part of the response that is read after metadata. countRequestedBytes omits the
+// file's header, which may be far longer than the parameters.
+func (definition *studyDefinition) acquireModelBytes(
+	ctx context.Context, request *pomonav1.GetModelRequest, metadata *pomonav1.ModelVersion,
+) error {
+	if request.MetadataOnly && !request.IncludeOptimizerState {
+		return nil
+	}
+	var headerBytes int
+	if sizeBytes := metadata.GetSizeBytes(); !request.MetadataOnly {
+		headerBytes = max(0, int(min(sizeBytes, cmp.Or(request.MaxBytes, sizeBytes)))-definition.countWeightBytes())
+	}
+	if err := acquireBatchResponseBytes(ctx, int64(definition.countRequestedBytes(request)+headerBytes)); err != nil {
+		return err
+	}
+	return acquireResponseBytes(ctx, headerBytes)
 }
 
 // countRequestedBytes estimates the length of the weights and the optimizer state that request selects.

@@ -3,6 +3,9 @@ package service
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
@@ -13,11 +16,30 @@ import (
 
 var rolesByProcedure = GetPermissions()
 
+// batchResponseBytesKey holds the *atomic.Int64 that counts the large results of one BatchReads.
+type batchResponseBytesKey struct{}
+
+// maxBatchResponseBytes leaves room in a message for the metadata and errors of a full batch.
+const maxBatchResponseBytes = transport.MaxMessageBytes - 1<<20
+
+// acquireBatchResponseBytes refuses a result that would not fit the response of its batch, if it has one.
+// The client library sends an unavailable call again alone.
+func acquireBatchResponseBytes(ctx context.Context, byteCount int64) error {
+	usedBytes, isBatched := ctx.Value(batchResponseBytesKey{}).(*atomic.Int64)
+	if isBatched && usedBytes.Add(byteCount) > maxBatchResponseBytes {
+		usedBytes.Add(-byteCount)
+		return apierror.New(apierror.Unavailable,
+			"a result of %d bytes would take the batch's response past %d bytes; send the call alone", byteCount, maxBatchResponseBytes)
+	}
+	return nil
+}
+
 // BatchReads implements LedgerService.
 func (service *Service) BatchReads(ctx context.Context, request *pomonav1.BatchReadsRequest) (*pomonav1.BatchReadsResponse, error) {
 	if err := admitBatch(ctx, len(request.Calls)); err != nil {
 		return nil, err
 	}
+	ctx = context.WithValue(ctx, batchResponseBytesKey{}, new(atomic.Int64))
 	results := make([]*pomonav1.ReadResult, len(request.Calls))
 	var running sync.WaitGroup
 	for index, call := range request.Calls {
@@ -43,6 +65,9 @@ func (service *Service) runReadCall(ctx context.Context, call *pomonav1.ReadCall
 		return &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Model{Model: response}}, err
 	case *pomonav1.ReadCall_ListAttempts:
 		response, err := callIfPermitted(ctx, pomonav1connect.LedgerServiceListAttemptsProcedure, service.ListAttempts, kind.ListAttempts)
+		if err == nil {
+			err = acquireBatchResponseBytes(ctx, int64(proto.Size(response)))
+		}
 		return &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Attempts{Attempts: response}}, err
 	default:
 		return nil, apierror.New(apierror.InvalidArgument, "the call has none of get_budget, get_model and list_attempts")

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -16,6 +16,8 @@ import (
 const (
 	// allowanceLifetime spaces the scans, each of which holds up a shard for milliseconds.
 	allowanceLifetime = 30 * time.Second
+	// partialAllowanceLifetime replaces it after a scan that missed a shard.
+	partialAllowanceLifetime = 5 * time.Second
 	// nearlyExhaustedBinCount is the bins of the patients with less than a tenth of their allowance left.
 	nearlyExhaustedBinCount = budget.HistogramBinCount / 10
 )
@@ -43,12 +45,28 @@ type allowanceScan struct {
 	policies    []policyAllowance
 	policyCount int
 	// warning says what is missing, if anything.
-	warning string
+	warning              string
+	leaderlessShardCount int
 }
 
-// isExpired is true at once for a scan without patients, which costs the shards nothing to repeat.
-func (scan *allowanceScan) isExpired() bool {
-	return len(scan.policies) == 0 || time.Since(scan.time) >= allowanceLifetime
+// isExpired is true at once for a scan without patients, which costs the shards nothing to repeat, and for
+// one that missed a shard that has a leader again in report.
+func (scan *allowanceScan) isExpired(report *health.Report) bool {
+	lifetime := allowanceLifetime
+	if scan.warning != "" {
+		lifetime = partialAllowanceLifetime
+	}
+	return len(scan.policies) == 0 || time.Since(scan.time) >= lifetime ||
+		countLeaderlessGroups(report, health.KindBudgetShard) < scan.leaderlessShardCount
+}
+
+func countLeaderlessGroups(report *health.Report, kind string) (groupCount int) {
+	for _, group := range report.Groups {
+		if group.Kind == kind && group.LeaderNodeID == 0 {
+			groupCount++
+		}
+	}
+	return groupCount
 }
 
 func (collector *collector) scanAllowance(
@@ -75,7 +93,8 @@ func (collector *collector) scanAllowance(
 	}
 	totalsByPolicy, errs := collector.sumHistograms(ctx, shards, thresholdUnits, "")
 	scan := allowanceScan{time: time.Now(), policies: []policyAllowance{}, policyCount: len(listed.GetPolicies())}
-	if missingCount := shardCount - len(shards) + len(errs); missingCount > 0 {
+	scan.leaderlessShardCount = shardCount - len(shards)
+	if missingCount := scan.leaderlessShardCount + len(errs); missingCount > 0 {
 		scan.warning = fmt.Sprintf("Remaining allowance omits the patients of %d of %d shards, which did not answer.",
 			missingCount, shardCount)
 	} else if len(totalsByPolicy) > 1 {
@@ -127,25 +146,31 @@ func sumCounts(counts []uint64) (total uint64) {
 }
 
 // findExhaustionThreshold returns the balance below which the ledger denies a patient of policy in every
-// running study. While no study is charging the policy, it is the balance below which the ledger would deny
-// the patient in every study that exists, and without any study it is 1.
+// study of the lowest rank that has any. Without any study it is 1.
 func findExhaustionThreshold(histories []*history, policy *pomonav1.Policy) uint64 {
-	var runningCosts, allCosts []uint64
+	thresholdUnits, minRank := uint64(1), math.MaxInt
 	for _, history := range histories {
-		if costUnits := history.getReservedCost(policy); costUnits > 0 {
-			if allCosts = append(allCosts, costUnits); history.isCharging(policy) {
-				runningCosts = append(runningCosts, costUnits)
-			}
+		costUnits, rank := history.getReservedCost(policy), history.computeActivityRank(policy)
+		if costUnits > 0 && (rank < minRank || rank == minRank && costUnits < thresholdUnits) {
+			thresholdUnits, minRank = costUnits, rank
 		}
 	}
-	switch {
-	case len(runningCosts) > 0:
-		return slices.Min(runningCosts)
-	case len(allCosts) > 0:
-		return slices.Min(allCosts)
-	default:
-		return 1
+	return thresholdUnits
+}
+
+// computeActivityRank orders studies from those that charge policy, through those that may resume, to those that
+// have ended. Within each class, a study that has released no round comes last, because no hospital may have approved it.
+func (history *history) computeActivityRank(policy *pomonav1.Policy) int {
+	rank := 4
+	if history.isCharging(policy) {
+		rank = 0
+	} else if history.isRunning() || history.study.GetState() == pomonav1.StudyState_STUDY_STATE_PAUSED {
+		rank = 2
 	}
+	if history.study.GetLatestVersion() == 0 {
+		rank++
+	}
+	return rank
 }
 
 // getReservedCost returns the worst-case cost by which the ledger admits a patient of policy to a round, or 0

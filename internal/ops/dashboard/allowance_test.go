@@ -67,14 +67,18 @@ func (fixture *ledgerFixture) enrollPatients(policy *pomonav1.Policy, count int,
 }
 
 func (fixture *ledgerFixture) createStudy() {
+	fixture.createNamedStudy("heart", reservedNoiseMultiplier)
+}
+
+func (fixture *ledgerFixture) createNamedStudy(name string, noiseMultiplier float64) {
 	hash := sha256.Sum256(fixture.weights)
 	spec := &pomonav1.StudySpec{
-		Name: "heart", Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}},
-		InitialWeightsSha256: hash[:], RoundCount: 10, ClipNorm: 1, NoiseMultiplier: reservedNoiseMultiplier,
+		Name: name, Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}},
+		InitialWeightsSha256: hash[:], RoundCount: 10, ClipNorm: 1, NoiseMultiplier: noiseMultiplier,
 		MaxCohortSize: 1000, ClientCount: 10, Period: durationpb.New(studyPeriod),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
 	}
-	request := &pomonav1.CreateStudyRequest{InitialWeights: fixture.weights, Spec: spec}
+	request := &pomonav1.CreateStudyRequest{InitialWeights: fixture.weights, Spec: spec, AllowNoisyRounds: name != "heart"}
 	testutil.Must(fixture.admin.CreateStudy(fixture.t.Context(), request))
 }
 
@@ -137,6 +141,27 @@ func TestExhaustedCountEqualsTheLedgersDenials(t *testing.T) {
 		testutil.Must(fixture.admin.WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: token[:]}))
 	}
 	checkCounts("after withdrawals", 500, 299, 99, 3)
+}
+
+func TestUnapprovedAndStoppedStudiesChangeNoCountOrForecast(t *testing.T) {
+	t.Parallel()
+	fixture := startLedgerFixture(t)
+	policy := fixture.createPolicy("standard")
+	reservedUnits := testutil.Must(accounting.ComputeCostUnits(reservedNoiseMultiplier, 1, int(policy.Order)))
+	indexes := append(fixture.enrollPatients(policy, 100, reservedUnits-1), fixture.enrollPatients(policy, 100, policy.CapacityUnits)...)
+	fixture.createStudy()
+	outcome := fixture.runRound(indexes)
+	expected := fixture.collectSnapshot().Allowance[0]
+	checkEqual(t, "exhausted patients", expected.ExhaustedCount, outcome.NamedCount-outcome.AdmittedCount)
+
+	fixture.createNamedStudy("cheap", 10*reservedNoiseMultiplier)
+	checkEqual(t, "allowance with an unapproved study", fixture.collectSnapshot().Allowance[0], expected)
+	for name, state := range map[string]pomonav1.StudyState{
+		"heart": pomonav1.StudyState_STUDY_STATE_PAUSED, "cheap": pomonav1.StudyState_STUDY_STATE_STOPPED,
+	} {
+		testutil.Must(fixture.admin.SetStudyState(t.Context(), &pomonav1.SetStudyStateRequest{Study: name, State: state}))
+	}
+	checkEqual(t, "exhausted patients with a stopped study", fixture.collectSnapshot().Allowance[0].ExhaustedCount, expected.ExhaustedCount)
 }
 
 func TestForecastUsesEachPolicysOwnCharges(t *testing.T) {

@@ -124,7 +124,7 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	// The roles that may read the cluster's health are those that may read timings and budgets.
 	if result.Health != nil {
 		result.Overhead = computeOverhead(histories)
-		if collector.allowance.isExpired() {
+		if collector.allowance.isExpired(result.Health) {
 			collector.allowance = collector.scanAllowance(ctx, histories, result.Health)
 		}
 		result.AllowanceTimeUnixMs = collector.allowance.time.UnixMilli()
@@ -157,6 +157,10 @@ func (collector *collector) readHealth(ctx context.Context, result *snapshot) er
 	now := time.Now()
 	for _, aggregator := range result.Health.Aggregators {
 		collector.leaseTimesByAggregator[aggregator.Name] = now
+	}
+	// A decision group without a leader reports no leases, whether or not its aggregators run.
+	if countLeaderlessGroups(result.Health, health.KindDecision) > 0 {
+		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(collector.leaseTimesByAggregator)) {
 		if leaseTime := collector.leaseTimesByAggregator[name]; leaseTime.Before(now) {

@@ -130,6 +130,29 @@ func TestAllowanceWarnsOfMissingShard(t *testing.T) {
 	}
 }
 
+func TestAllowanceIsCompleteOnceShardsRecover(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "standard", studyCount: 1}
+	collector := newCollector(ledger, operator)
+	for _, shardCount := range []uint64{1, fakeShardCount} {
+		ledger.isShardDown.Store(shardCount < fakeShardCount)
+		result := collector.collectSnapshot(t.Context())
+		checkEqual(t, "patient count", result.Allowance[0].PatientCount, shardCount*fakeShardSize)
+		checkEqual(t, "warning count", uint64(len(result.Warnings)), fakeShardCount-shardCount)
+	}
+}
+
+func TestLostQuorumDoesNotReportAggregatorsAsDown(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "standard", studyCount: 1}
+	collector := newCollector(ledger, operator)
+	ledger.hasAggregator.Store(true)
+	collector.collectSnapshot(t.Context())
+	ledger.hasAggregator.Store(false)
+	ledger.isDecisionGroupDown.Store(true)
+	checkEqual(t, "warnings", collector.collectSnapshot(t.Context()).Warnings, []string{})
+}
+
 // TestEachRoleSeesOnlyItsShare takes a study through each stage on a real ledger.
 func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 	t.Parallel()

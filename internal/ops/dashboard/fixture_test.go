@@ -39,6 +39,7 @@ type fakeLedger struct {
 	// extraRoundCount is added to every study's fakeReleasedCount.
 	extraRoundCount, attemptCallCount         atomic.Uint64
 	isShardDown, isUnavailable, hasAggregator atomic.Bool
+	isDecisionGroupDown                       atomic.Bool
 	// extraRefusalCount is the aborted attempts of the current round.
 	extraRefusalCount uint32
 	// statusMutex blocks GetStatus, past any deadline, while a test holds it.
@@ -70,6 +71,9 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 	}
 	if !status.Ready {
 		status.Groups[1].LeaderNodeId = 0
+	}
+	if ledger.isDecisionGroupDown.Load() {
+		status.Groups = append(status.Groups, &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION})
 	}
 	if ledger.hasAggregator.Load() {
 		status.Aggregators = []*pomonav1.AggregatorStatus{{Name: "first", Health: &pomonav1.GetAggregatorHealthResponse{

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,6 +65,10 @@ func checkSavedRecord(path string) error {
 	if record.FormatVersion != recordFormatVersion {
 		return fmt.Errorf("%s has FormatVersion %d, expected %d", path, record.FormatVersion, recordFormatVersion)
 	}
+	if record.AbortReason != "" || len(record.FinalBudgets) == 0 {
+		return fmt.Errorf("%s is the record of an aborted run, and cannot be checked: %s",
+			path, cmp.Or(record.AbortReason, "FinalBudgets is empty"))
+	}
 	return printReport(&record)
 }
 
@@ -90,6 +95,9 @@ func runAndCheck(options options) error {
 	log.Printf("seed %d, duration %s, %d replicas, directory %s", options.seed, options.duration, options.replicaCount, directory)
 	run := newRun(options, directory)
 	runErr := run.executePhases(ctx, selected)
+	if runErr != nil {
+		run.record.AbortReason = runErr.Error()
+	}
 	content, err := json.Marshal(run.record)
 	err = errors.Join(runErr, err, os.WriteFile(filepath.Join(directory, "record.json"), content, 0o600))
 	if err == nil {

@@ -71,6 +71,9 @@ type Record struct {
 
 	Restore Restore
 
+	// AbortReason is the error that ended the run early. The checks need a complete record.
+	AbortReason string
+
 	// Incidents are unexpected process exits, failed commands and expired waits for progress.
 	Incidents []string
 	// TokenLeaks names each log or error message in which a patient token was found.

@@ -69,7 +69,9 @@ func (x *GetNonceRequest) GetCheckHealth() bool {
 type GetNonceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes.
-	Nonce         []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// With check_health: the committee of the trustee's current manifest. Empty before version 3.
+	CommitteeHash []byte `protobuf:"bytes,2,opt,name=committee_hash,json=committeeHash,proto3" json:"committee_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (*GetNonceResponse) Descriptor() ([]byte, []int) {
 func (x *GetNonceResponse) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
+	}
+	return nil
+}
+
+func (x *GetNonceResponse) GetCommitteeHash() []byte {
+	if x != nil {
+		return x.CommitteeHash
 	}
 	return nil
 }
@@ -464,9 +473,10 @@ const file_pomona_v1_trustee_proto_rawDesc = "" +
 	"\n" +
 	"\x17pomona/v1/trustee.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\"4\n" +
 	"\x0fGetNonceRequest\x12!\n" +
-	"\fcheck_health\x18\x01 \x01(\bR\vcheckHealth\"(\n" +
+	"\fcheck_health\x18\x01 \x01(\bR\vcheckHealth\"O\n" +
 	"\x10GetNonceResponse\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"O\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12%\n" +
+	"\x0ecommittee_hash\x18\x02 \x01(\fR\rcommitteeHash\"O\n" +
 	"\x14AddClientKeysRequest\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1f\n" +
 	"\vsigned_keys\x18\x02 \x03(\fR\n" +

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -51,6 +52,28 @@ func (service *Service) GetReadiness(
 // leaseHolder is an aggregator, with the address that it gives to agents.
 type leaseHolder struct{ name, address string }
 
+// probeClients carries the health probes. Each client accepts only its own aggregator, because a copied
+// configuration can advertise the address of another.
+type probeClients struct {
+	dialer *transport.Dialer
+	// clientsByName maps an aggregator's name to its *http.Client.
+	clientsByName sync.Map
+}
+
+func (clients *probeClients) getClient(name string) *http.Client {
+	client, found := clients.clientsByName.Load(name)
+	if !found {
+		client, _ = clients.clientsByName.LoadOrStore(name, clients.dialer.NewControlClient(transport.Peer{Role: aggregator, Name: name}))
+	}
+	return client.(*http.Client)
+}
+
+func (clients *probeClients) closeIdleConnections() {
+	for _, client := range clients.clientsByName.Range {
+		client.(*http.Client).CloseIdleConnections()
+	}
+}
+
 // probeAggregators calls each distinct holder once, in parallel. It reorders holders.
 func (service *Service) probeAggregators(ctx context.Context, holders []leaseHolder) []*pomonav1.AggregatorStatus {
 	ctx, cancel := context.WithTimeout(ctx, aggregatorProbeTimeout)
@@ -70,7 +93,7 @@ func (service *Service) probeAggregators(ctx context.Context, holders []leaseHol
 
 func (service *Service) probeAggregator(ctx context.Context, holder leaseHolder) *pomonav1.AggregatorStatus {
 	stub := pomonav1connect.NewAggregatorHealthServiceClient(
-		service.aggregatorClient, transport.FormatURL(holder.address), transport.NewClientOptions())
+		service.probeClients.getClient(holder.name), transport.FormatURL(holder.address), transport.NewClientOptions())
 	// The second attempt replaces a connection that the aggregator has closed.
 	response, err := transport.RetryValue(ctx, transport.RetryPolicy{MaxAttemptCount: 2},
 		func(ctx context.Context) (*pomonav1.GetAggregatorHealthResponse, error) {

@@ -58,10 +58,9 @@ type Service struct {
 	// locatorsByGroup maps the sharding.GroupID of a decision group to its *locator.Locator.
 	locatorsByGroup sync.Map
 	// hasSaltKey is indexed by decision group, and is true once the group is known to have its key.
-	hasSaltKey [budget.MaxDecisionGroupCount]atomic.Bool
-	// aggregatorClient carries the health probes.
-	aggregatorClient *http.Client
-	readiness        readinessCache
+	hasSaltKey   [budget.MaxDecisionGroupCount]atomic.Bool
+	probeClients *probeClients
+	readiness    readinessCache
 }
 
 // NewHandler returns the service and its path. The server must enforce
@@ -80,8 +79,8 @@ func NewHandler(
 		manifests:   manifests,
 		coordinator: coordinator.New(ctx, router),
 	}
-	service.aggregatorClient = dialer.NewControlClient(transport.Peer{Role: aggregator})
-	context.AfterFunc(ctx, service.aggregatorClient.CloseIdleConnections)
+	service.probeClients = &probeClients{dialer: dialer}
+	context.AfterFunc(ctx, service.probeClients.closeIdleConnections)
 	service.admission = controller
 	servicePath, handler := pomonav1connect.NewLedgerServiceHandler(
 		service,

@@ -67,6 +67,9 @@ func computeThreshold(trusteeCount int) int { return trusteeCount/3 + 1 }
 
 func computeQuorum(trusteeCount int) int { return 2*(trusteeCount/3) + 1 }
 
+// GetHash returns the CommitteeHash of this committee's attempts.
+func (committee *Committee) GetHash() Hash { return committee.hash }
+
 // GetSize returns the number of trustees, 3f + 1.
 func (committee *Committee) GetSize() int { return len(committee.trustees) }
 

@@ -71,16 +71,24 @@ func (service *service) GetNonce(
 	if err := service.admitAttempt(ctx); err != nil {
 		return nil, err
 	}
+	var committeeHash []byte
 	if request.GetCheckHealth() {
-		if _, err := service.getMembership(); err != nil {
+		member, err := service.getMembership()
+		if err != nil {
 			return nil, reportRefusal(ctx, err)
 		}
+		committee, err := secagg.NewCommittee(member.manifest)
+		if err != nil {
+			return nil, reportRefusal(ctx, err)
+		}
+		hash := committee.GetHash()
+		committeeHash = hash[:]
 		if err := service.ledger.checkConnection(ctx); err != nil {
 			return nil, err
 		}
 	}
 	nonce := service.membership.Load().GetNonce()
-	return &pomonav1.GetNonceResponse{Nonce: nonce[:]}, nil
+	return &pomonav1.GetNonceResponse{Nonce: nonce[:], CommitteeHash: committeeHash}, nil
 }
 
 func (service *service) AddClientKeys(

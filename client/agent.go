@@ -133,8 +133,8 @@ func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, re
 func (study *Study) Connect(ctx context.Context) error { return study.study.Connect(ctx) }
 
 // AwaitAttempt blocks until an attempt that this Study has not returned before is open for joining.
-// It follows the study from one aggregator to the next and waits while it is paused. It also waits
-// for a late trainer to return. It fails with [ErrStudyEnded] after the last round, and with [ErrTrainerFailing].
+// It follows the study from one aggregator to the next and waits while it is paused. It also waits for a trainer
+// that has been stalled for several rounds to return. It fails with [ErrStudyEnded] after the last round, and with [ErrTrainerFailing].
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.study.AwaitAttempt(ctx)
 	if err != nil {

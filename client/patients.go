@@ -158,7 +158,7 @@ func (ledger *Ledger) ResolveTokens(ctx context.Context, tokens []Token) ([]Pati
 		return copyIndexes(patients[start:end], response.GetPatientIndexes())
 	})
 	if err == nil {
-		err = ledger.tokenAccount.recordTokens(tokens, patients)
+		err = ledger.tokenAccount.recordTokens(ctx, tokens, patients)
 	}
 	if err != nil {
 		return nil, err

@@ -1,7 +1,9 @@
 package client
 
 import (
-	"sync"
+	"context"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/training/account"
@@ -12,37 +14,40 @@ type tokenAccount struct {
 	// path is empty if the caller keeps no account.
 	path string
 
-	mutex   sync.Mutex // guards account
+	lock    *semaphore.Weighted // guards account
 	account *account.Account
 }
 
 func newTokenAccount(directory string, local *identity.Identity) *tokenAccount {
 	principal := local.GetPrincipal()
 	if directory == "" || principal.Hospital == "" {
-		return &tokenAccount{}
+		return &tokenAccount{lock: semaphore.NewWeighted(1)}
 	}
-	return &tokenAccount{path: account.BuildPath(directory, local.GetManifest().DeploymentID, principal.Hospital)}
+	path := account.BuildPath(directory, local.GetManifest().DeploymentID, principal.Hospital)
+	return &tokenAccount{path: path, lock: semaphore.NewWeighted(1)}
 }
 
-func (handle *tokenAccount) recordTokens(tokens []Token, indexes []PatientIndex) error {
+func (handle *tokenAccount) recordTokens(ctx context.Context, tokens []Token, indexes []PatientIndex) error {
 	if handle.path == "" {
 		return nil
 	}
-	handle.mutex.Lock()
-	defer handle.mutex.Unlock()
+	if err := handle.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer handle.lock.Release(1)
 	if handle.account == nil {
-		opened, err := account.Open(account.Options{Path: handle.path})
+		opened, err := account.OpenContext(ctx, account.Options{Path: handle.path})
 		if err != nil {
 			return err
 		}
 		handle.account = opened
 	}
-	return handle.account.RecordTokens(tokens, indexes)
+	return handle.account.RecordTokens(ctx, tokens, indexes)
 }
 
 func (handle *tokenAccount) closeAccount() {
-	handle.mutex.Lock()
-	defer handle.mutex.Unlock()
+	_ = handle.lock.Acquire(context.Background(), 1)
+	defer handle.lock.Release(1)
 	if handle.account != nil {
 		handle.account.Close()
 	}

@@ -57,8 +57,11 @@ type Account struct {
 }
 
 // Open loads an account, or creates an empty one.
-func Open(options Options) (*Account, error) {
-	store, err := openStore(options.Path)
+func Open(options Options) (*Account, error) { return OpenContext(context.Background(), options) }
+
+// OpenContext is Open, whose wait for the file lock also ends with ctx.
+func OpenContext(ctx context.Context, options Options) (*Account, error) {
+	store, err := openStore(ctx, options.Path)
 	if err != nil {
 		return nil, fmt.Errorf("open account %s: %w", options.Path, err)
 	}

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,16 +20,22 @@ const (
 	maxLockDelay = 5 * time.Millisecond
 )
 
+// ErrLocked means that the wait for the lock of a shared account has ended. A later call may succeed.
+var ErrLocked = errors.New("resume or end a suspended agent that shares the account")
+
 // acquireFileLock polls, because a blocked flock can be neither canceled nor given a timeout.
-func (store *store) acquireFileLock() error {
+func (store *store) acquireFileLock(ctx context.Context) error {
 	deadline := time.Now().Add(lockTimeout)
 	for delay := minLockDelay; ; delay = min(2*delay, maxLockDelay) {
 		err := unix.Flock(int(store.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("flock", err)
 		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if store.isClosing.Load() || time.Now().After(deadline) {
-			return fmt.Errorf("another process holds %s: resume or end a suspended agent that shares the account", store.lockFile.Name())
+			return fmt.Errorf("another process holds %s: %w", store.lockFile.Name(), ErrLocked)
 		}
 		time.Sleep(delay)
 	}
@@ -50,25 +57,27 @@ func (store *store) writeSyncMark(mark syncMark) {
 	_, _ = store.lockFile.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), 0)
 }
 
-func (store *store) readSyncMark() (mark syncMark, found bool) {
+func readSyncMark(lockFile *os.File) (mark syncMark, found bool) {
 	markBytes := binary.Size(mark)
 	data := make([]byte, markBytes+crc32.Size)
-	if _, err := store.lockFile.ReadAt(data, 0); err != nil {
+	if _, err := lockFile.ReadAt(data, 0); err != nil {
 		return syncMark{}, false
 	}
 	_, err := binary.Decode(data, binary.LittleEndian, &mark)
-	return mark, err == nil && crc32.Checksum(data[:markBytes], checksumTable) == binary.LittleEndian.Uint32(data[markBytes:])
+	if err != nil || crc32.Checksum(data[:markBytes], checksumTable) != binary.LittleEndian.Uint32(data[markBytes:]) {
+		return syncMark{}, false
+	}
+	return mark, true
 }
 
-// checkSyncMark fails if the loaded file's valid frames end before the length that was synced.
-func (store *store) checkSyncMark() error {
-	mark, found := store.readSyncMark()
-	if !found || mark.SnapshotHeader != store.replay.snapshotHeader || mark.SyncedBytes <= store.replay.appliedBytes {
+// checkSyncMark fails if the valid frames of the file at path end before the length that was synced. A zero mark passes.
+func (replay *replay) checkSyncMark(mark syncMark, path string) error {
+	if mark.SnapshotHeader != replay.snapshotHeader || mark.SyncedBytes <= replay.appliedBytes {
 		return nil
 	}
-	return store.describeLoss(fmt.Sprintf("it has %d valid bytes, expected at least %d", store.replay.appliedBytes, mark.SyncedBytes))
+	return describeLoss(path, fmt.Sprintf("it has %d valid bytes, expected at least %d", replay.appliedBytes, mark.SyncedBytes))
 }
 
-func (store *store) describeLoss(symptom string) error {
-	return fmt.Errorf("%w: %s: restore it, or remove %s to continue without the lost spend", ErrCorrupt, symptom, store.lockFile.Name())
+func describeLoss(path, symptom string) error {
+	return fmt.Errorf("%w: %s: restore it, or remove %s.lock to continue without the lost spend", ErrCorrupt, symptom, path)
 }

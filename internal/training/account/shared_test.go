@@ -1,6 +1,7 @@
 package account
 
 import (
+	"context"
 	"errors"
 	"math"
 	"os"
@@ -72,6 +73,9 @@ func TestLossOfSyncedFramesIsCorruption(t *testing.T) {
 				t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
 			}
 		}
+		if _, err := readState(options.Path); name != "removed" && !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: the reconciliation's error is %v, expected ErrCorrupt", name, err)
+		}
 		testutil.RequireNoError(t, os.Remove(options.Path+".lock"))
 		openAccount(t, options)
 	}
@@ -99,33 +103,76 @@ func TestFailedWritePreventsJoinsUntilOneSucceeds(t *testing.T) {
 	}
 }
 
+func TestTornTailBeyondSyncMarkIsDiscarded(t *testing.T) {
+	options, content, lastOffset := writeTwoUploads(t)
+	for length := lastOffset; length < len(content); length++ {
+		testutil.RequireNoError(t, os.WriteFile(options.Path, content[:lastOffset], 0o600))
+		testutil.RequireNoError(t, os.Truncate(options.Path+".lock", 0))
+		account := openAccount(t, options)
+		testutil.RequireNoError(t, account.store.syncFile())
+		if mark, _ := readSyncMark(account.store.lockFile); mark.SyncedBytes != int64(lastOffset) {
+			t.Fatalf("SyncedBytes is %d, expected %d", mark.SyncedBytes, lastOffset)
+		}
+		account.Close()
+		torn := append(slices.Clone(content[:length]), make([]byte, length%2*500)...)
+		testutil.RequireNoError(t, os.WriteFile(options.Path, torn, 0o600))
+		testutil.Must(readState(options.Path))
+		openAccount(t, options).Close()
+		if actual := testutil.Must(os.ReadFile(options.Path)); !slices.Equal(actual, content[:lastOffset]) {
+			t.Errorf("length %d: the file has %d bytes, expected the %d synced ones", length, len(actual), lastOffset)
+		}
+	}
+}
+
 func TestWaitForLockEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := makeOptions(t, newMockLedger(worstCaseUnits))
 		holder, waiter := openAccount(t, options), openAccount(t, options)
-		testutil.RequireNoError(t, holder.store.acquireFileLock())
-		for _, expected := range []time.Duration{lockTimeout, 0} {
-			startTime := time.Now()
-			_, err := waiter.SelectPatients(t.Context(), makeAttempt("study", 1, 1, nil), nil)
-			testutil.RequireErrorText(t, err, "another process holds "+options.Path)
-			if elapsed := time.Since(startTime).Truncate(time.Second); elapsed != expected {
-				t.Errorf("the wait took %v, expected %v", elapsed, expected)
+		testutil.RequireNoError(t, holder.store.acquireFileLock(t.Context()))
+		startTime := time.Now()
+		_, err := waiter.SelectPatients(t.Context(), makeAttempt("study", 1, 1, nil), nil)
+		testutil.RequireErrorText(t, err, "another process holds "+options.Path)
+		if elapsed := time.Since(startTime).Truncate(time.Second); elapsed != lockTimeout {
+			t.Errorf("the wait took %v, expected %v", elapsed, lockTimeout)
+		}
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, openErr := OpenContext(ctx, options)
+		for _, err := range []error{openErr, waiter.RecordTokens(ctx, nil, nil)} {
+			if !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("error is %v, expected the context's", err)
 			}
-			waiter.store.isClosing.Store(true)
 		}
 	})
+}
+
+// A fake clock would not advance while Close waits for the store's mutex.
+func TestCloseEndsWaitForLock(t *testing.T) {
+	options := makeOptions(t, newMockLedger(worstCaseUnits))
+	holder, waiter := openAccount(t, options), openAccount(t, options)
+	testutil.RequireNoError(t, holder.store.acquireFileLock(t.Context()))
+	// The test takes the mutex as a transaction does, and waits for the lock while Close runs.
+	waiter.store.mutex.Lock()
+	defer waiter.store.mutex.Unlock()
+	go waiter.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), lockTimeout/2)
+	defer cancel()
+	if err := waiter.store.acquireFileLock(ctx); !errors.Is(err, ErrLocked) {
+		t.Errorf("error is %v, expected Close to end the wait with ErrLocked", err)
+	}
 }
 
 func TestSpendFollowsATokenToItsNewIndex(t *testing.T) {
 	ledger := newMockLedger(2 * worstCaseUnits)
 	options, tokens := makeOptions(t, ledger), []patient.Token{{1}, {2}}
 	account := openAccount(t, options)
-	testutil.RequireNoError(t, account.RecordTokens(tokens, []patient.Index{1, 2}))
+	testutil.RequireNoError(t, account.RecordTokens(t.Context(), tokens, []patient.Index{1, 2}))
 	joinAttempt(t, account, makeAttempt("study", 1, 1, nil), 1, 2)
 	joinAttempt(t, account, makeAttempt("study", 2, 1, makeCommit(1, worstCaseUnits)), 1)
 	compactAccount(t, account)
 	// The exhausted token takes the other one's old index.
-	testutil.RequireNoError(t, openAccount(t, options).RecordTokens(tokens, []patient.Index{2, 3}))
+	testutil.RequireNoError(t, openAccount(t, options).RecordTokens(t.Context(), tokens, []patient.Index{2, 3}))
 	// Release 7ade453 ignores the tokens.
 	snapshot, _, err := decodeFrame(testutil.Must(os.ReadFile(options.Path)))
 	if !slices.Contains(snapshot.GetPatientIndexes(), 3) {

@@ -2,6 +2,8 @@ package account
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -114,12 +116,18 @@ func (replay *replay) applyFrames(data []byte) error {
 
 // readState needs no lock, because a file's whole frames never change.
 func readState(path string) (*state, error) {
+	// The mark is read first, so that it covers no frame that is appended later. A copy of an account may have no lock file.
+	var mark syncMark
+	if lockFile, err := os.Open(path + ".lock"); err == nil {
+		mark, _ = readSyncMark(lockFile)
+		_ = lockFile.Close()
+	}
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	replayed := replay{state: newState()}
-	if err := replayed.applyFrames(data); err != nil {
+	if err := cmp.Or(replayed.applyFrames(data), replayed.checkSyncMark(mark, path)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return replayed.state, nil
@@ -151,7 +159,7 @@ type store struct {
 }
 
 // openStore creates the file and its directory if they are missing.
-func openStore(path string) (*store, error) {
+func openStore(ctx context.Context, path string) (*store, error) {
 	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -161,21 +169,21 @@ func openStore(path string) (*store, error) {
 	}
 	store := &store{path: path, lockFile: lockFile, replay: replay{state: newState()}, joins: map[string]*joinState{}}
 	store.replay.observeUpload = store.observeUpload
-	if err := store.loadOrCreateFile(); err != nil {
+	if err := store.loadOrCreateFile(ctx); err != nil {
 		store.closeStore()
 		return nil, err
 	}
 	return store, nil
 }
 
-func (store *store) loadOrCreateFile() error {
-	if err := store.acquireFileLock(); err != nil {
+func (store *store) loadOrCreateFile(ctx context.Context) error {
+	if err := store.acquireFileLock(ctx); err != nil {
 		return err
 	}
 	defer store.releaseFileLock()
 	if _, err := os.Stat(store.path); errors.Is(err, fs.ErrNotExist) {
-		if _, found := store.readSyncMark(); found {
-			return store.describeLoss("the file is missing")
+		if _, found := readSyncMark(store.lockFile); found {
+			return describeLoss(store.path, "the file is missing")
 		}
 		return store.writeSnapshot()
 	}
@@ -185,12 +193,17 @@ func (store *store) loadOrCreateFile() error {
 // runTransaction appends and applies the record that buildRecord returns, unless it is nil. The record is
 // durable after a later syncFile.
 func (store *store) runTransaction(buildRecord func(*state) (*statev1.AccountRecord, error)) error {
+	return store.runTransactionContext(context.Background(), buildRecord)
+}
+
+// runTransactionContext is runTransaction, whose wait for the file lock also ends with ctx.
+func (store *store) runTransactionContext(ctx context.Context, buildRecord func(*state) (*statev1.AccountRecord, error)) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if store.failure != nil {
 		return store.failure
 	}
-	if err := store.acquireFileLock(); err != nil {
+	if err := store.acquireFileLock(ctx); err != nil {
 		return err
 	}
 	defer store.releaseFileLock()
@@ -257,7 +270,8 @@ func (store *store) readTail(fileBytes int64) error {
 		return err
 	}
 	if isLoading {
-		if err := store.checkSyncMark(); err != nil {
+		mark, _ := readSyncMark(store.lockFile)
+		if err := store.replay.checkSyncMark(mark, store.path); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -11,14 +12,14 @@ import (
 
 // RecordTokens durably records the index to which each token has resolved. A token's spend moves with it if the index
 // changes, as it does when a restored ledger enrolls the patient again.
-func (account *Account) RecordTokens(tokens []patient.Token, indexes []patient.Index) error {
+func (account *Account) RecordTokens(ctx context.Context, tokens []patient.Token, indexes []patient.Index) error {
 	digests := make([]uint64, len(tokens))
 	for position, token := range tokens {
 		digest := sha256.Sum256(token[:])
 		digests[position] = binary.LittleEndian.Uint64(digest[:])
 	}
 	record := &statev1.AccountRecord{}
-	err := account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
+	err := account.store.runTransactionContext(ctx, func(state *state) (*statev1.AccountRecord, error) {
 		for position, stored := range state.entries.findEntries(indexes) {
 			digest, index := digests[position], indexes[position]
 			if recorded, found := state.indexesByToken[digest]; !found || recorded != index || stored != nil && stored.isRetired {

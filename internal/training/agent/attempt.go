@@ -35,6 +35,7 @@ type Study struct {
 	// returned is the announcement that AwaitAttempt returned last.
 	returned           atomic.Pointer[announcement]
 	trainer, evaluator trainerState
+	stall              stallMonitor
 }
 
 // GetSpec returns the approved specification, which the caller must not modify.
@@ -75,7 +76,7 @@ func (study *Study) Connect(ctx context.Context) error {
 	)
 }
 
-// AwaitAttempt blocks until no late trainer is running and a new attempt is open for joining.
+// AwaitAttempt blocks until a new attempt is open for joining, and the trainer is not stalled.
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.awaitJoinableAttempt(ctx)
 	if err != nil {
@@ -85,7 +86,7 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 }
 
 func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) {
-	if err := cmp.Or(study.waitUntilReady(ctx, &study.trainer), study.waitUntilReady(ctx, &study.evaluator)); err != nil {
+	if err := cmp.Or(study.trainer.failures.checkDropouts(), study.evaluator.failures.checkDropouts()); err != nil {
 		return nil, err
 	}
 	for {
@@ -96,20 +97,29 @@ func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) 
 			if err := study.feed.waitForChange(ctx, latest); err != nil {
 				return nil, err
 			}
-		} else if study.returned.CompareAndSwap(previous, latest) {
-			attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: latest}
-			attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
-			attempt.trainer = study.selectTrainer(attempt.isEvaluation)
-			attempt.trainerTiming = *cmp.Or(attempt.trainer.timing.Load(), &trainerTiming{})
-			if latest.relay.isUsable() {
-				attempt.relay = latest.relay
+			continue
+		}
+		attempt := study.newAttempt(latest)
+		err := cmp.Or(attempt.checkPatientFailures(ctx, &study.trainer.failures), attempt.checkPatientFailures(ctx, &study.evaluator.failures))
+		if returned := study.findStalledCall(); err == nil && returned != nil {
+			if err := study.waitForStalledCall(ctx, returned); err != nil {
+				return nil, err
 			}
-			return attempt, cmp.Or(
-				attempt.checkPatientFailures(ctx, &study.trainer.failures),
-				attempt.checkPatientFailures(ctx, &study.evaluator.failures),
-			)
+		} else if study.returned.CompareAndSwap(previous, latest) || err != nil {
+			return attempt, err
 		}
 	}
+}
+
+func (study *Study) newAttempt(announced *announcement) *Attempt {
+	attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: announced, stall: &study.stall}
+	attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
+	attempt.trainer = study.selectTrainer(attempt.isEvaluation)
+	attempt.trainerTiming = *cmp.Or(attempt.trainer.timing.Load(), &trainerTiming{})
+	if announced.relay.isUsable() {
+		attempt.relay = announced.relay
+	}
+	return attempt
 }
 
 // Attempt is one agent's view of an announced attempt. It is immutable.
@@ -121,6 +131,7 @@ type Attempt struct {
 	// trainer and trainerTiming are the study's values for this kind of round. The timing may be zero.
 	trainer *trainerState
 	trainerTiming
+	stall *stallMonitor
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }

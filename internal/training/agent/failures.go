@@ -14,7 +14,8 @@ import (
 )
 
 // This file ends the participation of a trainer that is always late or failing. The service sees that, so the decision
-// uses only visible dropouts and noised counts of charged attempts. docs/privacy-officer/privacy.md has the argument.
+// uses only noised counts of charged attempts, and dropouts at a sampling rate of 1, which must depend on no record.
+// docs/privacy-officer/privacy.md has the argument.
 const (
 	// maxDropoutCount is the number of consecutive attempts at a sampling rate of 1 whose trainer may fail.
 	maxDropoutCount = 5
@@ -58,6 +59,24 @@ func (monitor *failureMonitor) recordTrainerResult(err error) {
 	} else if !errors.Is(err, ErrTrainerTooSlow) {
 		monitor.dropoutCount++
 	}
+}
+
+// computeSufficientWindow returns the training window below which lateness is no fault of the trainer, because an absent client or a
+// slow download has shortened it. It depends on no record.
+func (attempt *Attempt) computeSufficientWindow() time.Duration {
+	shortest, longest := computeTrainingWindow(attempt.feed.spec.StudySpec)
+	// A window below this one means that joining lasted until about join_timeout.
+	window := shortest + (longest-shortest)/10
+	if attempt.trainingTime == 0 {
+		return window
+	}
+	return max(attempt.trainingTime, min(window, time.Duration(callTimeMargin*float64(attempt.trainingTime))))
+}
+
+func (monitor *failureMonitor) getScore() float64 {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.score
 }
 
 // checkDropouts restarts the count when it fails, so that a caller may try again.

@@ -118,21 +118,93 @@ func TestConsecutiveDropoutsEndParticipation(t *testing.T) {
 	}
 }
 
-func TestNoAttemptWhileLateTrainerRuns(t *testing.T) {
-	t.Parallel()
+// In both runs the service sees five joins without an upload.
+func TestLeavingRevealsCauseOfDropouts(t *testing.T) {
+	for _, trainerErr := range []error{errors.New("failed"), nil} {
+		fixture := newFixture(t, 1)
+		fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.RoundCount = 20 })
+		study, ctx := fixture.openStudy(), WithGuard(t.Context(), fixedGuard{uploadErr: errors.New("unreachable")})
+		trainer := func(context.Context, *model.Model, *Update) error { return trainerErr }
+		for round := uint64(1); round <= maxDropoutCount; round++ {
+			fixture.announceRound(study, round, nil)
+			_ = testutil.Must(study.AwaitAttempt(ctx)).ContributeUpdate(ctx, nil, trainer)
+		}
+		fixture.announceRound(study, 20, nil)
+		if _, err := study.AwaitAttempt(ctx); (err != nil) != (trainerErr != nil) {
+			t.Fatalf("error is %v after trainer error %v: if the bug is fixed, delete this test and the known issue", err, trainerErr)
+		}
+	}
+	t.Skip("expected failure: the agent leaves only if its trainer caused the dropouts")
+}
+
+func TestLatenessInShortWindowIsNoDropout(t *testing.T) {
+	fixture := newFixture(t, 1)
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a")))
+	// The window is 1 s if joining lasts until join_timeout, and 2 s if it closes at once.
+	for _, testCase := range []struct {
+		trainingTime, window time.Duration
+		expectedCount        int
+	}{
+		{1500 * time.Millisecond, time.Second, 0},
+		{1500 * time.Millisecond, 2 * time.Second, 1},
+		{100 * time.Millisecond, time.Second, 1},
+		{0, time.Second, 0},
+		{0, 2 * time.Second, 1},
+	} {
+		update.attempt.trainer, update.attempt.trainingTime = &trainerState{}, testCase.trainingTime
+		synctest.Test(t, func(t *testing.T) {
+			update.trainingDeadline = time.Now().Add(testCase.window)
+			_ = update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, _ *Update) error { <-ctx.Done(); return ctx.Err() })
+		})
+		if count := update.attempt.trainer.failures.dropoutCount; count != testCase.expectedCount {
+			t.Errorf("%+v: dropoutCount is %d", testCase, count)
+		}
+	}
+}
+
+// countStalledRounds returns the number of rounds that a trainer is charged for if its first call does not return.
+func countStalledRounds(t *testing.T, patientCount int) (roundCount uint64) {
 	fixture, release := newFixture(t, 0.5), make(chan struct{})
-	fixture.uploadWindow = time.Second
+	releaseTrainer := sync.OnceFunc(func() { close(release) })
+	defer releaseTrainer()
+	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.RoundCount = 20 })
 	study := fixture.openStudy()
-	update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), nil))
-	mustSucceed(t, update.Train(t.Context(), nil, func(context.Context, *model.Model, *Update) error { <-release; return nil }))
-	fixture.announceRound(study, 2, nil)
+	// AwaitAttempt returns an open attempt even if its context has ended, unless it must wait.
 	canceledCtx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := study.AwaitAttempt(canceledCtx); !errors.Is(err, context.Canceled) {
-		t.Errorf("AwaitAttempt returned %v while the trainer runs, expected it to wait", err)
+	for ; roundCount <= maxStalledAttemptCount; roundCount++ {
+		fixture.announceRound(study, roundCount+1, &pomonav1.CommitSummary{Round: roundCount, Attempt: 1, SurvivorMask: []byte{0xf}})
+		attempt, err := study.AwaitAttempt(canceledCtx)
+		if errors.Is(err, context.Canceled) {
+			break
+		}
+		mustSucceed(t, err)
+		update := testutil.Must(attempt.Join(t.Context(), listEvenPatients(patientCount)))
+		update.trainingDeadline = time.Now()
+		mustSucceed(t, update.Train(t.Context(), nil, func(context.Context, *model.Model, *Update) error { <-release; return nil }))
+		testutil.Must(update.Seal(t.Context(), nil)).Close()
 	}
-	close(release)
-	testutil.Must(study.AwaitAttempt(t.Context()))
+	releaseTrainer()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := study.AwaitAttempt(ctx); roundCount <= maxStalledAttemptCount {
+		mustSucceed(t, err)
+	}
+	return roundCount
+}
+
+func TestStalledTrainerJoinsUntilNoisedCountsShowIt(t *testing.T) {
+	if roundCount := countStalledRounds(t, 400); roundCount != 2 {
+		t.Errorf("the agent joined %d rounds, expected 2", roundCount)
+	}
+}
+
+// Without patients the noised counts show nothing, so only the limit on attempts ends the joins.
+func TestLongStallIsVisibleWithoutNoise(t *testing.T) {
+	if roundCount := countStalledRounds(t, 0); roundCount != maxStalledAttemptCount {
+		t.Fatalf("the agent joined %d rounds, expected %d", roundCount, maxStalledAttemptCount)
+	}
+	t.Skip("expected failure: the next roster shows that one call has outlasted five attempts")
 }
 
 // Each call takes 7 s of the fake clock, and each worker makes one.
@@ -163,17 +235,19 @@ func TestRehearsedCallsGetTheirTimeOrDropOut(t *testing.T) {
 	}
 }
 
-// The calls share one simulated processor, in time slices of the fake clock. Patient 0 ignores its context.
-func TestAbandonedCallLeavesOthersTheirTime(t *testing.T) {
+const simulatedPatientCount = 100
+
+// countGradientsBesideAbandonedCalls runs calls that share one simulated processor, in time slices of the fake clock. The first
+// abandonedCount patients ignore their context.
+func countGradientsBesideAbandonedCalls(t *testing.T, abandonedCount int) int {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const patientCount = 100
 	fixture := newFixture(t, 1)
-	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), listEvenPatients(patientCount)...))
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), listEvenPatients(simulatedPatientCount)...))
 	synctest.Test(t, func(t *testing.T) {
 		update.trainingDeadline = time.Now().Add(20 * time.Second)
 		processor := make(chan struct{}, 1)
 		mustSucceed(t, update.AddGradients(t.Context(), func(_ context.Context, index patient.Index) ([]float32, error) {
-			for slice := 0; slice < 12 || index == 0 && slice < 5000; slice++ {
+			for slice := 0; slice < 12 || int(index) < 2*abandonedCount && slice < 5000; slice++ {
 				processor <- struct{}{}
 				time.Sleep(10 * time.Millisecond)
 				<-processor
@@ -182,8 +256,44 @@ func TestAbandonedCallLeavesOthersTheirTime(t *testing.T) {
 		}))
 		time.Sleep(time.Hour)
 	})
-	if count := update.countFiniteGradients(); count != patientCount-1 {
-		t.Errorf("the sum has %d gradients, expected %d", count, patientCount-1)
+	return update.countFiniteGradients()
+}
+
+func TestAbandonedCallLeavesOthersTheirTime(t *testing.T) {
+	if count := countGradientsBesideAbandonedCalls(t, 1); count != simulatedPatientCount-1 {
+		t.Errorf("the sum has %d gradients, expected %d", count, simulatedPatientCount-1)
+	}
+}
+
+func TestManyAbandonedCallsMakeOthersLate(t *testing.T) {
+	const abandonedCount = 12
+	if countGradientsBesideAbandonedCalls(t, abandonedCount) == simulatedPatientCount-abandonedCount {
+		t.Fatal("no other patient was late: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the abandoned calls made other patients late")
+}
+
+// On one processor, a worker that does not yield passes its time slice from call to call, ahead of a goroutine that is runnable.
+func TestWorkersTakeTurnsBetweenCalls(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const callCount = 1000
+	var runningPatients sync.Map
+	var workers sync.WaitGroup
+	var lastIndex, switchCount atomic.Uint32
+	for index := range patient.Index(2) {
+		workers.Go(func() {
+			for range callCount {
+				_, _ = callWithTimeout(t.Context(), time.Minute, &runningPatients, index, func(context.Context, patient.Index) (bool, error) {
+					if lastIndex.Swap(index) != index {
+						switchCount.Add(1)
+					}
+					return true, nil
+				})
+			}
+		})
+	}
+	if workers.Wait(); switchCount.Load() < callCount {
+		t.Errorf("the workers alternated %d times in %d calls, expected at least %d", switchCount.Load(), 2*callCount, callCount)
 	}
 }
 

@@ -139,6 +139,9 @@ func callWithTimeout[Result any](
 	var result Result
 	call := func() (err error) {
 		defer runningPatients.Delete(index)
+		// The timeout assumes that the workers share the processors evenly. Without a yield, a worker's short calls inherit one time
+		// slice, and the call that is preempted at its end waits for a whole slice of every other worker.
+		runtime.Gosched()
 		result, err = computeResult(ctx, index)
 		return err
 	}

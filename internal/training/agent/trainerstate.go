@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,8 +11,6 @@ type trainerState struct {
 	// timing is nil until it is declared or rehearsed.
 	timing   atomic.Pointer[trainerTiming]
 	failures failureMonitor
-	// lateCall is closed when the last call that outlasted its attempt returns.
-	lateCall atomic.Pointer[chan struct{}]
 	// runningPatients has the key patient.Index for each call of AddGradients or AddEvaluations that has not returned.
 	runningPatients sync.Map
 }
@@ -29,19 +26,4 @@ func (study *Study) selectTrainer(isEvaluation bool) *trainerState {
 		return &study.evaluator
 	}
 	return &study.trainer
-}
-
-// waitUntilReady blocks while a late call is running, because a join would have its patients charged for noise.
-func (study *Study) waitUntilReady(ctx context.Context, trainer *trainerState) error {
-	if lateCall := trainer.lateCall.Swap(nil); lateCall != nil {
-		// A blocked log must not delay the join.
-		go study.agent.logger.Warn("joining no attempt until the late trainer returns", "study", study.feed.study.Name)
-		select {
-		case <-*lateCall:
-		case <-ctx.Done():
-			trainer.lateCall.CompareAndSwap(nil, lateCall)
-			return ctx.Err()
-		}
-	}
-	return trainer.failures.checkDropouts()
 }

@@ -224,8 +224,10 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
 	defer cancel()
 	if !update.isSampleSecret {
+		isWindowShort := time.Until(update.trainingDeadline) < update.attempt.computeSufficientWindow()
 		err := trainer(trainerCtx, model, update)
-		if ctx.Err() == nil {
+		isLate := !time.Now().Before(update.trainingDeadline)
+		if ctx.Err() == nil && (!isLate || !isWindowShort) {
 			update.attempt.trainer.failures.recordTrainerResult(cmp.Or(err, trainerCtx.Err()))
 		}
 		return update.attempt.wrapError("train", err)
@@ -243,8 +245,8 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	select {
 	case trainerErr = <-result:
 	default:
-		update.attempt.trainer.lateCall.Store(&returned)
 	}
+	update.attempt.stall.recordDeadline(returned, trainerErr == nil)
 
 	update.mutex.Lock()
 	defer update.mutex.Unlock()

@@ -182,12 +182,15 @@ func (store *Store) ListRecords() ([]Record, error) {
 }
 
 // UpgradeRecords rewrites each approval that is in force, which gives one of format_version 1 its file_id.
+// A record that fails does not stop the others.
 func (store *Store) UpgradeRecords() error {
-	records, err := store.ListRecords()
-	for _, record := range records {
-		_, writeErr := store.replaceRecord(func() (Record, error) { return store.FindApproval(record.Study) })
-		if !errors.Is(writeErr, ErrNotApproved) {
-			err = errors.Join(err, writeErr)
+	entries, err := os.ReadDir(store.directory)
+	for _, entry := range entries {
+		if study, isRecord := strings.CutSuffix(entry.Name(), fileSuffix); isRecord {
+			_, writeErr := store.replaceRecord(func() (Record, error) { return store.FindApproval(study) })
+			if !errors.Is(writeErr, ErrNotApproved) {
+				err = errors.Join(err, writeErr)
+			}
 		}
 	}
 	return err

@@ -122,6 +122,40 @@ func TestCopiedApprovalIsSuspendedUntilApprovedAgain(t *testing.T) {
 	expectError(t, moved.UseRound("heart", testHash, 3), ErrRoundLimit)
 }
 
+func encodeFirstVersion(study string) []byte {
+	return encodeRecord(recordFile{FormatVersion: 1, Record: Record{Study: study, Hash: testHash, RoundLimit: 2}})
+}
+
+func TestCorruptRecordDoesNotStopUpgrade(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "lung"+fileSuffix)
+	expectError(t, os.WriteFile(path, encodeFirstVersion("lung"), 0o600), nil)
+	expectError(t, os.WriteFile(filepath.Join(store.directory, "heart"+fileSuffix), []byte("{"), 0o600), nil)
+	if err := store.UpgradeRecords(); err == nil || !strings.Contains(err.Error(), "heart"+fileSuffix) {
+		t.Errorf("error is %v, expected the path of the corrupt record", err)
+	}
+	if content, err := os.ReadFile(path); !bytes.Contains(content, []byte(`"format_version":2`)) {
+		t.Errorf("the other record is %q with error %v, expected format_version 2", content, err)
+	}
+}
+
+// A hard link keeps the file's identity, as a block-level snapshot does.
+func TestSnapshotOrFirstVersionCopyRevivesApproval(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "heart"+fileSuffix)
+	expectError(t, os.Link(path, path+".snapshot"), nil)
+	expectError(t, os.WriteFile(path+".copy", encodeFirstVersion("heart"), 0o600), nil)
+	for _, suffix := range []string{".snapshot", ".copy"} {
+		_, err := store.RevokeStudy("heart")
+		expectError(t, err, nil)
+		expectError(t, os.Rename(path+suffix, path), nil)
+		if err := store.CheckRound("heart", testHash, 1); err != nil {
+			t.Fatalf("%s: error is %v: if the bug is fixed, make this the expected result and delete the known issue", suffix, err)
+		}
+	}
+	t.Skip("expected failure: the revoked approval is in force again")
+}
+
 func FuzzParseRecord(f *testing.F) {
 	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, false}, "1/2"}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -2,8 +2,8 @@
 // on a local socket. Keys, sampling, noise, masks and approvals stay in this process.
 //
 // Each connection is a session for one study. The session's runner joins an attempt only after the program has
-// asked for one, and then keeps its own schedule. So once a secret sample is drawn, a program that is slow or
-// has died changes neither whether nor when the attempt's upload is sent.
+// asked for one. With a secret sample it waits only for the first request, and then keeps its own schedule. So a
+// program that is slow changes neither the time of an upload nor the next join.
 package daemon
 
 import (

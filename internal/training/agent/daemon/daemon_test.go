@@ -241,6 +241,8 @@ func TestDaemon(t *testing.T) {
 	t.Run("disconnection while joining", cluster.testDisconnectionWhileJoining)
 	t.Run("round limit before the next slot", cluster.testRoundLimitBeforeNextSlot)
 	t.Run("failing program", cluster.testFailingProgram)
+	t.Run("late program", cluster.testLateProgram)
+	t.Run("shutdown with a locked account", cluster.testShutdownWithLockedAccount)
 	t.Run("socket", cluster.testSocket)
 	t.Run("proxy", cluster.testProxy)
 }

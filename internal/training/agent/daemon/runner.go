@@ -80,11 +80,14 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		}
 	}()
 
-	for {
-		select {
-		case <-runner.requests:
-		case <-idleCtx.Done():
-			return context.Cause(idleCtx)
+	for isFirst := true; ; isFirst = false {
+		// The time of a later request can depend on a secret sample, so AwaitAttempt alone decides on those joins.
+		if isFirst || !runner.isSampleSecret() {
+			select {
+			case <-runner.requests:
+			case <-idleCtx.Done():
+				return context.Cause(idleCtx)
+			}
 		}
 		attempt, err := runner.study.AwaitAttempt(idleCtx)
 		if idleCtx.Err() != nil {
@@ -117,6 +120,8 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		}
 	}
 }
+
+func (runner *runner) isSampleSecret() bool { return runner.study.GetSpec().GetSamplingRate() < 1 }
 
 func (runner *runner) checkApproval() error {
 	_, err := runner.approvals.CheckApproval(runner.approved.Study, runner.approved.Hash)
@@ -169,12 +174,17 @@ func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Atte
 	}
 	return contribute(ctx, patients, func(ctx context.Context, model *client.Model, update *client.Update) error {
 		offered := &offer{ctx, model, update, isEvaluation, make(chan error, 1)}
+		expired := ctx.Done()
+		if runner.isSampleSecret() {
+			// The call lasts as long as the program is late, which AwaitAttempt must know.
+			expired = nil
+		}
 		for offers := runner.offers; ; offers = nil {
 			select {
 			case offers <- offered:
 			case err := <-offered.result:
 				return err
-			case <-ctx.Done():
+			case <-expired:
 				return ctx.Err()
 			case <-runner.sessionCtx.Done():
 				// A program may disconnect as soon as it has finished the attempt.

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
@@ -88,6 +89,8 @@ func newErrorResponse(err error) response {
 	switch {
 	case errors.Is(err, approval.ErrNotApproved):
 		code, message = "not_approved", message+": see 'pomona agent approve --help'"
+	case errors.Is(err, account.ErrLocked):
+		code = "unavailable"
 	case client.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded):
 		code, message = "unavailable", message+": 'pomona agent check' diagnoses the connection"
 	}
@@ -226,6 +229,9 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 		case err := <-misses:
 			return response{header: map[string]string{"missed": err.Error()}}, nil
 		case session.offer = <-session.runner.offers:
+			if session.offer.isExpired() {
+				session.answerOffer(context.DeadlineExceeded)
+			}
 		case <-session.ctx.Done():
 			return response{}, session.ctx.Err()
 		case <-session.runner.stopped:

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"sync"
+)
+
+// With a secret sample, lateness can depend on the sample, and the service sees whether and when a client joins. So the agent
+// keeps joining while a late call runs, until the noised counts of failures.go show the stall, or it has lasted too long.
+const (
+	// minStallScore takes the noised counts of at least two charged rounds.
+	minStallScore = 2 * maxScoreIncrement
+	// maxStalledAttemptCount bounds the charges for a stall if the sample is too small for the noised counts to show it.
+	maxStalledAttemptCount = 5
+)
+
+// stallMonitor follows the oldest late call of a Study's trainer or evaluator. It is safe for concurrent use.
+type stallMonitor struct {
+	mutex sync.Mutex // guards the fields below
+	// returned is closed when that call returns.
+	returned <-chan struct{}
+	// attemptCount is the number of training deadlines that the call has outlasted.
+	attemptCount int
+}
+
+func isCallRunning(returned <-chan struct{}) bool {
+	select {
+	case <-returned:
+		return false
+	default:
+		return returned != nil
+	}
+}
+
+// recordDeadline takes the state of an attempt's call at its training deadline.
+func (monitor *stallMonitor) recordDeadline(returned <-chan struct{}, hasSucceeded bool) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if hasSucceeded || !isCallRunning(monitor.returned) {
+		monitor.returned, monitor.attemptCount = returned, 0
+	}
+	monitor.attemptCount++
+}
+
+// findStalledCall returns the channel of a late call that must return before the next join, or nil.
+func (study *Study) findStalledCall() <-chan struct{} {
+	score := max(study.trainer.failures.getScore(), study.evaluator.failures.getScore())
+	monitor := &study.stall
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if isCallRunning(monitor.returned) && (score >= minStallScore || monitor.attemptCount >= maxStalledAttemptCount) {
+		return monitor.returned
+	}
+	return nil
+}
+
+func (study *Study) waitForStalledCall(ctx context.Context, returned <-chan struct{}) error {
+	// A blocked log must not delay the join.
+	go study.agent.logger.Warn("joining no attempt until the late trainer returns", "study", study.feed.study.Name)
+	select {
+	case <-returned:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -43,6 +43,13 @@ func (f *fixture) findPatient(shard uint32) int {
 	return slices.IndexFunc(f.indexes, func(index patient.Index) bool { return patient.GetShard(index) == shard })
 }
 
+func (f *fixture) waitForLeadersExceptCatalog() {
+	testutil.WaitUntil(f.t, "every group but the catalog has a leader", func() bool {
+		return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups[1:],
+			func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId == 0 })
+	})
+}
+
 func newShortContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	t.Cleanup(cancel)
@@ -174,10 +181,7 @@ func TestRoundsNeedNoCatalogAfterARestart(t *testing.T) {
 	f := startFixture(t, separatedTopology)
 	f.StopNodes(f.ListNodeIDs()...)
 	f.StartNodes(1, shardNodeID, decisionNodeID)
-	testutil.WaitUntil(t, "every group but the catalog has a leader", func() bool {
-		return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups[1:],
-			func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId == 0 })
-	})
+	f.waitForLeadersExceptCatalog()
 	f.startStudy(newStudyRequest("study", 10))
 	f.runRound("study", 1)
 	f.checkBudget(0, costUnits, 0)

@@ -169,8 +169,8 @@ func TestTrusteeFaults(t *testing.T) {
 	study.waitForSpend("shared", spentUnits+study.waitForRelease(joined))
 }
 
-// startUnrevealedRound returns once a round is charged.
-func startUnrevealedRound(t *testing.T) (*testCluster, *testStudy, announcedAttempt, []*participation) {
+// startUnrevealedRound returns once a round is charged. Each of options configures the aggregator.
+func startUnrevealedRound(t *testing.T, options ...func(*aggregator)) (*testCluster, *testStudy, announcedAttempt, []*participation) {
 	cluster := startCluster(t)
 	// Trustees 0 to 2 sign, and none reveals until the new manifest replaces the aggregator's clients.
 	cluster.startAggregator(t, "only", func(started *aggregator) {
@@ -179,6 +179,9 @@ func startUnrevealedRound(t *testing.T) (*testCluster, *testStudy, announcedAtte
 			faulty := &faultyTrustee{TrusteeServiceClient: process.TrusteeServiceClient}
 			faulty.fault.Store(int32(fault))
 			process.TrusteeServiceClient = faulty
+		}
+		for _, configure := range options {
+			configure(started)
 		}
 	})
 	study := cluster.createStudy(t, "replaced", threeHospitals, smallParameterCount, nil)

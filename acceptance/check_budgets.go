@@ -85,16 +85,22 @@ func checkRemaining(analysis *analysis, report reporter) {
 
 // checkCommitted bounds each part of a statement by the commits that were known before the read
 // started, and by those that were possible before it ended. Without a statement, it bounds the total.
+// A provisional read may show known commits as reserved.
 func checkCommitted(analysis *analysis, report reporter) {
 	namedSources := append(slices.Sorted(maps.Keys(analysis.Studies)), directSource)
 	for _, read := range analysis.listBudgetReads() {
-		isKnown := func(candidate charge) bool { return !read.Provisional && candidate.committedBy < read.Start }
+		isKnown := func(candidate charge) bool { return candidate.committedBy < read.Start }
 		isPossible := func(candidate charge) bool { return candidate.notBefore < read.End }
+		// unresolvedUnits is what the reserved units can still cover of the known commits.
+		var unresolvedUnits uint64
+		if read.Provisional {
+			unresolvedUnits = read.Reserved
+		}
 		if read.isBatched() {
 			minUnits, _ := analysis.sumCharges(read.Patient, isKnown)
 			maxUnits, _ := analysis.sumCharges(read.Patient, isPossible)
 			minUnits, maxUnits = minUnits+analysis.computeMinPrior(read), maxUnits+analysis.computeMaxPrior(read)
-			if read.Committed+read.Excess < minUnits || read.Committed > maxUnits {
+			if read.Committed+read.Excess+unresolvedUnits < minUnits || read.Committed > maxUnits {
 				report("%+v: expected %d to %d committed units", read, minUnits, maxUnits)
 			}
 			continue
@@ -113,6 +119,9 @@ func checkCommitted(analysis *analysis, report reporter) {
 			maxUnits, maxCount := analysis.sumCharges(read.Patient, func(candidate charge) bool {
 				return isPossible(candidate) && isIncluded(candidate)
 			})
+			if coveredUnits := min(unresolvedUnits, minUnits-min(minUnits, read.Spend[source])); coveredUnits > 0 {
+				minUnits, minCount, unresolvedUnits = minUnits-coveredUnits, 0, unresolvedUnits-coveredUnits
+			}
 			if units := read.Spend[source]; units < minUnits || units > maxUnits {
 				report("%+v: expected %d to %d units for %s", read, minUnits, maxUnits, source)
 			} else if count := read.RoundCounts[source]; source != directSource && !read.Unnamed &&

@@ -17,6 +17,7 @@ var checks = []struct {
 	{"allowance", checkAllowance},
 	{"exactly-once", checkFinalBalances},
 	{"remaining", checkRemaining},
+	{"read-instants", checkReadInstants},
 	{"committed", checkCommitted},
 	{"statements", checkStatements},
 	{"withdrawal", checkWithdrawals},

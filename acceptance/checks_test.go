@@ -51,6 +51,12 @@ func newBatchedRead(startSecond int, roundCount uint64) BudgetRead {
 	return read
 }
 
+// markProvisional moves reservedUnits of the read's remainder to its reserved units.
+func markProvisional(read BudgetRead, reservedUnits uint64) BudgetRead {
+	read.Provisional, read.Reserved, read.Remaining = true, reservedUnits, read.Remaining-reservedUnits
+	return read
+}
+
 // addRound adds a released round, from second 10·number on. Client i has patient i.
 func addRound(record *Record, random *rand.Rand, number uint64) {
 	id, startSecond := AttemptID{"study", number, 1}, 10*int(number)
@@ -196,6 +202,13 @@ var defects = []recordDefect{
 	{"committed", "committed units", func(r *Record) { r.BudgetReads[1] = newBatchedRead(15, 0) }},
 	{"committed", "committed units", func(r *Record) { r.BudgetReads[1] = newBatchedRead(15, 2) }},
 	{"remaining", "shows too much", func(r *Record) { r.BudgetReads[1] = newBatchedRead(25, 1) }},
+	{"committed", "units for study", func(r *Record) { r.BudgetReads[0] = markProvisional(newBudgetRead(15, 1, 0, 0), roundUnits-1) }},
+	{"committed", "units for (direct)", func(r *Record) { r.BudgetReads[0] = markProvisional(newBudgetRead(15, 0, 0, 0), roundUnits) }},
+	{"committed", "committed units", func(r *Record) { r.BudgetReads[1] = markProvisional(newBatchedRead(15, 0), roundUnits-1) }},
+	{"read-instants", "at every instant", func(r *Record) {
+		// Patient 1 is held from second 2.5, and refunded by the commit at second 4.
+		r.BudgetReads[0] = newBudgetRead(3, 1, 0, 0)
+	}},
 	{"statements", "parts add up", func(r *Record) { r.BudgetReads[0].Spend["other"] = 1 }},
 	{"withdrawal", "key admitted", func(r *Record) { r.Withdrawals[0].Patient = 0 }},
 	{"withdrawal", "attempt 1 admitted", func(r *Record) { r.Withdrawals[0].Patient = 2 }},
@@ -293,9 +306,8 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 			r.Faults[0].MajorityAtRisk = true
 		},
 		"a provisional read shows a charge as reserved": func(r *Record) {
-			read := newBudgetRead(15, 1, 0, 0)
-			read.Provisional, read.Reserved, read.Remaining = true, roundUnits, read.Remaining-roundUnits
-			r.BudgetReads[0] = read
+			r.BudgetReads[0] = markProvisional(newBudgetRead(15, 0, 0, 0), roundUnits+transactionUnits)
+			r.BudgetReads[1] = markProvisional(newBatchedRead(15, 0), roundUnits)
 		},
 	} {
 		record := newValidRecord()

@@ -32,3 +32,17 @@ func (injector *injector) isolateAggregator(ctx context.Context) error {
 	}
 	return injector.waitForReleases(ctx)
 }
+
+// cutLedgerLink blocks the link between two ledger nodes, in one direction or both. Every study must still release versions.
+func (injector *injector) cutLedgerLink(ctx context.Context) error {
+	order := injector.random.Perm(len(injector.activeNodes))
+	source, destination := injector.activeNodes[order[0]].name, injector.activeNodes[order[1]].name
+	isOneWay := injector.random.IntN(3) == 0
+	log.Printf("  %s: link to %s is cut (one-way: %t)", source, destination, isOneWay)
+	injector.cluster.network.blockLink(source, destination)
+	if !isOneWay {
+		injector.cluster.network.blockLink(destination, source)
+	}
+	injector.sleepDuringFault(ctx)
+	return injector.waitForReleases(ctx)
+}

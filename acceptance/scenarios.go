@@ -24,6 +24,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{"ledger-node", false, newLedgerScenario(1, processActions)},
 	{"ledger-partition", false, newLedgerScenario(1, []string{actionPartition, actionPause})},
+	{"ledger-link", false, (*injector).cutLedgerLink},
 	{"ledger-nodes", true, newLedgerScenario(3, processActions)},
 	{"empty-disk", false, newDiskScenario(actionEmptyDisk)},
 	{"old-disk", false, newDiskScenario(actionOldDisk)},

@@ -11,8 +11,8 @@ The check imports no internal package and does not use `pomona-bench`.
 | --- | --- | --- |
 | No committed spend exceeds the allowance. The capacity follows from epsilon and delta, and equals committed + reserved + remaining. | Request, privacy | `allowance` |
 | A retry charges at most once; no round is half charged; dropouts are not charged; acknowledged charges survive the loss of every process. | Request, guarantees | `exactly-once` |
-| A read never shows more than the true remainder. | Request | `remaining` |
-| A model is visible only after its charge. A read that is not provisional shows every earlier commit. | Request, ledger | `committed`, `gate` |
+| A read never shows more than the true remainder at some instant of it, counting holds that were refunded later. | Request | `remaining`, `read-instants` |
+| A model is visible only after its charge. A read shows every earlier commit, as reserved only if it is provisional. | Request, ledger | `committed`, `gate` |
 | A version never changes or disappears, and no node serves an older latest version. | Guarantees, replication | `gate` |
 | Each call of a `BatchReads` is linearizable, and gets its own result. | Ledger, API | `remaining`, `committed`, `withdrawal`, `gate`, `progress` |
 | A crashed aggregator's reservation ends within 60 s. | Request | `expiry` |
@@ -44,7 +44,7 @@ The check imports no internal package and does not use `pomona-bench`.
 | A revoked daemon adds to no sum. Its count of rounds survives a crash, and does not exceed the study's. | Agent | `approvals` |
 | Renewal keeps the key, needs no restart and stops no study. | Deployment, identity | `renewal`, `progress` |
 | A process exits with 0 after SIGTERM. A Python program reconnects to its daemon. | Monitoring, agent | `progress` |
-| An unreachable shard, one trustee or every relay stalls no study. Nodes recover from empty and old disks, and can be added, drained and replaced. Agents outlast all of it. | Request, rounds, replication | `progress` |
+| An unreachable shard, a cut link between ledger nodes, one trustee or every relay stalls no study. Nodes recover from empty and old disks, and can be added, drained and replaced. Agents outlast all of it. | Request, rounds, replication | `progress` |
 
 These promises are **not checked**:
 

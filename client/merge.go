@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -25,7 +26,7 @@ func (ledger *Ledger) MergePatients(
 		response, err := ledger.LedgerServiceClient.MergePatients(ctx, request)
 		// A merge is final from its first response, so a later error keeps the receipt.
 		if isFirstCall {
-			err = pending.finishCall(err)
+			err = pending.finishMerge(request, err)
 		}
 		if err != nil || response.Finished {
 			return response, err
@@ -34,6 +35,24 @@ func (ledger *Ledger) MergePatients(
 			return nil, err
 		}
 	}
+}
+
+// finishMerge is finishCall, and also records whether the ledger accepted or refused request.
+func (pending *pendingReceipt) finishMerge(request *pomonav1.MergePatientsRequest, callErr error) error {
+	if callErr == nil {
+		pending.content.Details.IsUnanswered, pending.isStored = false, false
+	}
+	refusal, isRefusal := receipt.NewMergeRefusal(request, callErr)
+	if !isRefusal {
+		return pending.finishCall(callErr)
+	}
+	refusal.DeploymentID = pending.content.DeploymentID
+	pending.content = refusal
+	if pending.storeContent(); pending.writeErr != nil {
+		return fmt.Errorf("%w; the refusal was not stored in receipt_directory, so a restore would replay the merge: %w",
+			callErr, pending.writeErr)
+	}
+	return callErr
 }
 
 // WithdrawPatients denies patients in all later reservations, also those who are not enrolled yet. It succeeds only

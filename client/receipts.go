@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -75,6 +76,20 @@ func (ledger *Ledger) UpdatePolicy(
 	return response, ledger.receipts.startReceipt(receipt.NewPolicyUpdate(response.Policy)).finishCall(nil)
 }
 
+// UpdateNodes changes the ledger's nodes. It writes a receipt of added ones, so that a restore expects their own receipts.
+// A failure to write it is only logged, because it must not block the repair of a cluster.
+func (ledger *Ledger) UpdateNodes(
+	ctx context.Context, request *pomonav1.UpdateNodesRequest,
+) (*pomonav1.UpdateNodesResponse, error) {
+	response, err := ledger.LedgerServiceClient.UpdateNodes(ctx, request)
+	if len(request.GetAddedNodes()) > 0 && !receipt.IsRejection(err) {
+		if writeErr := ledger.receipts.startReceipt(receipt.NewNodeAddition(request)).writeErr; writeErr != nil {
+			slog.Warn("the added nodes have no receipt in receipt_directory: take a backup", "error", writeErr)
+		}
+	}
+	return response, err
+}
+
 type receiptWriter struct {
 	// directory is empty for the default.
 	directory  string
@@ -112,7 +127,7 @@ func (pending *pendingReceipt) storeContent() {
 			}
 			directory = filepath.Join(directory, "pomona", "receipts", pending.content.DeploymentID)
 		}
-		pending.path = receipt.MakePath(directory, pending.writer.caller.GetPrincipal().Hospital)
+		pending.path = receipt.MakePath(directory, receipt.FormatParty(pending.writer.caller.GetPrincipal()))
 	}
 	pending.writeErr = receipt.WriteReceipt(pending.path, pending.content)
 	pending.isStored = pending.writeErr == nil

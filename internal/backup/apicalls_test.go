@@ -7,19 +7,41 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+// openAPICaller returns a caller that announces no version, and keeps no receipts.
+func (cluster *fixture) openAPICaller(name string) pomonav1connect.LedgerServiceClient {
+	configuration := clustertest.LoadConfig(cluster.t, cluster.Cluster, name)
+	caller := ledgerclient.New(configuration.NewDialer().WithVersion(clusterversion.First), configuration.LedgerAddresses)
+	cluster.t.Cleanup(caller.Close)
+	return caller
+}
+
+func TestNodeKeepsReceiptOfARetriedEnrollment(t *testing.T) {
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.createPolicy("strict")
+	cluster.createBackup()
+	request := &pomonav1.EnrollPatientsRequest{Policy: "strict", Tokens: tokens[0][:]}
+	// This call leaves no receipt, like one whose node crashed.
+	testutil.Must(cluster.hospital.LedgerServiceClient.EnrollPatients(t.Context(), request))
+	lostIndexes := testutil.Must(cluster.openAPICaller("hospital-0").EnrollPatients(t.Context(), request)).PatientIndexes
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	indexes := cluster.enrollTokens("standard", tokens)
+	if policy := cluster.getBudget(tokens[0]).Policy.Name; policy != "strict" || !slices.Equal(indexes, lostIndexes) {
+		t.Errorf("the patient has policy %s and index %v, expected strict and %v", policy, indexes, lostIndexes)
+	}
+}
+
 func TestNodeKeepsReceiptsOfAPICalls(t *testing.T) {
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.createBackup()
-	// A caller of the API announces no version.
-	configuration := clustertest.LoadConfig(t, cluster.Cluster, "hospital-0")
-	caller := ledgerclient.New(configuration.NewDialer().WithVersion(clusterversion.First), configuration.LedgerAddresses)
-	defer caller.Close()
+	caller := cluster.openAPICaller("hospital-0")
 	testutil.Must(caller.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: tokens[0][:], PriorSpendUnits: []uint64{7}}))
 	testutil.Must(caller.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]}))
 	cluster.destroyLedger()

@@ -17,8 +17,8 @@ import (
 )
 
 // Apply creates a node's replicas from the prepared restore that its configuration names. It takes the place of
-// [ledger.Init]. It may be repeated after an interruption. It refuses a restore that the node has applied before, or
-// that is not the repository's newest index, because that would roll the ledger back.
+// [ledger.Init]. It may be repeated after an interruption. It refuses a restore that the node has applied before, unless
+// the ledger has never served, or that is not the repository's newest index, because that would roll the ledger back.
 func Apply(ctx context.Context, source repository.Repository, configuration *config.Config) error {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
@@ -46,7 +46,7 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 	}
 	configuration.Ledger = settings
 	witness := formatWitness(settings)
-	if err := checkRestoreUnused(ctx, source, index.Id, witness); err != nil {
+	if err := checkRestoreUnused(ctx, source, configuration, index.Id, witness); err != nil {
 		return err
 	}
 	// A restore that has a manifest was checked for a missing one when it was prepared.

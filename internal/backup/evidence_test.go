@@ -213,3 +213,60 @@ func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
 	}
 	t.Skip("expected failure: the key reserves allowance again")
 }
+
+func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
+	cluster := startFixture(t, singleNodeTopology)
+	researcherView := *cluster
+	researcherView.operator = cluster.openLedger("researcher")
+	testutil.Must(researcherView.createStudy())
+	cluster.createBackup()
+	request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+	testutil.Must(researcherView.operator.SetStudyState(t.Context(), request))
+	cluster.destroyLedger()
+	_, err := cluster.runOnRepository("admin", "restore", "prepare", "--unrecorded-share=0", "--unrecorded-patients=0",
+		"--receipts", filepath.Join(cluster.Directory, "receipts"))
+	testutil.RequireErrorText(t, err, "the receipts of _operator,")
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	if state := cluster.getStudy().State; state != request.State {
+		t.Errorf("the study is %v, expected %v", state, request.State)
+	}
+}
+
+// The policy "late" has ID 2 in the lost ledger. It gets ID 1 if a receipt restores it, and otherwise ID 3.
+func TestRestoreChargesAPolicyWhoseIDHasChanged(t *testing.T) {
+	for hasReceipt, expectedID := range map[bool]uint32{true: 1, false: 3} {
+		cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 4)
+		cluster.createBackup()
+		// The transaction exceeds this policy's ceiling, so that the recorded cost of ID 1 is not that of "late".
+		testutil.Must(cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
+			Name: "unused", Delta: 1e-5, Order: 2, MaxAllowanceShare: 0.1,
+			Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: 2 * largeCostUnits},
+		}))
+		cluster.createPolicy("late")
+		caller := cluster.hospital.LedgerServiceClient
+		if hasReceipt {
+			caller = cluster.hospital
+		}
+		request := &pomonav1.EnrollPatientsRequest{Policy: "late", Tokens: patient.JoinTokens(tokens)}
+		lostIndexes := testutil.Must(caller.EnrollPatients(t.Context(), request)).PatientIndexes
+		cluster.chargeLargeCost("recorded", tokens)
+		truth, flags := cluster.getBudget(tokens[0]), cluster.exportLogs()
+		cluster.destroyLedger()
+		cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
+
+		for _, name := range []string{"other", "another", "late"} {
+			cluster.createPolicy(name)
+		}
+		indexes := cluster.enrollTokens("late", tokens)
+		isReused := slices.ContainsFunc(indexes, func(index uint32) bool { return slices.Contains(lostIndexes, index) })
+		if hasReceipt && !slices.Equal(indexes, lostIndexes) || !hasReceipt && isReused {
+			t.Errorf("with a receipt %v, the indexes are %v, and were %v", hasReceipt, indexes, lostIndexes)
+		}
+		for _, token := range tokens {
+			restored := cluster.getBudget(token)
+			if truth.Policy.Id != 2 || restored.Policy.Id != expectedID || restored.CommittedUnits < truth.CommittedUnits {
+				t.Errorf("with a receipt %v, budget is %v, expected policy ID %d and the spend of %v", hasReceipt, restored, expectedID, truth)
+			}
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -66,13 +67,27 @@ func formatWitness(settings *config.Ledger) string {
 	return fmt.Sprintf("%08x-node-%d", crc32.ChecksumIEEE(fmt.Append(nil, nodeIDs)), settings.NodeID)
 }
 
+// listAppliedNodes returns the IDs of the nodes that have applied restoreID.
+func listAppliedNodes(ctx context.Context, source repository.Repository, restoreID string) (nodeIDs []uint64, err error) {
+	witnessesByID, err := source.ListApplied(ctx)
+	for _, witness := range witnessesByID[restoreID] {
+		var checksum, nodeID uint64
+		if _, err := fmt.Sscanf(witness, "%x-node-%d", &checksum, &nodeID); err == nil {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs, err
+}
+
 // checkRestoreUnused refuses a prepared restore that is not the newest index, or that anyone but the other nodes of
-// witness's cluster has applied.
-func checkRestoreUnused(ctx context.Context, source repository.Repository, restoreID, witness string) error {
+// witness's cluster has applied. The node of configuration may apply it again while its peers show that nothing is committed.
+func checkRestoreUnused(
+	ctx context.Context, source repository.Repository, configuration *config.Config, restoreID, witness string,
+) error {
 	clusterName, _, _ := strings.Cut(witness, "-")
 	isOtherCluster := func(other string) bool { return !strings.HasPrefix(other, clusterName) }
-	const advice = "If the other nodes are running, start this one empty with 'pomona ledger run'. " +
-		"After another loss, run 'pomona restore prepare', and set the restore_id that it prints"
+	const advice = "If the restored cluster is serving, start this node empty with 'pomona ledger run'. " +
+		"If it cannot start, or after another loss, run 'pomona restore prepare', and set the restore_id that it prints"
 	ids, listErr := source.ListIDs(ctx)
 	witnessesByID, err := source.ListApplied(ctx)
 	switch err = errors.Join(listErr, err); {
@@ -81,9 +96,9 @@ func checkRestoreUnused(ctx context.Context, source repository.Repository, resto
 	case len(ids) > 0 && ids[len(ids)-1] != restoreID:
 		return fmt.Errorf("ledger.restore_id is %q, but the repository has the newer %s, so it could roll the ledger back. %s",
 			restoreID, ids[len(ids)-1], advice)
-	case slices.Contains(witnessesByID[restoreID], witness):
-		return fmt.Errorf("ledger.restore_id is %q, which this node has already applied, so it could roll the ledger back. %s",
-			restoreID, advice)
+	case slices.Contains(witnessesByID[restoreID], witness) && !ledgeridentity.IsAwaitedByPeers(configuration):
+		return fmt.Errorf("ledger.restore_id is %q, which this node has already applied, so it could roll the ledger back. "+
+			"If the restored cluster has never served, start all its other first nodes, and repeat this command. %s", restoreID, advice)
 	case slices.ContainsFunc(witnessesByID[restoreID], isOtherCluster):
 		return fmt.Errorf("ledger.restore_id is %q, which a node with other first nodes in ledger.nodes has applied, so this would "+
 			"be a second ledger: use that node's list, and add any further node afterwards with 'pomona node add'. %s", restoreID, advice)

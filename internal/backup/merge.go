@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,12 +30,42 @@ func (token *mergedToken) getDigest() patient.Digest {
 	return patient.Digest(token.suspension.TokenDigest)
 }
 
+// selectMerges returns the receipts of the merges that the lost ledger may have recorded, oldest first. The backup's
+// catalog decides an unanswered merge that precedes it.
+func (state *preparation) selectMerges() (selected []receipt.Receipt) {
+	slices.SortStableFunc(state.mergeReceipts, func(first, second receipt.Receipt) int { return first.Time.Compare(second.Time) })
+	for position, stored := range state.mergeReceipts {
+		if stored.IsMerge && (!stored.Details.IsUnanswered ||
+			state.isRecentReceipt(stored) && !isMergeRefuted(stored, state.mergeReceipts[position+1:])) {
+			selected = append(selected, stored)
+		}
+	}
+	return selected
+}
+
+// isMergeRefuted reports whether laterReceipts show that the unanswered merge had no effect: the ledger refused its
+// repetition, or accepted the opposite merge.
+func isMergeRefuted(unanswered receipt.Receipt, laterReceipts []receipt.Receipt) bool {
+	encodedDigests, isKeptInUse := hex.EncodeToString(unanswered.Digests), true
+	for _, later := range laterReceipts {
+		if later.Details.RefusedMerge == encodedDigests {
+			return true
+		}
+		if later.IsMerge && later.GetDigest(1) == unanswered.GetDigest(0) {
+			// Once the kept token is a third token's duplicate, the ledger accepts both directions as repetitions.
+			if isKeptInUse = isKeptInUse && later.GetDigest(0) == unanswered.GetDigest(1); isKeptInUse && !later.Details.IsUnanswered {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // joinPersons adds the merges of the receipts and of the access log to the catalog. It fails if the log shows one that
 // nothing names.
 func (state *preparation) joinPersons(restored *catalog.Catalog) error {
-	slices.SortStableFunc(state.mergeReceipts, func(first, second receipt.Receipt) int { return first.Time.Compare(second.Time) })
 	missingCounts, isCounted := make([]int, len(state.shards)), map[patient.Digest]bool{}
-	for _, stored := range state.mergeReceipts {
+	for _, stored := range state.selectMerges() {
 		kept, duplicate := stored.GetDigest(0), stored.GetDigest(1)
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		for _, digest := range []patient.Digest{kept, duplicate} {

@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -55,4 +57,58 @@ func TestRestoreKeepsMerges(t *testing.T) {
 			t.Errorf("token %d has budget %v after its repeated merge, expected committed_units 5", kept, budget)
 		}
 	}
+}
+
+func newMergeRequest(kept, duplicate client.Token) *pomonav1.MergePatientsRequest {
+	return &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}
+}
+
+// leaveUnansweredMerge writes the receipt of a merge that never reaches the ledger.
+func (cluster *fixture) leaveUnansweredMerge(kept, duplicate client.Token) {
+	ctx, cancel := context.WithCancel(cluster.t.Context())
+	cancel()
+	if _, err := cluster.operator.MergePatients(ctx, newMergeRequest(kept, duplicate)); err == nil {
+		cluster.t.Fatal("a canceled merge succeeded")
+	}
+}
+
+func TestRestoreOmitsRefutedMerges(t *testing.T) {
+	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 8)
+	single, apiSingle, kept, duplicate, early, mistyped, late := tokens[0], tokens[1], tokens[2], tokens[3], tokens[4], tokens[6], tokens[7]
+	cluster.enrollTokens("standard", tokens[:6])
+	cluster.createBackup()
+	cluster.leaveUnansweredMerge(single, mistyped)
+	cluster.leaveUnansweredMerge(apiSingle, mistyped)
+	cluster.leaveUnansweredMerge(duplicate, kept)
+	_, err := cluster.operator.MergePatients(ctx, newMergeRequest(single, mistyped))
+	testutil.RequireErrorText(t, err, "names no enrolled patient")
+	_, err = cluster.openAPICaller("admin").MergePatients(ctx, newMergeRequest(apiSingle, mistyped))
+	testutil.RequireErrorText(t, err, "names no enrolled patient")
+	testutil.Must(cluster.operator.MergePatients(ctx, newMergeRequest(kept, duplicate)))
+	// A refusal cancels no later call.
+	_, err = cluster.operator.MergePatients(ctx, newMergeRequest(early, late))
+	testutil.RequireErrorText(t, err, "names no enrolled patient")
+	cluster.enrollTokens("standard", []client.Token{late})
+	cluster.leaveUnansweredMerge(early, late)
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+
+	testutil.Must(cluster.operator.MergePatients(ctx, newMergeRequest(kept, duplicate)))
+	denied := testutil.Must(cluster.reserveLargeCost("all", tokens[:5])).DeniedPositions
+	if !slices.Equal(denied, []uint32{3, 4}) {
+		t.Errorf("denied_positions is %v, expected only the duplicate and the token of the unrefuted merge", denied)
+	}
+}
+
+// This test shows an open bug, and is expected to fail: a mistyped token looks like a patient of the gap without a receipt.
+func TestRestoreOmitsAnUnansweredMergeOfAMistypedToken(t *testing.T) {
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	cluster.enrollTokens("standard", tokens[:1])
+	cluster.createBackup()
+	cluster.leaveUnansweredMerge(tokens[0], tokens[1])
+	cluster.destroyLedger()
+	if testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).UnfinishedMergeCount == 0 {
+		t.Fatal("the merge is omitted: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the enrolled patient is denied until the mistyped token is imported and merged")
 }

@@ -49,6 +49,8 @@ type Report struct {
 	UnfinishedMergeCount int `json:"unfinished_merge_count"`
 	// NodesWithoutReceipts are the lost nodes whose receipts of API calls were not supplied.
 	NodesWithoutReceipts []uint64 `json:"nodes_without_receipts,omitempty"`
+	// PrecedesNodeReceipts is set for a backup of cluster version 2 or lower, whose nodes wrote no receipts.
+	PrecedesNodeReceipts bool `json:"precedes_node_receipts,omitempty"`
 	GapCounts
 	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
 	ChargedShares map[string]float64 `json:"charged_shares"`
@@ -70,10 +72,13 @@ type preparation struct {
 
 	tailsByGroup [][]auditTail
 	shards       []*shardEvidence
+	// appliedNodeIDs are the nodes that applied the backup, if that is a prepared restore.
+	appliedNodeIDs []uint64
 	// The next fields are from the receipts. recentWithdrawals is by party.
 	receiptPolicies   []*pomonav1.Policy
 	mergeReceipts     []receipt.Receipt
 	stoppedStudies    []string
+	addedNodeIDs      []uint64
 	recentWithdrawals map[string][]patient.Digest
 
 	reportMutex sync.Mutex // guards report
@@ -180,9 +185,11 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		}
 		policies, lostNodes := opened.PrepareRestore()
 		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
-		// A backup that is itself a prepared restore has no placement.
-		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 {
-			state.prepared.LostNodes = state.backup.index.LostNodes
+		index := state.backup.index
+		state.prepared.LostNodes = mergeLostNodes(lostNodes, index.LostNodes)
+		state.report.PrecedesNodeReceipts = index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
+		if state.appliedNodeIDs, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
+			return err
 		}
 		if err := checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
 			return err

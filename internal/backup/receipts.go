@@ -35,6 +35,22 @@ func (state *preparation) listParties(manifest *identity.Manifest) []string {
 	return slices.Sorted(maps.Keys(isParty))
 }
 
+// listServingNodes returns the sorted IDs of the nodes that may have answered calls in the gap. It follows the receipts.
+func (state *preparation) listServingNodes() []uint64 {
+	isServing := map[uint64]bool{}
+	for _, nodeID := range state.addedNodeIDs {
+		isServing[nodeID] = true
+	}
+	for _, node := range state.prepared.LostNodes {
+		isServing[node.Id] = node.State != placement.Removed
+	}
+	for _, nodeID := range state.appliedNodeIDs {
+		isServing[nodeID] = true
+	}
+	maps.DeleteFunc(isServing, func(_ uint64, serves bool) bool { return !serves })
+	return slices.Sorted(maps.Keys(isServing))
+}
+
 // loadReceipts fails if a party is not accounted for.
 func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Manifest) error {
 	coveredParties := slices.Clone(evidence.PartiesWithoutReceipts)
@@ -45,9 +61,9 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 		}
 		coveredParties = append(coveredParties, parties...)
 	}
-	for _, node := range state.prepared.LostNodes {
-		if node.State != placement.Removed && !slices.Contains(coveredParties, receipt.FormatNodeParty(node.Id)) {
-			state.report.NodesWithoutReceipts = append(state.report.NodesWithoutReceipts, node.Id)
+	for _, nodeID := range state.listServingNodes() {
+		if !slices.Contains(coveredParties, receipt.FormatNodeParty(nodeID)) {
+			state.report.NodesWithoutReceipts = append(state.report.NodesWithoutReceipts, nodeID)
 		}
 	}
 	missingParties := slices.DeleteFunc(state.listParties(manifest), func(party string) bool {
@@ -63,16 +79,24 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 
 func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {
 	switch party = stored.GetCaller(party); {
+	case stored.Details.StoppedStudy != "":
+		if party == receipt.OperatorParty || party == receipt.ResearcherParty {
+			state.stoppedStudies = append(state.stoppedStudies, stored.Details.StoppedStudy)
+		}
+	case party == receipt.ResearcherParty:
+		// The ledger denies every other call to a researcher.
 	case stored.IsWithdrawal:
 		state.addWithdrawalReceipt(party, stored)
-	case !stored.IsMerge && stored.Details.StoppedStudy == "":
-		return state.addDeclarations(stored)
-	case party != receipt.OperatorParty:
-		// The ledger denies these calls to a hospital.
-	case stored.IsMerge:
-		state.mergeReceipts = append(state.mergeReceipts, stored)
+	case stored.IsMerge || stored.Details.RefusedMerge != "":
+		if party == receipt.OperatorParty {
+			state.mergeReceipts = append(state.mergeReceipts, stored)
+		}
+	case stored.Details.NodeAddition != nil:
+		if party == receipt.OperatorParty && state.isRecentReceipt(stored) {
+			state.addedNodeIDs = append(state.addedNodeIDs, stored.Details.NodeAddition.NodeIDs...)
+		}
 	default:
-		state.stoppedStudies = append(state.stoppedStudies, stored.Details.StoppedStudy)
+		return state.addDeclarations(stored)
 	}
 	return nil
 }

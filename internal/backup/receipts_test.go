@@ -7,8 +7,11 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -23,5 +26,33 @@ func TestPartiesIncludeEveryoneWhoMayHaveCalled(t *testing.T) {
 	expected := []string{"_operator", "hospital-0", "hospital-1", "hospital-2", "hospital-3", "hospital-4", "north"}
 	if parties := state.listParties(manifest); !slices.Equal(parties, expected) {
 		t.Errorf("the parties are %v, expected %v", parties, expected)
+	}
+}
+
+func TestServingNodesIncludeThoseThatTheBackupLacks(t *testing.T) {
+	state := &preparation{
+		backup:         snapshot{index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}},
+		prepared:       &statev1.BackupIndex{LostNodes: []*pomonav1.LedgerNode{{Id: 1, State: placement.Removed}, {Id: 2, State: placement.Active}}},
+		appliedNodeIDs: []uint64{3},
+	}
+	for nodeID, age := range map[uint64]time.Duration{1: 0, 4: 0, 5: 2 * maxReceiptAge} {
+		stored := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: nodeID}}})
+		stored.Time = time.Now().Add(-age)
+		testutil.RequireNoError(t, state.addReceipt(receipt.FormatNodeParty(2), stored))
+	}
+	if nodeIDs := state.listServingNodes(); !slices.Equal(nodeIDs, []uint64{2, 3, 4}) {
+		t.Errorf("the nodes are %v, expected 2, 3 and 4", nodeIDs)
+	}
+}
+
+func TestOnlyAnUnansweredMergeExpires(t *testing.T) {
+	state := &preparation{backup: snapshot{index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}}}
+	for _, isUnanswered := range []bool{true, false} {
+		state.mergeReceipts = []receipt.Receipt{
+			{IsMerge: true, Time: time.Now().Add(-2 * maxReceiptAge), Details: receipt.Details{IsUnanswered: isUnanswered}},
+		}
+		if selected := state.selectMerges(); (len(selected) == 0) != isUnanswered {
+			t.Errorf("with unanswered %v, the selected merges are %v", isUnanswered, selected)
+		}
 	}
 }

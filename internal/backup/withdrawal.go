@@ -15,12 +15,16 @@ import (
 // maxReceiptAge is how much older than the backup a receipt may be, by its writer's clock, and still be of the gap.
 const maxReceiptAge = time.Hour
 
+func (state *preparation) isRecentReceipt(stored receipt.Receipt) bool {
+	return stored.Time.After(state.getBackupTime().Add(-maxReceiptAge))
+}
+
 func (state *preparation) addWithdrawal(digest patient.Digest) {
 	state.getShardEvidence(digest).withdrawn[digest] = true
 }
 
 func (state *preparation) addWithdrawalReceipt(party string, stored receipt.Receipt) {
-	isRecent := stored.Time.After(state.getBackupTime().Add(-maxReceiptAge))
+	isRecent := state.isRecentReceipt(stored)
 	for position := range stored.GetPatientCount() {
 		if state.addWithdrawal(stored.GetDigest(position)); isRecent {
 			state.recentWithdrawals[party] = append(state.recentWithdrawals[party], stored.GetDigest(position))

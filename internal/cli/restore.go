@@ -47,7 +47,7 @@ everything else in that time. Nothing can check them: values that are too low un
 	flags.StringArrayVar(&evidence.AccessLogPaths, "access-log", nil,
 		"`FILE` from 'pomona audit access --json', which names the patients of direct transactions; repeatable")
 	flags.StringArrayVar(&evidence.ReceiptDirectories, "receipts", nil,
-		"copy of a hospital's, the operator's or a ledger node's receipt `DIRECTORY`; repeatable")
+		"copy of a hospital's, the operator's, a researcher's or a ledger node's receipt `DIRECTORY`; repeatable")
 	flags.StringSliceVar(&evidence.PartiesWithoutReceipts, "no-receipts-from", nil,
 		"comma-separated `NAMES` of the hospitals, or "+receipt.OperatorParty+", that confirm they have no receipts")
 	flags.StringArrayVar(&withdrawalPaths, "withdrawals", nil,
@@ -128,6 +128,10 @@ func printRestoreReport(writer io.Writer, report *backup.Report) {
 		fmt.Fprintf(writer, "\nWarning: --receipts lacks those of ledger nodes %v. A withdrawal that was sent to them through the API\n"+
 			"is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n", nodeIDs)
 	}
+	if report.PrecedesNodeReceipts {
+		fmt.Fprint(writer, "\nWarning: the backup precedes cluster version 3, and nodes of earlier releases write no receipts. A withdrawal that\n"+
+			"was sent to them through the API is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n")
+	}
 	fmt.Fprintf(writer, "\nTo accept this, add the next line to [ledger] on every node, "+
 		"and run 'pomona restore apply' on each.\nrestore_id = %q\n", report.RestoreID)
 }
@@ -139,8 +143,9 @@ func (app *application) newRestoreApplyCommand() *cobra.Command {
 		Long: `Create this node's replicas from the prepared restore that ledger.restore_id names. Run it in place of
 "ledger init", once on each node, with an empty data directory. If it is interrupted, repeat it.
 
-It applies only the newest entry of the repository, and records that there. A node that is late, or that loses
-its disk afterwards, needs no restore: started empty, it copies its replicas from the others.`,
+It applies only the newest entry of the repository, and records that there. The cluster serves only once all
+its first nodes have applied it and run. One that loses its disk before then repeats this command while all the
+others run. One that loses it later needs no restore: started empty, it copies its replicas from the others.`,
 		Example: "  pomona restore apply --config ledger-1.toml --repository s3://backups/pomona --key backup.key",
 		Args:    requireArguments(),
 	}

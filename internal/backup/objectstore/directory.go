@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
@@ -20,10 +21,43 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if owner := store.findOwner(); owner != nil && owner.Uid != 0 && os.Geteuid() == 0 {
+		return store.putObjectAsOwner(name, data, int(owner.Uid), int(owner.Gid))
+	}
 	if err := config.CreatePrivateDirectory(filepath.Dir(store.getPath(name))); err != nil {
 		return err
 	}
 	return config.WriteSyncedFile(store.getPath(name), data, 0o600)
+}
+
+// findOwner returns the status of the directory of indexes, or nil. The store's own directory can be a mount point that
+// belongs to another user.
+func (store directoryStore) findOwner() *syscall.Stat_t {
+	info, err := os.Stat(store.getPath("indexes"))
+	if err != nil {
+		return nil
+	}
+	return info.Sys().(*syscall.Stat_t)
+}
+
+// putObjectAsOwner lets root write to another user's store, whose later commands must be able to read every collection.
+func (store directoryStore) putObjectAsOwner(name string, data []byte, userID, groupID int) error {
+	collectionPath := filepath.Dir(store.getPath(name))
+	if err := os.Mkdir(collectionPath, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// The owner must not be able to redirect root's writes with a symbolic link.
+	collection, err := os.OpenFile(collectionPath, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(collection.Chown(userID, groupID), collection.Close(), config.SyncDirectory(string(store))); err != nil {
+		return err
+	}
+	return config.ReplaceFiles([]string{store.getPath(name)}, 0o600, func(_ string, file *os.File) error {
+		_, err := file.Write(data)
+		return errors.Join(err, file.Chown(userID, groupID))
+	})
 }
 
 func (store directoryStore) GetObject(ctx context.Context, name string) ([]byte, error) {

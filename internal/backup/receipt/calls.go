@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"encoding/hex"
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -33,17 +34,34 @@ func NewWithdrawal(tokens []byte) Receipt {
 	return Receipt{IsWithdrawal: true, Digests: computeDigests(tokens)}
 }
 
-// NewMerge returns the receipt of request.
+// NewMerge returns the receipt of request, which is unanswered.
 func NewMerge(request *pomonav1.MergePatientsRequest) Receipt {
 	kept, duplicate := computeDigests(request.GetKeptToken()), computeDigests(request.GetDuplicateToken())
 	if len(kept) != patient.DigestSize || len(duplicate) != patient.DigestSize {
 		return Receipt{}
 	}
-	return Receipt{IsMerge: true, Digests: slices.Concat(kept, duplicate)}
+	return Receipt{IsMerge: true, Digests: slices.Concat(kept, duplicate), Details: Details{IsUnanswered: true}}
+}
+
+// NewMergeRefusal returns the receipt that cancels the earlier, unanswered receipts of request. isRefusal is false
+// unless callErr proves that none of those took effect: the ledger accepts every repetition of a recorded merge.
+func NewMergeRefusal(request *pomonav1.MergePatientsRequest, callErr error) (refusal Receipt, isRefusal bool) {
+	reason := apierror.GetReason(callErr)
+	refusal.Details.RefusedMerge = hex.EncodeToString(NewMerge(request).Digests)
+	return refusal, reason == apierror.Conflict || reason == apierror.UnknownPatient
 }
 
 // NewStop returns the receipt of the stop of a study.
 func NewStop(study string) Receipt { return Receipt{Details: Details{StoppedStudy: study}} }
+
+// NewNodeAddition returns the receipt of the nodes that request adds.
+func NewNodeAddition(request *pomonav1.UpdateNodesRequest) Receipt {
+	addition := new(NodeAddition)
+	for _, node := range request.GetAddedNodes() {
+		addition.NodeIDs = append(addition.NodeIDs, node.GetId())
+	}
+	return Receipt{Details: Details{NodeAddition: addition}}
+}
 
 // NewEnrollment returns the receipt of request, for hospital. It has only the name of a policy that policies lacks.
 func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, policies []*pomonav1.Policy) Receipt {

@@ -2,7 +2,7 @@
 // the ledger may have applied. No worst case can replace these, so a restore replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
-// name, [OperatorParty], or a ledger node, which writes the receipts of callers who keep none.
+// name, [OperatorParty], [ResearcherParty], or a ledger node, which writes the receipts of callers who keep none.
 package receipt
 
 import (
@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -25,7 +26,16 @@ import (
 // OperatorParty is the subdirectory of the operator's receipts. It is not a valid name for a hospital.
 const OperatorParty = "_operator"
 
+// ResearcherParty is the subdirectory of a researcher's receipts, which are stops of studies.
+const ResearcherParty = "_researcher"
+
 const nodePartyPrefix = "_ledger-"
+
+// FormatParty returns the subdirectory of caller's receipts. Each role without a hospital has its own, because a restore
+// takes a subdirectory as the complete record of its party.
+func FormatParty(caller identity.Principal) string {
+	return cmp.Or(caller.Hospital, "_"+string(caller.Role))
+}
 
 // FormatNodeParty returns the subdirectory of a ledger node's receipts.
 func FormatNodeParty(nodeID uint64) string { return fmt.Sprint(nodePartyPrefix, nodeID) }
@@ -62,8 +72,18 @@ type Receipt struct {
 type Details struct {
 	StoppedStudy string      `json:"stopped_study,omitempty"`
 	Enrollment   *Enrollment `json:"enrollment,omitempty"`
+	// IsUnanswered is set for a merge that got no response, and that the ledger may therefore have refused.
+	IsUnanswered bool `json:"unanswered,omitempty"`
+	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.
+	RefusedMerge string        `json:"refused_merge,omitempty"`
+	NodeAddition *NodeAddition `json:"node_addition,omitempty"`
 	// Checksum is the CRC-32 of the whole receipt's encoding, with this Checksum zero.
 	Checksum uint32 `json:"crc32"`
+}
+
+// NodeAddition names the ledger nodes that the operator added, and whose receipts a restore therefore expects.
+type NodeAddition struct {
+	NodeIDs []uint64 `json:"node_ids"`
 }
 
 // Enrollment describes every token of an enrollment, with or without prior spend.
@@ -110,10 +130,10 @@ func (receipt *Receipt) setChecksums() {
 	}
 }
 
-// MakePath returns the path of a new receipt. An empty party is the operator.
+// MakePath returns the path of a new receipt.
 func MakePath(directory, party string) string {
 	name := time.Now().UTC().Format("20060102-150405-") + rand.Text() + ".json"
-	return filepath.Join(directory, cmp.Or(party, OperatorParty), name)
+	return filepath.Join(directory, party, name)
 }
 
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.

@@ -20,7 +20,19 @@ const (
 	lockTimeout         = 10 * time.Minute
 	// unlockTimeout applies even after a cancellation.
 	unlockTimeout = 20 * time.Second
+
+	// lockedIDSuffix ends the ID of every writer that takes a lock, and no result of [NewID].
+	lockedIDSuffix = "0"
+	// unlockedWriterTimeout bounds the duration of a backup by the previous release, which takes no lock.
+	unlockedWriterTimeout = 24 * time.Hour
 )
+
+// mayWriteUnlocked reports whether uploaderID can be a running writer that holds no lock. ids are the sorted indexes.
+// An ID below all of them is that of a pruned backup.
+func mayWriteUnlocked(uploaderID string, ids []string) bool {
+	return !strings.HasSuffix(uploaderID, lockedIDSuffix) && (len(ids) == 0 || uploaderID > ids[0]) &&
+		time.Since(parseIDTime(uploaderID)) < unlockedWriterTimeout
+}
 
 // WriteLocked calls write under a lock, with an ID that sorts after every index. write must read its parent itself,
 // and commit an index with that ID.
@@ -36,6 +48,7 @@ func (repository Repository) WriteLocked(ctx context.Context, write func(id stri
 		}
 	}
 	id := NewID(startTime)
+	id = id[:len(id)-len(lockedIDSuffix)] + lockedIDSuffix
 	unlock, err := repository.acquireLock(ctx, id)
 	defer unlock()
 	if err == nil {

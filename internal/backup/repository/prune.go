@@ -82,7 +82,7 @@ func (repository Repository) DeleteUnusedChunks(ctx context.Context) error {
 	for _, baseName := range chunkNames {
 		// A damaged index keeps its own chunks, because an intact copy of it may exist.
 		uploaderID, _, _ := strings.Cut(baseName, ".")
-		if name := path.Join(chunkCollection, baseName); !isReferenced[name] && !isDamaged[uploaderID] {
+		if name := path.Join(chunkCollection, baseName); !isReferenced[name] && !isDamaged[uploaderID] && !mayWriteUnlocked(uploaderID, ids) {
 			if err := repository.Store.DeleteObject(ctx, name); err != nil {
 				return err
 			}

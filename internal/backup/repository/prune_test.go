@@ -50,6 +50,30 @@ func checkRunningWriterKeepsChunks(t *testing.T, target Repository) {
 	}
 }
 
+// checkUnlockedWriterKeepsChunks has a writer of the previous release, which takes no lock.
+func checkUnlockedWriterKeepsChunks(t *testing.T, target Repository) {
+	ctx, startTime := t.Context(), time.Now().Add(-time.Hour)
+	parent, _, err := writeBackup(t, target, makeKeySpace(3, 10), nil, startTime.Add(-2*unlockedWriterTimeout).Unix())
+	testutil.RequireNoError(t, err)
+	startBackup(t, target, NewID(startTime.Add(-unlockedWriterTimeout)), parent)
+	testutil.RequireErrorText(t, target.WriteLocked(ctx, func(id string) error {
+		startBackup(t, target, id, parent)
+		return errors.New("the export failed")
+	}), "the export failed")
+	runningID := NewID(startTime)
+	writer, space := startBackup(t, target, runningID, parent)
+	pruneRepository(t, target, 1)
+	// A later backup starts and ends meanwhile.
+	_, _, err = writeBackup(t, target, makeKeySpace(3, 10), parent, startTime.Unix()+1)
+	testutil.RequireNoError(t, err)
+	pruneRepository(t, target, 2)
+	testutil.Must(writer.Commit(ctx))
+	testutil.RequireNoError(t, compareBackup(t, target, runningID, space))
+	if names := testutil.Must(target.Store.ListObjects(ctx, chunkCollection)); len(names) != 4 {
+		t.Errorf("chunks are %v, expected the running writer's 4, and none of the 2 failed writers", names)
+	}
+}
+
 func TestWriterWhoseLockExpiresLeavesNoIndex(t *testing.T) {
 	ctx, target := t.Context(), newRepository(t)
 	err := target.WriteLocked(ctx, func(id string) error {

@@ -82,6 +82,7 @@ func TestRepositoryInEachStore(t *testing.T) {
 func runRepositoryTests(t *testing.T, location string) {
 	checkIncrementalBackups(t, Repository{testutil.Must(objectstore.Open(location + "/incremental")), newKey()})
 	checkRunningWriterKeepsChunks(t, Repository{testutil.Must(objectstore.Open(location + "/overlapping")), newKey()})
+	checkUnlockedWriterKeepsChunks(t, Repository{testutil.Must(objectstore.Open(location + "/unlocked")), newKey()})
 	checkDamageIsDetected(t, Repository{testutil.Must(objectstore.Open(location + "/damaged")), newKey()})
 }
 

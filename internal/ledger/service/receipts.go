@@ -30,14 +30,14 @@ func NewReceiptInterceptor(configuration *config.Config, policies *policycache.C
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			response, err := next(ctx, request)
-			if transport.GetCallerVersion(ctx) >= clusterversion.Third || receipt.IsRejection(err) {
+			if transport.GetCallerVersion(ctx) >= clusterversion.Third {
 				return response, err
 			}
 			var result any
 			if err == nil {
 				result = response.Any()
 			}
-			if content, isNeeded := buildReceipt(request.Any(), result, getHospital(ctx), policies); isNeeded {
+			if content, isNeeded := buildReceipt(request.Any(), result, err, getHospital(ctx), policies); isNeeded {
 				content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
 				reportFailure(receipt.WriteReceipt(receipt.MakePath(directory, party), content))
 			}
@@ -46,17 +46,29 @@ func NewReceiptInterceptor(configuration *config.Config, policies *policycache.C
 	}
 }
 
-// buildReceipt takes a nil result for a call that failed, and may have taken effect.
-func buildReceipt(request, result any, hospital string, policies *policycache.Cache) (content receipt.Receipt, isNeeded bool) {
+// buildReceipt takes a nil result for a call that failed with callErr.
+func buildReceipt(
+	request, result any, callErr error, hospital string, policies *policycache.Cache,
+) (content receipt.Receipt, isNeeded bool) {
+	if receipt.IsRejection(callErr) {
+		if merge, isMerge := request.(*pomonav1.MergePatientsRequest); isMerge {
+			return receipt.NewMergeRefusal(merge, callErr)
+		}
+		return content, false
+	}
 	switch request := request.(type) {
 	case *pomonav1.WithdrawConsentRequest:
 		content = receipt.NewWithdrawal(request.Token)
 	case *pomonav1.WithdrawPatientsRequest:
 		content = receipt.NewWithdrawal(request.Tokens)
 	case *pomonav1.MergePatientsRequest:
-		return receipt.NewMerge(request), true
+		content = receipt.NewMerge(request)
+		content.Details.IsUnanswered = callErr != nil
+		return content, true
 	case *pomonav1.SetStudyStateRequest:
 		return receipt.NewStop(request.Study), request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
+	case *pomonav1.UpdateNodesRequest:
+		return receipt.NewNodeAddition(request), len(request.AddedNodes) > 0
 	case *pomonav1.UpdatePolicyRequest:
 		response, _ := result.(*pomonav1.UpdatePolicyResponse)
 		return receipt.NewPolicyUpdate(response.GetPolicy()), response != nil
@@ -64,8 +76,8 @@ func buildReceipt(request, result any, hospital string, policies *policycache.Ca
 		response, _ := result.(*pomonav1.EnrollPatientsResponse)
 		content = receipt.NewEnrollment(request, cmp.Or(hospital, request.Hospital), policies.GetPolicies())
 		content.Details.Enrollment.AddResponse(request, response)
-		// A repeated import without prior spend would only fill the disk.
-		return content, response == nil || response.EnrolledCount > 0 || len(content.PriorSpendUnits) > 0
+		// A call that enrolls nobody may be the retry of one whose node crashed before it wrote the receipt.
+		return content, true
 	}
 	content.Hospital = hospital
 	return content, content.IsWithdrawal

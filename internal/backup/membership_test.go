@@ -1,0 +1,77 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestNodeAppliesAgainOnlyBeforeTheClusterServes(t *testing.T) {
+	cluster := startFixture(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators})
+	peers, emptied := cluster.LedgerNodes[:2], cluster.LedgerNodes[2]
+	cluster.createBackup()
+	cluster.destroyLedger()
+	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	for _, node := range cluster.LedgerNodes {
+		cluster.setRestoreID(node, restoreID)
+		testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
+	}
+	requireRefusal := func() {
+		t.Helper()
+		cluster.eraseDisks(emptied)
+		_, err := cluster.runOnRepository(emptied.Name, "restore", "apply")
+		testutil.RequireErrorText(t, err, "could roll the ledger back")
+	}
+	cluster.startProcesses(peers[0])
+	requireRefusal()
+	cluster.startProcesses(peers[1])
+	configuration := clustertest.LoadConfig(t, cluster.Cluster, emptied.Name)
+	testutil.WaitUntil(t, "both peers answer", func() bool { return ledgeridentity.IsAwaitedByPeers(configuration) })
+	testutil.RequireNoError(t, os.Remove(emptied.ConfigPath+ledgeridentity.MarkerSuffix))
+	cluster.restoreNodes(restoreID, emptied)
+	cluster.killProcesses(emptied)
+	requireRefusal()
+}
+
+func TestRemovedNodeOutlivesARestore(t *testing.T) {
+	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
+	target := cluster.openRepository()
+	cluster.createBackup()
+	cluster.destroyLedger()
+	// This restore is of a cluster from which node 9 was removed.
+	first := testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
+	first.LostNodes = append(first.LostNodes, &pomonav1.LedgerNode{Id: 9, Address: "127.0.0.1:1", State: placement.Removed})
+	testutil.Must(target.NewWriter(first, nil).Commit(ctx))
+	cluster.restoreNodes(first.Id, cluster.LedgerNodes...)
+	for range 2 {
+		testutil.Must(backup.Create(ctx, target, clustertest.LoadConfig(t, cluster.Cluster, "ledger-1"), 1))
+	}
+	cluster.destroyLedger()
+	second := testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
+	if nodes := second.LostNodes; len(nodes) != 2 || nodes[0].Id != 1 || nodes[1].Id != 9 || nodes[1].State != placement.Removed {
+		t.Errorf("lost_nodes is %v, expected node 1 and the removed node 9", nodes)
+	}
+}
+
+func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	cluster := startFixture(t, topology)
+	cluster.createBackup()
+	testutil.Must(cluster.runCommand("admin", "node", "add", "2="+cluster.LedgerNodes[1].Address))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-2")))
+	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
+	if !slices.Equal(report.NodesWithoutReceipts, []uint64{2}) || report.PrecedesNodeReceipts {
+		t.Errorf("report is %+v, expected a warning about node 2 alone", report)
+	}
+}

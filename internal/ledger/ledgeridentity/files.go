@@ -60,9 +60,10 @@ func writeRecord(configuration *config.Config, record *peerv1.InitRecord) error 
 	return cachefile.Write(getDataPath(configuration, recordFileName), record)
 }
 
-// computePlacementDigest leaves out the addresses, which may differ between the nodes' configurations.
-func computePlacementDigest(initial *statev1.Placement) []byte {
+// computePlacementDigest covers restoreID, and leaves out the addresses, which may differ between the nodes' configurations.
+func computePlacementDigest(initial *statev1.Placement, restoreID string) []byte {
 	hasher := sha256.New()
+	hasher.Write([]byte(restoreID))
 	hasher.Write(statestore.Marshal(&statev1.Placement{Groups: initial.Groups}))
 	for _, node := range initial.Nodes {
 		fmt.Fprintln(hasher, node.Id)
@@ -97,6 +98,7 @@ func writeMarker(configuration *config.Config) error {
 // Initialize checks that the node may create its replicas of a new ledger with the placement initial, and calls
 // createReplicas. That must call writeFiles before its commit, and return [replication.ErrAlreadyInitialized]
 // without calling it after an earlier commit. hasPlacement says whether the data directory has a cached placement.
+// For a restore, Initialize returns that error only if the directory was initialized from the same restore.
 func Initialize(
 	configuration *config.Config, initial *statev1.Placement, hasPlacement bool, createReplicas func(writeFiles func() error) error,
 ) error {
@@ -104,18 +106,20 @@ func Initialize(
 	if err != nil {
 		return err
 	}
+	record := &peerv1.InitRecord{PlacementDigest: computePlacementDigest(initial, configuration.Ledger.RestoreID)}
+	hasSameDigest := bytes.Equal(stored.GetPlacementDigest(), record.PlacementDigest)
 	if isInterrupted := stored != nil && stored.Nonce == 0; !isInterrupted {
 		if stored != nil || hasPlacement {
-			return fmt.Errorf("data_directory %s is %w", configuration.Server.DataDirectory, replication.ErrAlreadyInitialized)
+			return newUsedDirectoryError(configuration, hasSameDigest)
 		}
 		if err := checkLedgerIsNew(configuration); err != nil {
 			return err
 		}
 	}
-	record := &peerv1.InitRecord{PlacementDigest: computePlacementDigest(initial)}
 	err = createReplicas(func() error { return writeRecord(configuration, record) })
-	isCommitted := errors.Is(err, replication.ErrAlreadyInitialized) && bytes.Equal(stored.GetPlacementDigest(), record.PlacementDigest)
-	if err != nil && !isCommitted {
+	if isCommitted := errors.Is(err, replication.ErrAlreadyInitialized); isCommitted && !hasSameDigest {
+		return newUsedDirectoryError(configuration, false)
+	} else if err != nil && !isCommitted {
 		return err
 	}
 	if err := writeMarker(configuration); err != nil {
@@ -123,6 +127,15 @@ func Initialize(
 	}
 	record.Nonce = 1 + rand.Uint64N(math.MaxUint64)
 	return writeRecord(configuration, record)
+}
+
+func newUsedDirectoryError(configuration *config.Config, hasSameDigest bool) error {
+	directory, restoreID := configuration.Server.DataDirectory, configuration.Ledger.RestoreID
+	if restoreID != "" && !hasSameDigest {
+		return fmt.Errorf("data_directory %s has a ledger that was not initialized from the restore %q with these ledger.nodes, "+
+			"so nothing was restored: move the directory aside, and repeat the command", directory, restoreID)
+	}
+	return fmt.Errorf("data_directory %s is %w", directory, replication.ErrAlreadyInitialized)
 }
 
 func checkLedgerIsNew(configuration *config.Config) error {

@@ -18,6 +18,9 @@ survive a restart.
   acknowledgements.
 - *The witnesses restart too,* as when the whole cluster stops and one node does not return. A notice on a witness's disk could itself come back from a copy.
   With five voters that might still be safe, since only two disks may be old, but it was not built.
+- *A stops again before it has recovered,* as after a start with a wrong port. B has reserved the notice for that incarnation, and cannot tell that it never
+  used it. A new message could say so, but B must then also ignore that incarnation's delayed messages, which the safety argument does not cover.
+  `TestCleanStopBeforeRecoveryKeepsNotice` is an expected failure.
 
 These still wait for the missing node, or for `node excuse`.
 

@@ -118,3 +118,35 @@ func TestStoppingReplicaLeavesRaftAndChoosesItsLeaderAsWitness(t *testing.T) {
 		t.Error("the announcement has not ended after its witness confirmed it")
 	}
 }
+
+// This test shows an open bug, and is expected to fail: an incarnation that stops before it has recovered tells no
+// witness, which must then assume that it has recovered. Node 1 restarts twice, node 2 is its witness, and node 3 is down.
+func TestCleanStopBeforeRecoveryKeepsNotice(t *testing.T) {
+	// Both scripted replicas have the ID 1, and know each other as node 2.
+	witness := newScriptedGroup(t)
+	witness.respond(nil, 2, 3, 2, 3)
+	notice := wire.StopNotice{Nonce: stoppedNonce, MembershipIndex: 1}
+	notice.Challenge, notice.Witnesses = findBody[wire.StopReceipt](witness.deliver(2, new(notice)), 2).Challenge, []uint64{1}
+	witness.deliver(2, &notice)
+	requestNotice := func(nonce uint64) *wire.StopNotice {
+		return findBody[wire.RecoveryResponse](witness.deliver(2, &wire.RecoveryRequest{Nonce: nonce, Round: 1}), 2).StopNotice
+	}
+
+	// The witness's response is lost, so this incarnation never recovers.
+	unrecovered := newScriptedGroup(t)
+	if requestNotice(unrecovered.nonce) == nil {
+		t.Fatal("the witness returned no notice to the first incarnation after the stop")
+	}
+	unrecovered.sent = nil
+	unrecovered.AnnounceStop(func() {})
+	unrecovered.runTasks()
+	for _, message := range unrecovered.sent {
+		if message.To == 2 {
+			witness.deliver(2, message.Body)
+		}
+	}
+	if requestNotice(unrecovered.nonce+1) != nil {
+		t.Fatal("the witness returned the notice: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the witness has dropped the notice, although no incarnation has recovered since the clean stop")
+}

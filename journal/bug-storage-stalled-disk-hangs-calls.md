@@ -8,4 +8,4 @@ Found by a model tester. After a change of the catalog, a third of these command
 
 **Cost.** A crash can leave the file one change behind, as being down during that change always could.
 
-**Test.** `TestStalledWriteBlocksNoSaveAndIsFollowedByNewestRecord`.
+**Tests.** `TestStalledFileWriteBlocksNoMerge` and `TestStalledWriteBlocksNoSaveAndIsFollowedByNewestRecord`.

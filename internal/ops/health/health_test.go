@@ -50,3 +50,16 @@ func TestBlockedSettlementIsAProblem(t *testing.T) {
 		t.Errorf("problems are %q before and %q after, expected only the blocked shard", before.Problems, after.Problems)
 	}
 }
+
+func TestNodeReplicaCountIncludesLeavingReplicas(t *testing.T) {
+	report := NewReportWithoutTrustees(&pomonav1.GetStatusResponse{
+		Nodes: []*pomonav1.NodeStatus{{Id: 3}},
+		Groups: []*pomonav1.GroupStatus{
+			{Kind: pomonav1.GroupKind_GROUP_KIND_CATALOG, Replicas: []*pomonav1.ReplicaStatus{{NodeId: 3}}},
+			{Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Replicas: []*pomonav1.ReplicaStatus{{NodeId: 3, Leaving: true}}},
+		},
+	})
+	if replicaCount := report.Nodes[0].ReplicaCount; replicaCount != 2 {
+		t.Errorf("ReplicaCount is %d, expected 2", replicaCount)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -72,17 +73,8 @@ func (run *run) restoreBackup(ctx context.Context) error {
 	if setting == nil {
 		return fmt.Errorf("the output of restore prepare has no restore_id: %s", output)
 	}
-	for _, node := range cluster.servers[roleLedger][:initialNodeCount] {
-		path := cluster.getPath(node.name + ".toml")
-		content, err := os.ReadFile(path)
-		content = bytes.Replace(content, []byte("[ledger]\n"), fmt.Appendf(nil, "[ledger]\n%s\n", setting), 1)
-		if err := errors.Join(err, os.WriteFile(path, content, 0o600)); err != nil {
-			return err
-		}
-		if _, err := cluster.runBackupCommand(ctx, "restore", "apply", "--config", path); err != nil {
-			return err
-		}
-		if err := cluster.startServer(node); err != nil {
+	for _, node := range cluster.servers[roleLedger] {
+		if err := cluster.restoreNode(ctx, node, setting); err != nil {
 			return err
 		}
 	}
@@ -93,6 +85,29 @@ func (run *run) restoreBackup(ctx context.Context) error {
 	return errors.Join(
 		run.readTransactions(ctx, func(transaction *Transaction) *Outcome { return &transaction.Restored }),
 		cluster.runCommand(ctx, "audit", "verify", auditPath, "--live", auditor), run.reserveAfterRestore(ctx))
+}
+
+// restoreNode adds setting to the node's configuration, applies the restore and starts the node, if it is a member.
+//
+// The members are those of the backup, which a change of nodes may have raced with. So a standby of the configuration or a
+// deactivated node may be refused as no member. The restored ledger does not serve if it lacks a member.
+func (cluster *cluster) restoreNode(ctx context.Context, node *server, setting []byte) error {
+	path := cluster.getPath(node.name + ".toml")
+	content, err := os.ReadFile(path)
+	content = bytes.Replace(content, []byte("[ledger]\n"), fmt.Appendf(nil, "[ledger]\n%s\n", setting), 1)
+	if err := errors.Join(err, os.WriteFile(path, content, 0o600)); err != nil {
+		return err
+	}
+	if _, err = cluster.runBackupCommand(ctx, "restore", "apply", "--config", path); err == nil {
+		return cluster.startServer(node)
+	}
+	isStandby, message := node.nodeID > initialNodeCount, err.Error()
+	if isStandby && strings.Contains(message, "is a standby") ||
+		(isStandby || node.wasDeactivated) && strings.Contains(message, "was not a member of the lost cluster") {
+		log.Printf("  %s is no member of the restored ledger", node.name)
+		return nil
+	}
+	return err
 }
 
 // reserveAfterRestore enrolls the late patients again, and then names every tracked patient by token.

@@ -56,7 +56,7 @@ var defects = []defect{
 		`,
 	}, ledgerChecks},
 	{"merge_ignores_holds", "ledger/coordinator/merge.go", []string{
-		" || token.Provisional || token.ReservedUnits > 0 && !state.Finished", "",
+		" || (token.Provisional || token.ReservedUnits > 0) && !state.Finished", "",
 	}, []check{mergeSimulation}},
 	{"merge_ignores_shared_releases", "ledger/coordinator/mergebound.go", []string{
 		"min(first, second), 2)", "min(first, second), 1)",

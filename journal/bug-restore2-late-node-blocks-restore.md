@@ -6,6 +6,6 @@ Found by a model tester. A node that lost its directory before the first start c
 
 **Fix.** A node may apply again while all the other first nodes answer that they have never started, unless it is a group's only voter. The advice is corrected.
 
-**Cost.** If two nodes lose their directories, the restore must be prepared again.
+**Cost.** The operator first deletes the node's `.initialized` file. If two nodes lose their directories, the restore must be prepared again.
 
 **Test.** `TestNodeAppliesAgainOnlyBeforeTheClusterServes`.

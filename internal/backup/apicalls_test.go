@@ -57,3 +57,21 @@ func TestNodeKeepsReceiptsOfAPICalls(t *testing.T) {
 		t.Errorf("nodes_without_receipts is %v, expected node 1", nodeIDs)
 	}
 }
+
+// This test shows an open bug, and is expected to fail: no record of the calls outlives the node.
+func TestRestoreKeepsAPICallsWhoseReceiptsAreLost(t *testing.T) {
+	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.createPolicy("strict")
+	cluster.createBackup()
+	caller := cluster.openAPICaller("hospital-0")
+	testutil.Must(caller.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "strict", Tokens: tokens[0][:]}))
+	testutil.Must(caller.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]}))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts")))
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	cluster.enrollTokens("standard", tokens)
+	if budget := cluster.getBudget(tokens[0]); budget.ConsentWithdrawn || budget.Policy.Name == "strict" {
+		t.Fatalf("budget is %v: if the bug is fixed, make this the expected result and delete the known issue", budget)
+	}
+	t.Skip("expected failure: the withdrawal is undone, and the patient has the policy of the later import")
+}

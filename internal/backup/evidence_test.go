@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"encoding/hex"
 	"os"
 	"path/filepath"
@@ -230,6 +231,42 @@ func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
 	if state := cluster.getStudy().State; state != request.State {
 		t.Errorf("the study is %v, expected %v", state, request.State)
 	}
+}
+
+// This test shows an open bug, and is expected to fail: a stop's receipt does not name the researcher.
+func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
+	cluster := startFixture(t, singleNodeTopology)
+	testutil.Must(cluster.createStudy())
+	cluster.createBackup()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+	_, err := cluster.openLedger("researcher").SetStudyState(ctx, request)
+	testutil.RequireErrorText(t, err, "canceled")
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	if state := cluster.getStudy().State; state != request.State {
+		t.Fatalf("the study is %v: if the bug is fixed, expect it to be paused and delete the known issue", state)
+	}
+	t.Skip("expected failure: the restore applies a stop that the ledger would have denied")
+}
+
+// This test shows an open bug, and is expected to fail: nothing lists the researchers whose receipts a restore needs.
+func TestRestoreAsksForAResearchersReceipts(t *testing.T) {
+	cluster := startFixture(t, singleNodeTopology)
+	researcherView := *cluster
+	researcherView.operator = cluster.openLedger("researcher")
+	testutil.Must(researcherView.createStudy())
+	cluster.createBackup()
+	request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+	testutil.Must(researcherView.operator.SetStudyState(t.Context(), request))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_researcher")))
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	if state := cluster.getStudy().State; state != pomonav1.StudyState_STUDY_STATE_PAUSED {
+		t.Fatalf("the study is %v: if the bug is fixed, make this the expected result and delete the known issue", state)
+	}
+	t.Skip("expected failure: the stopped study is only paused, and can be resumed")
 }
 
 // The policy "late" has ID 2 in the lost ledger. It gets ID 1 if a receipt restores it, and otherwise ID 3.

@@ -42,22 +42,36 @@ func TestNodeAppliesAgainOnlyBeforeTheClusterServes(t *testing.T) {
 	requireRefusal()
 }
 
-func TestRemovedNodeOutlivesARestore(t *testing.T) {
+// listNodesOfSecondRestore returns the lost nodes of a cluster's second restore. Node 9 was removed before the first.
+func listNodesOfSecondRestore(t *testing.T, replacesRepository bool) []*pomonav1.LedgerNode {
 	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
 	target := cluster.openRepository()
 	cluster.createBackup()
 	cluster.destroyLedger()
-	// This restore is of a cluster from which node 9 was removed.
 	first := testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
 	first.LostNodes = append(first.LostNodes, &pomonav1.LedgerNode{Id: 9, Address: "127.0.0.1:1", State: placement.Removed})
 	testutil.Must(target.NewWriter(first, nil).Commit(ctx))
 	cluster.restoreNodes(first.Id, cluster.LedgerNodes...)
+	if replacesRepository {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.workDirectory, "repository")))
+	}
 	for range 2 {
 		testutil.Must(backup.Create(ctx, target, clustertest.LoadConfig(t, cluster.Cluster, "ledger-1"), 1))
 	}
 	cluster.destroyLedger()
-	second := testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
-	if nodes := second.LostNodes; len(nodes) != 2 || nodes[0].Id != 1 || nodes[1].Id != 9 || nodes[1].State != placement.Removed {
+	return testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)).LostNodes
+}
+
+// This test shows an open bug, and is expected to fail: the restored placement has no removed nodes.
+func TestRemovedNodeOutlivesARestoreAndItsRepository(t *testing.T) {
+	if nodes := listNodesOfSecondRestore(t, true); len(nodes) != 1 {
+		t.Fatalf("lost_nodes is %v: if the bug is fixed, make this the expected result and delete the known issue", nodes)
+	}
+	t.Skip("expected failure: node 9 is forgotten, so the restored cluster awaits it if ledger.nodes still lists it")
+}
+
+func TestRemovedNodeOutlivesARestore(t *testing.T) {
+	if nodes := listNodesOfSecondRestore(t, false); len(nodes) != 2 || nodes[0].Id != 1 || nodes[1].Id != 9 || nodes[1].State != placement.Removed {
 		t.Errorf("lost_nodes is %v, expected node 1 and the removed node 9", nodes)
 	}
 }

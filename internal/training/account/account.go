@@ -77,6 +77,10 @@ func (account *Account) Close() {
 
 // Attempt describes an attempt that the agent joins.
 type Attempt struct {
+	// IsEvaluation makes SelectPatients fail instead of selecting nobody while a lookup or a hold is pending, because an
+	// aggregator skips an evaluation round whose clients name no patients.
+	IsEvaluation bool
+
 	ID *pomonav1.AttemptID
 	// NoiseMultiplier and SamplingRate are those of the approved specification.
 	NoiseMultiplier, SamplingRate float64
@@ -158,6 +162,10 @@ func (account *Account) SelectPatients(
 			selected, err = account.dividePatients(state, attempt, patients)
 			return nil, err
 		})
+	}
+	if pendingCount := len(selected.blocked) + len(selected.unknown); err == nil && attempt.IsEvaluation &&
+		len(selected.allowed) == 0 && pendingCount > 0 {
+		err = fmt.Errorf("no evaluation patient is selected, and %d await a policy lookup or the end of a hold", pendingCount)
 	}
 	return selected.allowed, cmp.Or(err, account.store.checkWritable())
 }

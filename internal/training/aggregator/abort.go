@@ -20,7 +20,7 @@ func (runner *studyRunner) failAttempt(ctx context.Context, attempt *attempt, ca
 	attemptCounter.WithLabelValues(result).Inc()
 	attempt.log.logger.Warn("attempt failed", "reason", refused.reason, "error", refused.cause)
 	runner.pendingAbort = &pomonav1.AbortAttemptRequest{Attempt: attempt.id, Reason: refused.reason, Detail: formatDetail(refused.cause)}
-	runner.pendingAbort.SkipsRound = runner.shouldSkipRound(attempt, refused.reason)
+	runner.pendingAbort.SkipsRound = runner.shouldSkipRound(attempt, time.Now())
 }
 
 // confirmAbort repeats the pending abort, if any, until the ledger has ended the attempt, whose holds would otherwise

@@ -60,6 +60,8 @@ type aggregator struct {
 	roundMemory *roundMemory
 	refusals    shedding.Log
 	stalls      stallDetector
+	// evaluationSkipDelay is defaultEvaluationSkipDelay, except in tests.
+	evaluationSkipDelay time.Duration
 
 	// runnersByStudy maps a study's name to its *studyRunner.
 	runnersByStudy sync.Map
@@ -96,6 +98,8 @@ func newAggregator(configuration *config.Config, ledger pomonav1connect.LedgerSe
 		clientKeys:  identity.NewClientKeyCache(configuration.Identity.ManifestStore, clientKeyCapacity),
 		roundMemory: newRoundMemory(memory.GetLimitBytes() / 4),
 		buffers:     roundwire.NewBufferPool(roundwire.MaxBufferedBytes),
+
+		evaluationSkipDelay: defaultEvaluationSkipDelay,
 	}
 	aggregator.server, err = transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
 		Identity:     configuration.Identity,

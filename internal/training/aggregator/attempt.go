@@ -38,8 +38,8 @@ type attempt struct {
 	log             *stageLog
 	// admittedPatientSet is the ledger's answer to the reservation. Only the study's runner uses it.
 	admittedPatientSet []byte
-	// hasUnavailableShard is true if named patients sit out because of their shard. Only the study's runner uses it.
-	hasUnavailableShard bool
+	// lacksHospitals is true if canMeetHospitalCount was false of the roster. Only the study's runner uses it.
+	lacksHospitals bool
 
 	// allJoined is closed when the roster is full.
 	allJoined chan struct{}

@@ -47,7 +47,7 @@ func TestClientsWithoutPatientsDoNotCountAsHospitals(t *testing.T) {
 func TestEvaluationRoundOfTooFewHospitalsIsSkipped(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	cluster.startAggregator(t, "only", nil)
+	cluster.startAggregator(t, "only", func(started *aggregator) { started.evaluationSkipDelay = 0 })
 	study := cluster.createStudy(t, "skipped", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.RoundCount, spec.Evaluation = 3, &pomonav1.EvaluationSpec{Interval: 2}
 	})

@@ -68,15 +68,6 @@ func (list *patientList) setEligible(eligible []patient.Index) {
 	}
 }
 
-// hasIneligiblePatient must precede releaseIndexes.
-func (list *patientList) hasIneligiblePatient() bool {
-	eligibleCount := 0
-	for _, run := range list.runs {
-		eligibleCount += run.end - run.start
-	}
-	return eligibleCount < len(list.indexes)
-}
-
 // selectAssigned returns a list whose eligible patients are those in mask.
 func (list *patientList) selectAssigned() *patientList {
 	assigned, err := decodePatientList(list.encoded)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -183,7 +182,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		lists[index] = member.patients
 	}
 	defer releaseIndexes(lists)
-	attempt.hasUnavailableShard = slices.ContainsFunc(lists, (*patientList).hasIneligiblePatient)
+	attempt.lacksHospitals = !canMeetHospitalCount(members, int(attempt.definition.spec.GetClientCount()))
 	named := collectPatients(lists)
 	if named.IsEmpty() {
 		return refusal{reasonNoneNamed, errors.New("the clients named no patient on a reachable shard")}
@@ -212,7 +211,6 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		return refusal{reasonCohortTooLarge, err}
 	}
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
-	attempt.hasUnavailableShard = attempt.hasUnavailableShard || len(reserved.GetUnavailableShards()) > 0
 	assignPatients(lists, roaring.AndNot(named, admitted))
 	if err := checkHospitalCount(members); err != nil {
 		return refusal{reasonTooFewHospitals, err}

@@ -90,11 +90,16 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 			stall.idleStart = now
 		}
 		lacksClients := min(now.Sub(stall.idleStart), now.Sub(detector.lastClientTime)) >= stall.clientTimeout
+		lacksTrustees := stall.lastFailureTime.Sub(stall.firstFailureTime) >= trusteeStallTimeout
+		// A study that has never run, or that has stalled here in this round before, may have no clients anywhere.
+		if lacksTrustees || lacksClients && stall.round > 1 && stall.clientTimeout == clientStallTimeout {
+			detector.lastStallTime = now
+		}
 		if lacksClients {
 			stall.clientTimeout = min(2*stall.clientTimeout, maxStallTimeout)
 		}
-		if lacksClients || stall.lastFailureTime.Sub(stall.firstFailureTime) >= trusteeStallTimeout {
-			names, detector.lastStallTime = append(names, study.GetName()), now
+		if lacksClients || lacksTrustees {
+			names = append(names, study.GetName())
 			stall.restartTimeouts(now)
 		}
 	}

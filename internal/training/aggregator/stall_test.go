@@ -41,7 +41,7 @@ func TestStallDetector(t *testing.T) {
 	} {
 		var detector stallDetector
 		var seconds []int
-		study := &pomonav1.Study{Name: "study"}
+		study := &pomonav1.Study{Name: "study", CurrentRound: 2}
 		for second := range 300 {
 			now := time.Unix(int64(second), 0)
 			testCase.advanceSecond(&detector, study, now)

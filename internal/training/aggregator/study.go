@@ -52,9 +52,10 @@ type studyRunner struct {
 	latestModel *modelVersion
 	// excludedClients sealed bad shares in an earlier attempt of the current round.
 	excludedClients map[identity.Principal]bool
-	// evaluationRefusalCount attempts of refusedEvaluationRound had the patients of too few hospitals.
+	// evaluationRefusalCount attempts of refusedEvaluationRound, from firstRefusalTime on, had lacksHospitals.
 	refusedEvaluationRound uint64
 	evaluationRefusalCount int
+	firstRefusalTime       time.Time
 	retryDelay             time.Duration
 	backoff                *slotBackoff
 	// pendingAbort is set from an attempt's failure until confirmAbort.

@@ -58,16 +58,15 @@ func (worstCase WorstCase) boundSlotCount(shardCount uint32) int {
 	return min(int(worstCase.NewPatientCount), int(meanCount+10*math.Sqrt(meanCount))+35)
 }
 
-// boundRoundCount returns how many rounds of a study can have been charged or skipped after recordedTime.
+// boundRoundCount returns how many rounds of a study can have been charged after recordedTime.
 func (worstCase WorstCase) boundRoundCount(spec *studyspec.Spec, currentRound uint64, recordedTime time.Time) uint64 {
 	remainingCount := spec.GetRoundCount() + 1 - currentRound
 	if period := spec.GetPeriod().AsDuration(); period > 0 {
 		// A period has at most one charged round. The interval has a partial period at each end, and one attempt of an
 		// earlier period may have been undecided at its start.
-		return boundRoundNumberCount(spec, currentRound,
-			min(remainingCount, uint64(worstCase.LossTime.Add(clockMargin).Sub(recordedTime)/period)+3))
+		return min(remainingCount, uint64(worstCase.LossTime.Add(clockMargin).Sub(recordedTime)/period)+3)
 	}
-	return boundRoundNumberCount(spec, currentRound, min(remainingCount, *cmp.Or(worstCase.RoundCount, &remainingCount)))
+	return min(remainingCount, *cmp.Or(worstCase.RoundCount, &remainingCount))
 }
 
 // boundRoundNumberCount returns how many round numbers, from currentRound on, chargedCount charged rounds can span.

@@ -304,7 +304,7 @@ func (state *preparation) prepareDecisionGroup(
 		}
 		roundCount := state.worstCase.boundRoundCount(spec, study.CurrentRound, recordedTime)
 		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount)
-		return roundCount, costUnits, err
+		return boundRoundNumberCount(spec, study.CurrentRound, roundCount), costUnits, err
 	})
 	if err != nil {
 		return err

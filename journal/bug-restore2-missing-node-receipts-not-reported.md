@@ -6,6 +6,6 @@ Found by a model tester. A withdrawal through a node that was added in the gap w
 
 **Fix.** `node add` and `node replace` write a receipt of the new node. `prepare` also checks those nodes, and the ones that applied its source, and warns about a backup that precedes cluster version 3.
 
-**Cost.** None.
+**Cost.** None. The added node stays unknown if the operator's receipts are not supplied.
 
 **Test.** `TestRestoreReportsAnAddedNodeWithoutReceipts` and `TestServingNodesIncludeThoseThatTheBackupLacks`.

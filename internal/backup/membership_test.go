@@ -76,15 +76,30 @@ func TestRemovedNodeOutlivesARestore(t *testing.T) {
 	}
 }
 
-func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
+// prepareAfterNodeAddition adds node 2 in the gap, and prepares a restore without the receipts of lostParties.
+func prepareAfterNodeAddition(t *testing.T, lostParties ...string) backup.Report {
 	topology := singleNodeTopology
 	topology.StandbyNodeCount = 1
 	cluster := startFixture(t, topology)
 	cluster.createBackup()
 	testutil.Must(cluster.runCommand("admin", "node", "add", "2="+cluster.LedgerNodes[1].Address))
 	cluster.destroyLedger()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-2")))
-	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
+	for _, party := range lostParties {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", party)))
+	}
+	return testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
+}
+
+// This test shows an open bug, and is expected to fail: only the operator has the receipt of 'node add'.
+func TestRestoreReportsAnAddedNodeWithoutTheOperatorsReceipts(t *testing.T) {
+	if nodeIDs := prepareAfterNodeAddition(t, "_ledger-2", "_operator").NodesWithoutReceipts; len(nodeIDs) > 0 {
+		t.Fatalf("nodes_without_receipts is %v: if the bug is fixed, make this the expected result and delete the known issue", nodeIDs)
+	}
+	t.Skip("expected failure: with --no-receipts-from _operator, nothing warns about node 2")
+}
+
+func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
+	report := prepareAfterNodeAddition(t, "_ledger-2")
 	if !slices.Equal(report.NodesWithoutReceipts, []uint64{2}) || report.PrecedesNodeReceipts {
 		t.Errorf("report is %+v, expected a warning about node 2 alone", report)
 	}

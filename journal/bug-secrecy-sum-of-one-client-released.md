@@ -6,7 +6,7 @@ Found by a model tester.
   of no patient was committed.
 - **Cause:** One order of the clients decided all shared patients, and clients without patients counted toward the three hospitals.
 - **Fix:** Each shared patient goes to a random client. Three hospitals must have an assigned patient, at the reservation and among the survivors. An
-  evaluation round that fails this three times is skipped without a charge.
+  evaluation round that cannot meet this is skipped without a charge.
 - **Cost:** Collecting and assigning 3M patients takes about 47 ms. A study with patients at fewer than three hospitals no longer runs.
 - **Test:** `TestCommonPatientsAreSpreadOverTheClients`, `TestClientsWithoutPatientsDoNotCountAsHospitals` and
   `TestEvaluationRoundOfTooFewHospitalsIsSkipped`.

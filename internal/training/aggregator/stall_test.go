@@ -76,3 +76,57 @@ func TestAggregatorThatCannotUnmaskGivesItsStudyUp(t *testing.T) {
 	cluster.startAggregator(t, "connected", nil)
 	study.waitForRelease(survivors)
 }
+
+// isDeferredAfterIdleTime reports whether a process without clients defers moves after holding a study in round for duration.
+func isDeferredAfterIdleTime(round uint64, duration time.Duration) bool {
+	var detector stallDetector
+	var now time.Time
+	for second := range int64(duration.Seconds()) {
+		now = time.Unix(second, 0)
+		detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: round}}, now)
+	}
+	return detector.hasRecentStall(now)
+}
+
+func TestIdleStudyDoesNotDeferMoves(t *testing.T) {
+	if isDeferredAfterIdleTime(1, 150*time.Second) {
+		t.Error("a study in round 1 defers moves")
+	}
+	if isDeferredAfterIdleTime(2, clientStallTimeout+maxStallTimeout+time.Minute) {
+		t.Error("a repeated stall in one round defers moves")
+	}
+}
+
+// This test shows an open bug, and is expected to fail: a study whose trainers have stopped looks like lost clients.
+func TestStudyWhoseTrainersStoppedDoesNotDeferMoves(t *testing.T) {
+	if !isDeferredAfterIdleTime(2, 150*time.Second) {
+		t.Fatal("moves are not deferred: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the aggregator gets no study for balance for 10 minutes")
+}
+
+// This test shows an open bug, and is expected to fail: refused rosters are no stall.
+func TestPartlyIsolatedAggregatorGivesItsStudyUp(t *testing.T) {
+	var detector stallDetector
+	for second := range int64(3600) {
+		now := time.Unix(second, 0)
+		detector.recordClientCall(now)
+		if detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: 2}}, now) != nil {
+			t.Fatal("the study was reported: if the bug is fixed, make this the expected result and delete the known issue")
+		}
+	}
+	t.Skip("expected failure: one client's calls keep a study that has not advanced for an hour")
+}
+
+func TestAwaitAttemptRecordsAClientCall(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var detector *stallDetector
+	cluster.startAggregator(t, "only", func(started *aggregator) { detector = &started.stalls })
+	cluster.createStudy(t, "called", threeHospitals, smallParameterCount, nil).waitForAttempt(nil)
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if detector.lastClientTime.IsZero() {
+		t.Error("lastClientTime is zero after AwaitAttempt")
+	}
+}

@@ -36,7 +36,10 @@ var ErrTrainerFailing = errors.New("the trainer keeps failing or is late: its lo
 type failureCount struct {
 	attemptID   *pomonav1.AttemptID
 	rosterIndex int
-	// patientCount is secret. The other fields depend on no record and no sampling coin.
+	// callReturned and isStalled are the result of stallMonitor.getCall after the update's training deadline.
+	callReturned <-chan struct{}
+	isStalled    bool
+	// patientCount is secret. The following fields depend on no record and no sampling coin.
 	patientCount, admittedCount      int
 	samplingRate, maxNoiseMultiplier float64
 }
@@ -73,12 +76,6 @@ func (attempt *Attempt) computeSufficientWindow() time.Duration {
 	return max(attempt.trainingTime, min(window, time.Duration(callTimeMargin*float64(attempt.trainingTime))))
 }
 
-func (monitor *failureMonitor) getScore() float64 {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	return monitor.score
-}
-
 // checkDropouts restarts the count when it fails, so that a caller may try again.
 func (monitor *failureMonitor) checkDropouts() error {
 	monitor.mutex.Lock()
@@ -97,11 +94,13 @@ func (update *Update) recordFailures() error {
 		return err
 	}
 	attempt, accumulator := update.attempt, update.accumulator
+	callReturned, isStalled := attempt.stall.getCall()
 	monitor := &attempt.trainer.failures
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	monitor.pending = &failureCount{
 		attemptID: attempt.GetID(), rosterIndex: int(update.assignment.ClientIndex),
+		callReturned: callReturned, isStalled: isStalled,
 		patientCount:  len(update.sampled) - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
 		admittedCount: len(update.admitted),
 		samplingRate:  attempt.feed.spec.GetSamplingRate(), maxNoiseMultiplier: maxNoiseMultiplier,
@@ -126,7 +125,9 @@ func (attempt *Attempt) checkPatientFailures(ctx context.Context, monitor *failu
 	if !found || !attempt.isCharged(ctx, count) {
 		return nil
 	}
-	return monitor.addChargedCount(count)
+	increment, err := monitor.addChargedCount(count)
+	attempt.stall.addScore(count.callReturned, increment)
+	return err
 }
 
 // isCharged reports false for an unknown outcome.
@@ -147,24 +148,28 @@ func (attempt *Attempt) isCharged(ctx context.Context, count failureCount) bool 
 	return charge.GetState() == pomonav1.ChargeState_CHARGE_STATE_CHARGED
 }
 
-// addChargedCount adds to the score the log likelihood ratio of "every patient fails" to "none fails". It restarts
-// the test when it fails.
-func (monitor *failureMonitor) addChargedCount(count failureCount) error {
+// addChargedCount adds to the score the log likelihood ratio of "every patient fails" to "none fails", and returns
+// that increment. It restarts the test when it fails.
+func (monitor *failureMonitor) addChargedCount(count failureCount) (increment float64, err error) {
 	noisedCount, deviation, err := addCountNoise(count.patientCount, count.maxNoiseMultiplier)
 	if err != nil || math.IsInf(deviation, 1) {
-		return err
+		return 0, err
 	}
 	meanSampleSize := count.samplingRate * float64(count.admittedCount)
 	variance := deviation*deviation + meanSampleSize*(1-count.samplingRate)
-	increment := meanSampleSize * (noisedCount - meanSampleSize/2) / variance
+	increment = min(meanSampleSize*(noisedCount-meanSampleSize/2)/variance, maxScoreIncrement)
 
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if monitor.score = max(0, monitor.score+min(increment, maxScoreIncrement)); monitor.score < maxFailureScore {
-		return nil
+	score := max(0, monitor.score+increment)
+	if count.isStalled {
+		score = min(score, max(monitor.score, maxStalledFailureScore))
+	}
+	if monitor.score = score; score < maxFailureScore {
+		return increment, nil
 	}
 	monitor.score = 0
-	return fmt.Errorf("most sampled patients had no finite result in the last rounds, which were charged: %w", ErrTrainerFailing)
+	return increment, fmt.Errorf("most sampled patients had no finite result in the last rounds, which were charged: %w", ErrTrainerFailing)
 }
 
 // addCountNoise adds a discrete Gaussian whose deviation is at least countNoiseMargin times noiseMultiplier. The

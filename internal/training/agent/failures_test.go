@@ -95,7 +95,8 @@ func TestMinorityOfFailuresNeverEndsParticipation(t *testing.T) {
 		var monitor failureMonitor
 		count := failureCount{patientCount: admittedCount / 40, admittedCount: admittedCount, samplingRate: 0.5, maxNoiseMultiplier: 10}
 		for range 1000 {
-			mustSucceed(t, monitor.addChargedCount(count))
+			_, err := monitor.addChargedCount(count)
+			mustSucceed(t, err)
 		}
 	}
 }

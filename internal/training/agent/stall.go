@@ -10,6 +10,9 @@ import (
 const (
 	// minStallScore takes the noised counts of at least two charged rounds.
 	minStallScore = 2 * maxScoreIncrement
+	// maxStalledFailureScore is the failure score above which a call's later rounds do not raise it. So one stall
+	// cannot reach maxFailureScore, and the next failed round can.
+	maxStalledFailureScore = maxFailureScore - maxScoreIncrement
 	// maxStalledAttemptCount bounds the charges for a stall if the sample is too small for the noised counts to show it.
 	maxStalledAttemptCount = 5
 )
@@ -21,6 +24,9 @@ type stallMonitor struct {
 	returned <-chan struct{}
 	// attemptCount is the number of training deadlines that the call has outlasted.
 	attemptCount int
+	// score is of the charged rounds that the call has outlasted. With earlier failures in it, the next join would
+	// show without noise whether one call is late.
+	score float64
 }
 
 func isCallRunning(returned <-chan struct{}) bool {
@@ -37,18 +43,33 @@ func (monitor *stallMonitor) recordDeadline(returned <-chan struct{}, hasSucceed
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if hasSucceeded || !isCallRunning(monitor.returned) {
-		monitor.returned, monitor.attemptCount = returned, 0
+		monitor.returned, monitor.attemptCount, monitor.score = returned, 0, 0
 	}
 	monitor.attemptCount++
 }
 
+// getCall returns the call's channel, and whether the call has outlasted more than one training deadline.
+func (monitor *stallMonitor) getCall() (returned <-chan struct{}, isStalled bool) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.returned, monitor.attemptCount > 1
+}
+
+// addScore ignores increment unless returned is the channel of the current call.
+func (monitor *stallMonitor) addScore(returned <-chan struct{}, increment float64) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if returned == monitor.returned {
+		monitor.score = max(0, monitor.score+increment)
+	}
+}
+
 // findStalledCall returns the channel of a late call that must return before the next join, or nil.
 func (study *Study) findStalledCall() <-chan struct{} {
-	score := max(study.trainer.failures.getScore(), study.evaluator.failures.getScore())
 	monitor := &study.stall
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if isCallRunning(monitor.returned) && (score >= minStallScore || monitor.attemptCount >= maxStalledAttemptCount) {
+	if isCallRunning(monitor.returned) && (monitor.score >= minStallScore || monitor.attemptCount >= maxStalledAttemptCount) {
 		return monitor.returned
 	}
 	return nil

@@ -1,6 +1,7 @@
 """Evaluation rounds report each row's label and prediction at the round's weights, or refuse the model."""
 
 import math
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -12,6 +13,7 @@ from torch.utils.data import TensorDataset
 
 from local_round import LocalTrainer
 from model_cases import Composite
+from pomona._predictions import EvaluationError
 
 OWNERS = [0, 0, 0, 1, 2, 2]
 LABELS = torch.tensor([1, 0, 2, 2, 0, 1])
@@ -158,3 +160,48 @@ def test_row_count_whose_outputs_do_not_fit_costs_only_that_patient(caplog):
     assert set(trainer.engine.plan.formats) == {1, 2, 3, 4}
     assert trainer.run_round()["patient"].tolist() == [1]
     assert "1 patients count as zero {'EvaluationError': 1}" in caplog.text
+
+
+class MaskedLoss(nn.Module):
+    """Masks the rows whose label is `ignore_index`, and passes `options` to cross_entropy."""
+
+    def __init__(self, ignore_index, options):
+        super().__init__()
+        self.ignore_index, self.options = ignore_index, options
+
+    def forward(self, outputs, targets):
+        losses = functional.cross_entropy(outputs, targets, reduction="none", **self.options)
+        return losses * (targets != self.ignore_index)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("attribute_value", "options", "expected_labels"),
+    [
+        (0, {}, [1, 2, 2, 1]),
+        (0, {"ignore_index": 0}, [1, 2, 2, 1]),
+        (-100, {"ignore_index": 0}, [1, 2, 2, 1]),
+        (None, {"ignore_index": 0}, [1, 2, 2, 1]),
+        (None, {}, LABELS.tolist()),
+    ],
+)
+def test_ignore_index_attribute_overrides_the_default(attribute_value, options, expected_labels, vectorize):
+    dataset, loss_function = TensorDataset(torch.zeros(6, 3), LABELS), MaskedLoss(attribute_value, options)
+    rows = evaluate_rows(build_identity(3), dataset, loss_function, "multiclass", vectorize)
+    assert rows["label"].tolist() == expected_labels
+
+
+def test_ignore_index_attribute_that_differs_from_the_argument_is_refused():
+    dataset, loss_function = TensorDataset(torch.zeros(6, 3), LABELS), MaskedLoss(0, {"ignore_index": 2})
+    with pytest.raises(ValueError, match=r"differ in ignore_index \[0, 2\]"):
+        evaluate_rows(build_identity(3), dataset, loss_function, "multiclass")
+
+
+@pytest.mark.xfail(reason="outputs of unknown origin are read as logits", raises=AssertionError, strict=True)
+def test_transformed_probabilities_are_not_read_as_logits():
+    classes = LABELS[:, None] % 2
+    dataset = TensorDataset(4.0 * classes - 2, classes.float())
+    model = build_identity(1, lambda logits: logits.sigmoid().mean(1, keepdim=True))
+    with suppress(EvaluationError):  # A refusal is also correct.
+        rows = evaluate_rows(model, dataset, nn.MSELoss(), "binary")
+        assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())

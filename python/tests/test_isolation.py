@@ -19,6 +19,7 @@ from local_round import LocalTrainer, compute_relative_error
 from model_cases import Composite
 from plain_loop import check_round
 from pomona._references import is_program_module
+from pomona._rows import RowSource
 from pomona.torch import get_trainable_parameters
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -347,3 +348,18 @@ def test_compiled_function_runs_eagerly(dataset):
     activation = torch.compile(lambda values: values.tanh(), backend=fail_compilation)
     model = Composite(lambda layer, rows: activation(layer(rows)), nn.Linear(4, 1))
     assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()
+
+
+class ItemGeneratorDataset:
+    def __init__(self, row_count):
+        self.generators = [np.random.default_rng(0) for _ in range(row_count)]
+
+    def __getitem__(self, index):
+        return torch.tensor(self.generators[index].normal(size=4)), torch.zeros(1)
+
+
+@pytest.mark.xfail(reason="a generator's seed depends on its index in the dataset", raises=AssertionError, strict=True)
+def test_item_generator_is_independent_of_other_patients():
+    (expected,) = RowSource(ItemGeneratorDataset(2)).load_rows(np.array([1]), seed=7)
+    (actual,) = RowSource(ItemGeneratorDataset(1)).load_rows(np.array([0]), seed=7)
+    assert torch.equal(actual.columns[0], expected.columns[0])

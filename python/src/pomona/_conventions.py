@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
+from numbers import Real
 from typing import Any
 
 import torch
@@ -81,6 +82,10 @@ def find_loss_convention(task: str, replica: Replica, patients: Iterable[Rows]) 
                 observed["has_signed_labels"].add(name == "soft_margin_loss")
                 if name in _CLASS_LOSSES:
                     observed["ignore_index"].add(ignore_index)
+    attribute_value, default_index = defaults.get("ignore_index"), LossConvention().ignore_index
+    if isinstance(attribute_value, Real) and attribute_value != default_index:
+        # A loss that masks the rows itself leaves the ignore_index argument of its PyTorch calls at the default.
+        observed["ignore_index"] = (observed["ignore_index"] - {default_index}) | {attribute_value}
     for name, values in observed.items():
         if len(values) > 1:
             raise EvaluationError(

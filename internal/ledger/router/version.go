@@ -37,17 +37,18 @@ type awaitedNodeCache struct {
 
 // getProposalVersion returns the version that a group must enter before it receives command. It is at least the
 // cluster version, so that a caller that has seen a version gets that version's logic, even without a new field.
-func (router *Router) getProposalVersion(command proto.Message, encoded []byte) (uint32, error) {
+// Maintenance waits for no version, because confirming one costs a commit.
+func getProposalVersion(command proto.Message, encoded []byte, clusterVersion uint32) (uint32, error) {
 	version, err := versioned.GetRequiredVersion(command, encoded)
-	if _, isEntry := command.(*statev1.VersionCommand); !isEntry {
-		version = max(version, router.options.Placements.GetClusterVersion())
+	if _, isEntry := command.(*statev1.VersionCommand); !isEntry && version > clusterversion.First {
+		version = max(version, clusterVersion)
 	}
 	return version, err
 }
 
 // startProposal starts a call whose payload is command, once the group is known to be at the command's version.
 func (pending *pendingCall) startProposal(command proto.Message) {
-	switch version, err := pending.group.router.getProposalVersion(command, pending.call.Payload); {
+	switch version, err := getProposalVersion(command, pending.call.Payload, pending.router.options.Placements.GetClusterVersion()); {
 	case err != nil:
 		pending.rejectCall("the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)
 	case version <= clusterversion.Normalize(pending.group.enteredVersion.Load()):
@@ -66,7 +67,7 @@ func (pending *pendingCall) startProposal(command proto.Message) {
 // PrepareProposal marshals a command that the caller proposes itself, once the group is at the command's version.
 func (router *Router) PrepareProposal(ctx context.Context, id sharding.GroupID, command proto.Message) ([]byte, error) {
 	encoded := protocodec.MustMarshal(command)
-	version, err := router.getProposalVersion(command, encoded)
+	version, err := getProposalVersion(command, encoded, router.options.Placements.GetClusterVersion())
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,11 @@ const (
 	advanceInterval = 250 * time.Millisecond
 	// observeInterval bounds the time that a change of leader adds to a deadline.
 	observeInterval = 100 * time.Millisecond
-	proposalTimeout = 5 * time.Second
+	// proposalTimeout exceeds a commit on very slow disks. A lost leader ends a proposal sooner.
+	proposalTimeout = 30 * time.Second
+	// maxAdvanceWait bounds the wait for one step of the clock before the next is proposed. Each step that a
+	// timeout needs would otherwise cost a whole commit.
+	maxAdvanceWait = time.Second
 	// deliveryInterval lets decisions accumulate into one command for each shard. No caller waits for it.
 	deliveryInterval = 100 * time.Millisecond
 	// rejectionDelay follows a rejection, which no quick retry can repair.
@@ -85,11 +89,25 @@ func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan s
 }
 
 func (replica Replica) advanceClock(ctx context.Context, start ClockReading) {
+	proposeSteps(ctx, func() {
+		// The next proposal supersedes one that fails.
+		_ = replica.proposeLocally(ctx, start.MakeAdvance(time.Now()))
+	})
+}
+
+// proposeSteps calls propose until ctx ends, and concurrently if a call outlasts maxAdvanceWait.
+func proposeSteps(ctx context.Context, propose func()) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	// The first wait lets the lease renewals that were held up by the election
 	// precede the entry that accounts for it.
 	for transport.Sleep(ctx, advanceInterval) == nil {
-		// The next proposal supersedes one that fails.
-		_ = replica.proposeLocally(ctx, start.MakeAdvance(time.Now()))
+		waitCtx, endWait := context.WithTimeout(ctx, maxAdvanceWait)
+		running.Go(func() {
+			defer endWait()
+			propose()
+		})
+		<-waitCtx.Done()
 	}
 }
 

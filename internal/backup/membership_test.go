@@ -36,7 +36,6 @@ func TestNodeAppliesAgainOnlyBeforeTheClusterServes(t *testing.T) {
 	cluster.startProcesses(peers[1])
 	configuration := clustertest.LoadConfig(t, cluster.Cluster, emptied.Name)
 	testutil.WaitUntil(t, "both peers answer", func() bool { return ledgeridentity.IsAwaitedByPeers(configuration) })
-	testutil.RequireNoError(t, os.Remove(emptied.ConfigPath+ledgeridentity.MarkerSuffix))
 	cluster.restoreNodes(restoreID, emptied)
 	cluster.killProcesses(emptied)
 	requireRefusal()

@@ -141,7 +141,7 @@ func newUsedDirectoryError(configuration *config.Config, hasSameDigest bool) err
 func checkLedgerIsNew(configuration *config.Config) error {
 	if found, err := hasMarker(configuration); err != nil {
 		return err
-	} else if found {
+	} else if found && (configuration.Ledger.RestoreID == "" || !IsAwaitedByPeers(configuration)) {
 		return fmt.Errorf("%s shows that node %d was initialized before, and new replicas would grant spent allowance again. %s "+
 			"Delete that file only if the ledger has never served",
 			configuration.Path+MarkerSuffix, configuration.Ledger.NodeID, lostDiskAdvice)

@@ -60,7 +60,7 @@ func (ledger *Ledger) SetStudyState(
 	if request.GetState() != pomonav1.StudyState_STUDY_STATE_STOPPED {
 		return ledger.LedgerServiceClient.SetStudyState(ctx, request)
 	}
-	pending := ledger.receipts.startReceipt(receipt.NewStop(request.GetStudy()))
+	pending := ledger.receipts.startReceipt(receipt.NewStop(request.GetStudy(), ledger.receipts.caller.GetPrincipal()))
 	response, err := ledger.LedgerServiceClient.SetStudyState(ctx, request)
 	return response, pending.finishCall(err)
 }

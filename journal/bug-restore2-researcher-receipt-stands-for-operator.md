@@ -4,8 +4,8 @@ Found by a model tester. After a researcher's `study stop`, a restore without th
 
 **Cause.** Every caller without a hospital wrote to `_operator`.
 
-**Fix.** Each such role has its own subdirectory. A restore takes only stops from `_researcher`.
+**Fix.** Each such role has its own subdirectory. A restore takes only stops from `_researcher`, and only of that researcher's own studies.
 
 **Cost.** None.
 
-**Test.** `TestResearcherReceiptsDoNotCoverTheOperator`.
+**Test.** `TestResearcherReceiptsDoNotCoverTheOperator` and `TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy`.

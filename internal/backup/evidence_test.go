@@ -233,7 +233,6 @@ func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a stop's receipt does not name the researcher.
 func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 	cluster := startFixture(t, singleNodeTopology)
 	testutil.Must(cluster.createStudy())
@@ -245,10 +244,9 @@ func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 	testutil.RequireErrorText(t, err, "canceled")
 	cluster.destroyLedger()
 	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
-	if state := cluster.getStudy().State; state != request.State {
-		t.Fatalf("the study is %v: if the bug is fixed, expect it to be paused and delete the known issue", state)
+	if state := cluster.getStudy().State; state != pomonav1.StudyState_STUDY_STATE_PAUSED {
+		t.Errorf("the study is %v, expected it to be paused", state)
 	}
-	t.Skip("expected failure: the restore applies a stop that the ledger would have denied")
 }
 
 // This test shows an open bug, and is expected to fail: nothing lists the researchers whose receipts a restore needs.

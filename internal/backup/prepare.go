@@ -77,7 +77,7 @@ type preparation struct {
 	// The next fields are from the receipts. recentWithdrawals is by party.
 	receiptPolicies   []*pomonav1.Policy
 	mergeReceipts     []receipt.Receipt
-	stoppedStudies    []string
+	stoppedStudies    []receipt.Details
 	addedNodeIDs      []uint64
 	recentWithdrawals map[string][]patient.Digest
 
@@ -297,11 +297,13 @@ func (state *preparation) prepareDecisionGroup(
 	}
 	saltKey := make([]byte, decision.SaltKeySize)
 	rand.Read(saltKey)
+	ownersByStudy := map[string]string{}
 	err = restorer.Finish(state.report.RestoreID, saltKey, func(study *pomonav1.Study) (uint64, []uint64, error) {
 		spec, err := studyspec.Parse(study.Spec)
 		if err != nil {
 			return 0, nil, err
 		}
+		ownersByStudy[spec.GetName()] = study.Owner
 		roundCount := state.worstCase.boundRoundCount(spec, study.CurrentRound, recordedTime)
 		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount)
 		return boundRoundNumberCount(spec, study.CurrentRound, roundCount), costUnits, err
@@ -309,8 +311,10 @@ func (state *preparation) prepareDecisionGroup(
 	if err != nil {
 		return err
 	}
-	for _, name := range state.stoppedStudies {
-		restorer.StopStudy(name)
+	for _, stop := range state.stoppedStudies {
+		if stop.Researcher == "" || stop.Researcher == ownersByStudy[stop.StoppedStudy] {
+			restorer.StopStudy(stop.StoppedStudy)
+		}
 	}
 	group.Flush()
 	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)

@@ -81,7 +81,7 @@ func (state *preparation) addReceipt(party string, stored receipt.Receipt) error
 	switch party = stored.GetCaller(party); {
 	case stored.Details.StoppedStudy != "":
 		if party == receipt.OperatorParty || party == receipt.ResearcherParty {
-			state.stoppedStudies = append(state.stoppedStudies, stored.Details.StoppedStudy)
+			state.stoppedStudies = append(state.stoppedStudies, stored.Details)
 		}
 	case party == receipt.ResearcherParty:
 		// The ledger denies every other call to a researcher.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -51,8 +52,14 @@ func NewMergeRefusal(request *pomonav1.MergePatientsRequest, callErr error) (ref
 	return refusal, reason == apierror.Conflict || reason == apierror.UnknownPatient
 }
 
-// NewStop returns the receipt of the stop of a study.
-func NewStop(study string) Receipt { return Receipt{Details: Details{StoppedStudy: study}} }
+// NewStop returns the receipt of caller's stop of a study.
+func NewStop(study string, caller identity.Principal) Receipt {
+	details := Details{StoppedStudy: study}
+	if caller.Role == identity.RoleResearcher {
+		details.Researcher = caller.String()
+	}
+	return Receipt{Details: details}
+}
 
 // NewNodeAddition returns the receipt of the nodes that request adds.
 func NewNodeAddition(request *pomonav1.UpdateNodesRequest) Receipt {

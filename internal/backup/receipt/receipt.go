@@ -72,6 +72,8 @@ type Receipt struct {
 type Details struct {
 	StoppedStudy string      `json:"stopped_study,omitempty"`
 	Enrollment   *Enrollment `json:"enrollment,omitempty"`
+	// Researcher is the principal that asked for the stop, unless the operator did. The ledger obeys only the study's owner.
+	Researcher string `json:"researcher,omitempty"`
 	// IsUnanswered is set for a merge that got no response, and that the ledger may therefore have refused.
 	IsUnanswered bool `json:"unanswered,omitempty"`
 	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.

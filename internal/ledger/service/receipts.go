@@ -10,6 +10,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -37,7 +38,7 @@ func NewReceiptInterceptor(configuration *config.Config, policies *policycache.C
 			if err == nil {
 				result = response.Any()
 			}
-			if content, isNeeded := buildReceipt(request.Any(), result, err, getHospital(ctx), policies); isNeeded {
+			if content, isNeeded := buildReceipt(request.Any(), result, err, transport.GetPrincipal(ctx), policies); isNeeded {
 				content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
 				reportFailure(receipt.WriteReceipt(receipt.MakePath(directory, party), content))
 			}
@@ -48,7 +49,7 @@ func NewReceiptInterceptor(configuration *config.Config, policies *policycache.C
 
 // buildReceipt takes a nil result for a call that failed with callErr.
 func buildReceipt(
-	request, result any, callErr error, hospital string, policies *policycache.Cache,
+	request, result any, callErr error, caller identity.Principal, policies *policycache.Cache,
 ) (content receipt.Receipt, isNeeded bool) {
 	if receipt.IsRejection(callErr) {
 		if merge, isMerge := request.(*pomonav1.MergePatientsRequest); isMerge {
@@ -66,7 +67,7 @@ func buildReceipt(
 		content.Details.IsUnanswered = callErr != nil
 		return content, true
 	case *pomonav1.SetStudyStateRequest:
-		return receipt.NewStop(request.Study), request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
+		return receipt.NewStop(request.Study, caller), request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
 	case *pomonav1.UpdateNodesRequest:
 		return receipt.NewNodeAddition(request), len(request.AddedNodes) > 0
 	case *pomonav1.UpdatePolicyRequest:
@@ -74,11 +75,11 @@ func buildReceipt(
 		return receipt.NewPolicyUpdate(response.GetPolicy()), response != nil
 	case *pomonav1.EnrollPatientsRequest:
 		response, _ := result.(*pomonav1.EnrollPatientsResponse)
-		content = receipt.NewEnrollment(request, cmp.Or(hospital, request.Hospital), policies.GetPolicies())
+		content = receipt.NewEnrollment(request, cmp.Or(caller.Hospital, request.Hospital), policies.GetPolicies())
 		content.Details.Enrollment.AddResponse(request, response)
 		// A call that enrolls nobody may be the retry of one whose node crashed before it wrote the receipt.
 		return content, true
 	}
-	content.Hospital = hospital
+	content.Hospital = caller.Hospital
 	return content, content.IsWithdrawal
 }

@@ -197,11 +197,44 @@ def test_ignore_index_attribute_that_differs_from_the_argument_is_refused():
         evaluate_rows(build_identity(3), dataset, loss_function, "multiclass")
 
 
-@pytest.mark.xfail(reason="outputs of unknown origin are read as logits", raises=AssertionError, strict=True)
-def test_transformed_probabilities_are_not_read_as_logits():
+@pytest.mark.parametrize(
+    "activation",
+    [
+        lambda logits: logits.sigmoid().mean(1, keepdim=True),
+        lambda logits: torch.stack([logits.sigmoid(), logits.sigmoid()]).sum(0) / 2,
+        lambda logits: torch.cat([1 - logits.sigmoid(), logits.sigmoid()], 1)[:, 1:],
+        lambda logits: logits.sigmoid().nan_to_num(),
+        lambda logits: logits.sigmoid().mul(0.999).add_(1e-4),
+    ],
+    ids=["mean", "sum", "concatenation", "nan_to_num", "scale"],
+)
+def test_transformed_probabilities_need_a_loss_that_interprets_them(activation):
+    classes = LABELS[:, None] % 2
+    dataset, model = TensorDataset(4.0 * classes - 2, classes.float()), build_identity(1, activation)
+    with pytest.raises(EvaluationError, match=r"pass the outputs unchanged to nn\.BCELoss"):
+        evaluate_rows(model, dataset, nn.MSELoss(), "binary")
+    rows = evaluate_rows(model, dataset, nn.BCELoss(), "binary")
+    assert rows["prediction"] == pytest.approx(activation(dataset.tensors[0]).flatten().numpy())
+
+
+@pytest.mark.parametrize(
+    "activation",
+    [lambda x: x * x.sigmoid(), lambda x: x.sigmoid().logit(), lambda x: x.sigmoid() @ torch.ones(1, 1)],
+    ids=["gate", "inverse", "hidden layer"],
+)
+def test_logits_that_depend_on_a_sigmoid_are_evaluated(activation):
     classes = LABELS[:, None] % 2
     dataset = TensorDataset(4.0 * classes - 2, classes.float())
-    model = build_identity(1, lambda logits: logits.sigmoid().mean(1, keepdim=True))
+    rows = evaluate_rows(build_identity(1, activation), dataset, nn.MSELoss(), "binary")
+    assert rows["prediction"] == pytest.approx(activation(dataset.tensors[0]).sigmoid().flatten().numpy())
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.xfail(reason="outputs of unknown origin are read as logits", raises=AssertionError, strict=True)
+def test_probabilities_of_unknown_origin_are_not_read_as_logits():
+    classes = LABELS[:, None] % 2
+    dataset = TensorDataset(4.0 * classes - 2, classes.float())
+    model = nn.Sequential(build_identity(1), torch.jit.script(nn.Sigmoid()))
     with suppress(EvaluationError):  # A refusal is also correct.
         rows = evaluate_rows(model, dataset, nn.MSELoss(), "binary")
         assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())

@@ -145,7 +145,7 @@ type StudySpec struct {
 	Tensors []*TensorSpec `protobuf:"bytes,2,rep,name=tensors,proto3" json:"tensors,omitempty"`
 	// SHA-256 of model version 0, a safetensors file.
 	InitialWeightsSha256 []byte `protobuf:"bytes,3,opt,name=initial_weights_sha256,json=initialWeightsSha256,proto3" json:"initial_weights_sha256,omitempty"`
-	// The study completes after this many charged rounds.
+	// The study completes after this many rounds, charged or skipped.
 	RoundCount uint64 `protobuf:"varint,4,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	// The L2 bound on one patient's gradient.
 	ClipNorm        float64 `protobuf:"fixed64,5,opt,name=clip_norm,json=clipNorm,proto3" json:"clip_norm,omitempty"`

@@ -18,9 +18,10 @@ import (
 
 // directory is an open data directory and its first failure.
 type directory struct {
-	path   string
-	disk   *pebbledisk.Disk
-	engine *storage.Engine
+	path       string
+	fileSystem *fencedFileSystem
+	disk       *pebbledisk.Disk
+	engine     *storage.Engine
 
 	failOnce sync.Once
 	// failed is closed after err is set.
@@ -56,17 +57,20 @@ func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
-	directory := &directory{path: config.DataDirectory, failed: make(chan struct{}), fatalErrors: make(chan error, 1)}
+	directory := &directory{
+		path: config.DataDirectory, fileSystem: &fencedFileSystem{FS: config.FileSystem},
+		failed: make(chan struct{}), fatalErrors: make(chan error, 1),
+	}
 	var openErr error
 	if err := directory.runUntilFailure(func() {
-		if directory.disk, openErr = pebbledisk.Open(config.FileSystem, directory.path, logger, directory.fail); openErr != nil {
+		if directory.disk, openErr = pebbledisk.Open(directory.fileSystem, directory.path, logger, directory.fail); openErr != nil {
 			return
 		}
 		if openErr = storage.ClaimDisk(directory.disk, config.DeploymentID, config.NodeID); openErr != nil {
 			openErr = errors.Join(openErr, directory.disk.Close())
 			return
 		}
-		files := blockfile.Open(config.FileSystem, directory.path)
+		files := blockfile.Open(directory.fileSystem, directory.path)
 		options := storage.DefaultOptions
 		options.Sleep = time.Sleep
 		directory.engine = storage.OpenEngine(directory.disk, files, options)
@@ -75,7 +79,7 @@ func openDirectory(config StorageConfig, logger *slog.Logger) (*directory, error
 		directory.engine.ExtendChains()
 		directory.disk.FlushMemtable()
 	}); err != nil {
-		return nil, err
+		return nil, directory.close()
 	}
 	if openErr != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", directory.path, openErr)
@@ -114,18 +118,14 @@ func (directory *directory) runUntilFailure(function func()) error {
 	}
 }
 
-// close leaves a failed store open, since Pebble may never finish closing it.
+// close leaves a failed store open, since Pebble may never finish closing it, but lets it create no further file.
 func (directory *directory) close() error {
-	select {
-	case <-directory.failed:
-		return directory.err
-	default:
-	}
 	var closeErr error
-	if err := directory.runUntilFailure(func() {
+	if isClosed(directory.failed) || directory.runUntilFailure(func() {
 		closeErr = errors.Join(directory.engine.Close(), directory.disk.Close())
-	}); err != nil {
-		return err
+	}) != nil {
+		directory.fileSystem.blockChanges()
+		return directory.err
 	}
 	return closeErr
 }
@@ -155,7 +155,7 @@ func InitGroups(config StorageConfig, votersByGroup map[uint32][]uint64, importS
 			return importState(directory.writePairs)
 		})
 	}); err != nil {
-		return err
+		return directory.close()
 	}
 	return errors.Join(initErr, directory.close())
 }

@@ -153,8 +153,8 @@ func (host *Host) runLifecycle(function func()) error {
 }
 
 // Close stops every replica and releases the data directory. After a fatal
-// error it returns that error, and the directory stays locked until the process
-// exits.
+// error it returns that error, and the directory keeps its files and its lock
+// until the process exits.
 func (host *Host) Close() error {
 	err := host.runLifecycle(func() {
 		for _, groupID := range host.listRunningGroups() {

@@ -44,7 +44,7 @@ type server struct {
 	command, environment []string
 	exitErr              error // valid once exited is closed
 	nodeID               uint64
-	wasDeactivated       bool        // the ledger node has been drained or replaced at some time
+	isReplaced           bool        // another ledger node has taken its place
 	process              *os.Process // nil while it is not running
 	exited               chan struct{}
 	exitExpected         atomic.Bool

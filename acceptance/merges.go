@@ -36,7 +36,7 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 		merging.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 			defer cancel()
-			for {
+			for isSwapped := false; ; {
 				kept, duplicate := run.population.tokens[merge.Kept], run.population.tokens[merge.Duplicate]
 				request := &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:], AssumeUnsampled: true}
 				_, err := run.operator.MergePatients(ctx, request)
@@ -44,10 +44,8 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 					appendLocked(run, &run.record.Merges, merge)
 					return
 				}
-				if client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT &&
-					(run.hasLowerOrder(merge.Duplicate, merge.Kept) || strings.Contains(err.Error(), "leaves no allowance")) {
-					// The error asks to keep the other token, whose policy has the lower order or is stricter.
-					merge.Kept, merge.Duplicate = merge.Duplicate, merge.Kept
+				if !isSwapped && run.isDirectionRefused(merge, err) {
+					merge.Kept, merge.Duplicate, isSwapped = merge.Duplicate, merge.Kept, true
 				}
 				if !sleepFor(ctx, time.Second) {
 					run.reportIncident("MergePatients of patient %d: %v", merge.Kept, err)
@@ -58,10 +56,14 @@ func (run *run) mergePatients(ctx, loadCtx context.Context) {
 	}
 }
 
-func (run *run) hasLowerOrder(patient, otherPatient uint32) bool {
+// isDirectionRefused reports whether err asks to keep the other token, and the tokens' policies can justify that.
+func (run *run) isDirectionRefused(merge Merge, err error) bool {
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
-	return run.record.getOrder(patient) < run.record.getOrder(otherPatient)
+	record := run.record
+	hasTwoPolicies := record.Patients[merge.Duplicate].PolicyID != record.Patients[merge.Kept].PolicyID
+	return client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_CONFLICT &&
+		(record.getOrder(merge.Duplicate) < record.getOrder(merge.Kept) || hasTwoPolicies && strings.Contains(err.Error(), "leaves no allowance"))
 }
 
 func (record *Record) getOrder(patient uint32) uint32 {

@@ -90,7 +90,7 @@ func (run *run) restoreBackup(ctx context.Context) error {
 // restoreNode adds setting to the node's configuration, applies the restore and starts the node, if it is a member.
 //
 // The members are those of the backup, which a change of nodes may have raced with. So a standby of the configuration or a
-// deactivated node may be refused as no member. The restored ledger does not serve if it lacks a member.
+// replaced node may be refused as no member. The restored ledger does not serve if it lacks a member.
 func (cluster *cluster) restoreNode(ctx context.Context, node *server, setting []byte) error {
 	path := cluster.getPath(node.name + ".toml")
 	content, err := os.ReadFile(path)
@@ -103,7 +103,7 @@ func (cluster *cluster) restoreNode(ctx context.Context, node *server, setting [
 	}
 	isStandby, message := node.nodeID > initialNodeCount, err.Error()
 	if isStandby && strings.Contains(message, "is a standby") ||
-		(isStandby || node.wasDeactivated) && strings.Contains(message, "was not a member of the lost cluster") {
+		(isStandby || node.isReplaced) && strings.Contains(message, "was not a member of the lost cluster") {
 		log.Printf("  %s is no member of the restored ledger", node.name)
 		return nil
 	}

@@ -191,7 +191,7 @@ func (injector *injector) killAllServers(ctx context.Context) error {
 func (injector *injector) moveNode(source, destination *[]*server) *server {
 	index := injector.random.IntN(len(*source))
 	node := (*source)[index]
-	node.wasDeactivated = node.wasDeactivated || source == &injector.activeNodes
+	node.isReplaced = destination == &injector.removedNodes
 	*source, *destination = slices.Delete(*source, index, index+1), append(*destination, node)
 	return node
 }

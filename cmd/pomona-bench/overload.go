@@ -23,7 +23,7 @@ type overloadFlags struct {
 func newOverloadCommand() *cobra.Command {
 	var options overloadFlags
 	command := &cobra.Command{
-		Use:   "overload --job rounds|transactions|large-transactions|reads|enrollment|downloads|batch-large|batch-small",
+		Use:   "overload --job rounds|transactions|large-transactions|reads|statements|enrollment|downloads|batch-large|batch-small",
 		Short: "Offer up to 10 times the ledger's capacity, and check goodput, bystanders and recovery",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return options.runJob(command) },

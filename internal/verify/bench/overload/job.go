@@ -40,7 +40,7 @@ type job struct {
 	selections []*pomonav1.PatientSelection
 	modelHash  [sha256.Size]byte
 	orphans    orphanMonitor
-	// rounds is nil except in JobRounds.
+	// rounds is nil except in JobRounds and JobStatements.
 	rounds *roundLoad
 
 	mutex   sync.Mutex // guards commits
@@ -87,6 +87,8 @@ func prepareJob(ctx context.Context, request LoadRequest) (*job, error) {
 		job.sendOperation = job.rounds.runRound
 	case JobReads:
 		job.sendOperation = job.readStatement
+	case JobStatements:
+		err = job.prepareStatements(ctx, request.AgentConfigPaths)
 	case JobEnrollment:
 		job.sendOperation = job.enrollBatch
 	case JobDownloads:

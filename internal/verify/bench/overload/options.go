@@ -20,6 +20,8 @@ const (
 	JobTransactions = "transactions"
 	// JobReads reads one patient's budget with its statement.
 	JobReads = "reads"
+	// JobStatements reads the statement of a patient whom rounds have charged, which searches the charge log.
+	JobStatements = "statements"
 	// JobEnrollment enrolls a batch of tokens.
 	JobEnrollment = "enrollment"
 	// JobDownloads downloads a model from the ledger.
@@ -45,6 +47,7 @@ var (
 		JobLargeTransactions: {12_000_000, 3_000_000, 1, largeCallerCounts, 5 * time.Second},
 		JobTransactions:      {20_000, 100, 1, smallCallerCounts, 5 * time.Second},
 		JobReads:             {200_000, 1, 1, smallCallerCounts, 5 * time.Second},
+		JobStatements:        {200_000, 100_000, 1, smallCallerCounts, 5 * time.Second},
 		JobEnrollment:        {200_000, 200, 1, smallCallerCounts[:4], 5 * time.Second},
 		JobDownloads:         {1, 1_000_000, 1, largeCallerCounts, 5 * time.Second},
 		JobBatchLarge:        {2_000_000, 1_000_000, 3, []int{32}, 30 * time.Second},
@@ -62,7 +65,8 @@ type Options struct {
 	OperationSize   int           `json:"operation_size"`
 	LedgerCoreCount int           `json:"ledger_core_count"`
 	StepDuration    time.Duration `json:"-"`
-	// StudyCount bounds the rate of JobRounds, at that many rounds in each roundPeriod.
+	// StudyCount bounds the rate of JobRounds, at that many rounds in each roundPeriod. JobStatements
+	// first releases that many rounds.
 	StudyCount int `json:"-"`
 	// HasAggregatorKill and HasLeaderKill add these faults to the step with the highest load.
 	HasAggregatorKill bool `json:"kill_aggregator"`
@@ -78,6 +82,9 @@ func (options *Options) ApplyDefaults() error {
 	options.PatientCount = cmp.Or(options.PatientCount, job.patientCount)
 	options.OperationSize = cmp.Or(options.OperationSize, job.operationSize)
 	options.LedgerCoreCount = cmp.Or(options.LedgerCoreCount, job.ledgerCoreCount)
+	if options.Job == JobStatements {
+		options.StudyCount = cmp.Or(options.StudyCount, statementStudyCount)
+	}
 	options.StudyCount = cmp.Or(options.StudyCount, defaultStudyCount)
 	switch size := options.OperationSize; {
 	case options.PatientCount < 1:
@@ -92,7 +99,7 @@ func (options *Options) ApplyDefaults() error {
 	return nil
 }
 
-const defaultStudyCount = 900
+const defaultStudyCount, statementStudyCount = 900, 32
 
 // minStepDuration gives each step at least one sample of the service's memory.
 const minStepDuration = 2 * time.Second

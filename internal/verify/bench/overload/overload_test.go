@@ -16,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/ledgerjob"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -175,20 +176,41 @@ func TestEachJobRunsOnLedgerAndChecksBalances(t *testing.T) {
 	}
 }
 
-func TestRoundsJobReleasesRoundsAndChecksBalances(t *testing.T) {
-	t.Parallel()
+// prepareJobWithRounds starts a cluster with an aggregator, and prepares the job on it.
+func prepareJobWithRounds(t *testing.T, options Options) *job {
 	cluster := testutil.Must(localcluster.Open(localcluster.Options{
 		Directory: t.TempDir(), BinaryPath: clustertest.BuildBinary(t),
 		Topology: localcluster.Topology{LedgerNodeCount: 1, AggregatorCount: 1},
 	}))
-	defer cluster.Close()
+	t.Cleanup(func() { cluster.Close() })
 	testutil.RequireNoError(t, cluster.Start(t.Context()))
 	job := testutil.Must(prepareJob(t.Context(), LoadRequest{
-		Options{Job: JobRounds, PatientCount: 400, OperationSize: 100, StudyCount: 16},
-		"hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"),
+		options, "hospital-0", cluster.GetAdminConfigPath(), cluster.GetConfigPath("hospital-0"),
 		[]string{cluster.GetConfigPath("agent-0"), cluster.GetConfigPath("agent-1"), cluster.GetConfigPath("agent-2")},
 	}))
-	defer job.closeClients()
+	t.Cleanup(job.closeClients)
+	return job
+}
+
+func TestStatementsJobReadsChargedPatients(t *testing.T) {
+	t.Parallel()
+	job := prepareJobWithRounds(t, Options{Job: JobStatements, PatientCount: 4000, OperationSize: 100, StudyCount: 4})
+	job.definition.callTimeout = time.Minute
+	for number := range job.OperationSize {
+		testutil.RequireNoError(t, job.runOperation(number))
+	}
+	if err := job.checkBalances(t.Context()); err != nil || len(job.accounts.Violations) > 0 {
+		t.Fatalf("violations are %q with error %v, expected none", job.accounts.Violations, err)
+	}
+	uncharged := ledgerjob.MakeToken(job.Seed, slices.Index(job.accounts.ChargeCounts, 0))
+	if err := job.readChargedStatement(t.Context(), job.ledgers[0], uncharged); err != nil || len(job.accounts.Violations) == 0 {
+		t.Errorf("the read of an uncharged patient has no violation and the error %v", err)
+	}
+}
+
+func TestRoundsJobReleasesRoundsAndChecksBalances(t *testing.T) {
+	t.Parallel()
+	job := prepareJobWithRounds(t, Options{Job: JobRounds, PatientCount: 400, OperationSize: 100, StudyCount: 16})
 	testutil.WaitUntil(t, "a round is released in its slot", func() bool { return job.runOperation(0) == nil })
 	if err := job.checkBalances(t.Context()); err != nil || len(job.accounts.Violations) > 0 || len(job.commits) == 0 {
 		t.Fatalf("%d rounds were charged, with violations %q and error %v; expected some and none", len(job.commits), job.accounts.Violations, err)

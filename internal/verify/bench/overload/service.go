@@ -31,7 +31,7 @@ func ServeLoadIfRequested() {
 type LoadRequest struct {
 	Options                                          Options
 	Hospital, OperatorConfigPath, HospitalConfigPath string
-	// AgentConfigPaths are those of the clients of JobRounds. The first belongs to Hospital.
+	// AgentConfigPaths are those of the clients of the job's rounds. The first belongs to Hospital.
 	AgentConfigPaths []string
 }
 

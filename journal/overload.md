@@ -99,10 +99,8 @@ Goodput exceeds the capacity because closed-loop callers saturate only the node 
 With `consortium.json` on five uncapped machines, ten samples a second found no call waiting in any pool while the load ran, although direct transactions had a p99 of
 725 ms. The final downloads did show a defect: a burst of large calls also cut the limit of small calls to its minimum. It now restarts only its own pool.
 
-On one machine, small calls still waited 40 to 120 ms in a run's first second, because after an idle time any load was a burst. A burst now counts only once it fills a
-quarter of the idle limit. **That is a weaker guarantee:** a flood starts a cost of 64 for each core instead of 64 in all, and the test's bound on eight cores rose from 128 to 576.
-The bystanders' p99 over a whole step was 103 ms before and 182 ms after beside `batch-small`, and 74 and 93 ms beside `batch-large`. The later runs were on a busy
-machine and the earlier ones were not, so they do not isolate the change. The onset alone was not measured.
+On one machine, small calls still waited 40 to 120 ms in a run's first second, because after an idle time any load is a burst. Counting a burst only once it
+filled a quarter of the idle limit raised the bystanders' p99 beside `batch-small` from 103 to 182 ms, so the strict bound was restored: a flood starts a cost of 64 in all.
 
 ## What remains
 

@@ -49,7 +49,7 @@ and the commit's noise multiplier. The tests of the guard's package, or of `trus
 | Change that passed | Now |
 | --- | --- |
 | A pairwise seed ignores the context | `TestPairSeedDiffersBetweenAttempts` |
-| The agent halves σ; leaves the last coordinate without noise; recycles an accumulator without clearing it | `TestEachUpdateHasItsOwnSumAndFullNoise`. `TestSecretSampleUploadsOnSchedule` catches the third in some runs. |
+| The agent halves σ; leaves the last coordinate without noise; recycles an accumulator without clearing it | `TestEachUpdateHasItsOwnSumAndFullNoise`. The pool may drop an accumulator, so only the tests of `quantization` catch the third in every run: each checks that `Encode` leaves it empty. |
 | The agent derives the clamp from the sampled count instead of the admitted one | Still untested in `agent`: its test model is too small for the clamp to bind. The code is right. |
 
 ## Checked without a finding

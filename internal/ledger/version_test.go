@@ -46,6 +46,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
 	checkError(t, getError(oldNode.ListReplicas(f.ctx, &peerv1.ListReplicasRequest{})), apierror.Unavailable, refusal)
+	testutil.Must(newClient("aggregator/second", 2).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1}))
 	testutil.Must(newClient("relay/hospital-0/old", 1).GetManifest(f.ctx, &pomonav1.GetManifestRequest{}))
 
 	status := testutil.Must(f.NewClient("operator/admin", 2).GetStatus(f.ctx, &pomonav1.GetStatusRequest{}))
@@ -53,7 +54,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	for _, server := range status.ServerVersions {
 		versions[server.Principal] = server.Version
 	}
-	expected := map[string]uint32{"cluster": 3, "node": 3, "aggregator/old": 1, "relay/hospital-0/old": 1}
+	expected := map[string]uint32{"cluster": 3, "node": 3, "aggregator/old": 1, "aggregator/second": 2, "relay/hospital-0/old": 1}
 	checkEqual(t, "versions", versions, expected)
 
 	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 4)

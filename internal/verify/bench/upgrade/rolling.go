@@ -39,3 +39,10 @@ func (run *stepRun) rollLedgerBack() {
 	run.rollProcesses(run.newBinary, nodes...)
 	run.rollProcesses(run.oldBinary, nodes...)
 }
+
+// rollLedgerBackAfterRise follows rollLedger. The old binary must refuse a node's directory, and leave it usable.
+func (run *stepRun) rollLedgerBackAfterRise() {
+	node := run.LedgerNodes[0]
+	run.expectDiskRefusal(node, compileWithVersion(`is at cluster version %d, and this binary has version`))
+	run.rollProcesses(run.newBinary, node)
+}

@@ -3,21 +3,28 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 )
 
 // The refusals between version 1 and a later one.
 var (
 	diskRefusal          = regexp.MustCompile(`format version is 2, expected 1`)
-	oldAggregatorRefusal = regexp.MustCompile(`aggregator/\S+ has version 1, but this ledger node has version [2-9]`)
-	oldNodeRefusal       = regexp.MustCompile(`ledger/\d+ has version 1, but this ledger node has version [2-9]`)
+	oldAggregatorRefusal = compileWithVersion(`aggregator/\S+ has version 1, but this ledger node has version %d`)
+	oldNodeRefusal       = compileWithVersion(`ledger/\d+ has version 1, but this ledger node has version %d`)
 	raftRefusal          = regexp.MustCompile(`pomona-raft/2.*expected.*pomona-raft/1`)
-	newAggregatorRefusal = regexp.MustCompile(`the cluster has version 1, and this aggregator needs version [2-9]`)
+	newAggregatorRefusal = compileWithVersion(`the cluster has version 1, and this aggregator needs version %d`)
 )
+
+// compileWithVersion compiles pattern with this binary's cluster version in place of its %d.
+func compileWithVersion(pattern string) *regexp.Regexp {
+	return regexp.MustCompile(fmt.Sprintf(pattern, clusterversion.Current))
+}
 
 var steps = map[string]func(*stepRun){
 	"together":       (*stepRun).upgradeTogether,
@@ -31,6 +38,7 @@ var steps = map[string]func(*stepRun){
 	"rolling-ledger":      (*stepRun).rollLedger,
 	"rolling-aggregators": (*stepRun).rollAggregators,
 	"rolling-back":        (*stepRun).rollLedgerBack,
+	"rolling-back-late":   (*stepRun).rollLedgerBackAfterRise,
 }
 
 // upgradeTogether is the runbook's procedure.
@@ -90,8 +98,8 @@ func (run *stepRun) upgradeLedgerOneAtATime() {
 }
 
 // expectDiskRefusal starts the old binary on a directory that the new one has used, and waits for its exit.
-func (run *stepRun) expectDiskRefusal(node *localcluster.Process) {
-	run.expectLog(node, diskRefusal, func() { run.installBinary(run.oldBinary, node) })
+func (run *stepRun) expectDiskRefusal(node *localcluster.Process, refusal *regexp.Regexp) {
+	run.expectLog(node, refusal, func() { run.installBinary(run.oldBinary, node) })
 	run.waitUntil(node.Name+" has exited", func(context.Context) error {
 		if node.CheckFailure() == nil {
 			return errors.New("it is running")
@@ -104,7 +112,7 @@ func (run *stepRun) expectDiskRefusal(node *localcluster.Process) {
 func (run *stepRun) rollBackBeforeRise() {
 	node := run.LedgerNodes[0]
 	run.upgradeFirstNode()
-	run.expectDiskRefusal(node)
+	run.expectDiskRefusal(node, diskRefusal)
 	run.runAction(func() error { return errors.Join(os.RemoveAll(node.DataDirectory), node.Start()) })
 	run.waitForRounds()
 }
@@ -118,7 +126,7 @@ func (run *stepRun) rollBackAfterRise() {
 	run.runAction(func() error { return os.CopyFS(backupDirectory, os.DirFS(node.DataDirectory)) })
 	run.upgradeTogether()
 
-	run.expectDiskRefusal(node)
+	run.expectDiskRefusal(node, diskRefusal)
 	run.runAction(func() error { return os.RemoveAll(node.DataDirectory) })
 	// Without a placement the node only polls its peers, and version 1 does not log a failed poll.
 	run.expectLog(run.LedgerNodes[1], oldNodeRefusal, func() { run.runAction(node.Start) })

@@ -23,9 +23,9 @@ func (app *application) newAuditAccessCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "access [TOKEN]",
 		Short: "Print who enrolled, withdrew, read or charged patients, for auditors",
-		Long: `Print each enrollment, withdrawal of consent, statement read and direct transaction with its actor and
-time, oldest first. TOKEN selects one patient's records. With --json, each record is one line, and lists
-its patients by index. Only an auditor may run this command.`,
+		Long: `Print each enrollment, withdrawal of consent, merge, statement read and direct transaction with its actor
+and time, oldest first. TOKEN selects one patient's records. With --json, each record is one line, and
+lists its patients by index. Only an auditor may run this command.`,
 		Example: `  pomona audit access "$TOKEN"
   pomona audit access -   # reads the token from standard input, so that no process list shows it
   pomona audit access --json > access.jsonl`,

@@ -267,7 +267,7 @@ func (x *AuditHead) GetLastRestrictedSha256() []byte {
 // group in turn has its head, and then its records.
 type AuditLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1, on lines with a head.
+	// On lines with a head: 2 if the export omits the group's restricted records, otherwise 1.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//

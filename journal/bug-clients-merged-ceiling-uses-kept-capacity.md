@@ -1,13 +1,13 @@
-# A merged person's ceiling is that of the kept policy (open)
+# A merged person's ceiling was that of the kept policy
 
 Found by a model tester. After a merge of a token with epsilon 3 into one with epsilon 8, one transaction spent 95% of the person's allowance,
-although both ceilings were 0.25. The allowance itself holds.
+although both ceilings were 0.25. The allowance itself held.
 
-**Cause.** A merge withholds the difference of the capacities as spend. Ceilings apply to a policy's cost before any shard is asked, and a
-study's limit is one sum for each policy in its decision group. Neither has a term for a person.
+**Cause.** A ceiling acts by zeroing a policy's cost, and a shard read only the cost of the kept token's policy.
 
-**Not fixed.** A limit for one person would need each study's spend of that person in every reservation. Refusing to keep the laxer token
-forbids a documented use, and does not help when the orders force that direction. Where the orders are equal, keeping the stricter token
-avoids it.
+**Fix.** The merge's last step names the duplicates' policies. The shard denies the kept token whenever one of them has no cost, which is
+exactly when that duplicate would have been denied, for a transaction and for a study alike.
 
-**Test.** `TestMergedPersonKeepsTheStricterCeiling`, as an expected failure.
+**Cost.** One patient set for each such policy on a shard. A merge of version 2 gets the rule when it is repeated.
+
+**Test.** `TestMergedPersonKeepsTheStricterCeiling` and `TestKeptTokenIsDeniedWithoutACostUnderItsDuplicatesPolicy`.

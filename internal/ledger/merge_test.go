@@ -151,7 +151,6 @@ func TestWithdrawalPrecedesEnrollment(t *testing.T) {
 	checkEqual(t, "denied_positions", denied, []uint32{0, 1, 2, 4})
 }
 
-// This test shows an open bug, and is expected to fail: a ceiling is a share of the kept policy's capacity.
 func TestMergedPersonKeepsTheStricterCeiling(t *testing.T) {
 	t.Parallel()
 	f, duplicate := startFixture(t, smallTopology), makeTokens(patientCount, 1)[0]
@@ -161,8 +160,6 @@ func TestMergedPersonKeepsTheStricterCeiling(t *testing.T) {
 	f.enrollWithPriorSpend("strict", duplicate, 0)
 	checkEqual(t, "charged_count of the duplicate", f.chargeTokens("before", 1, f.tokens[1], duplicate), 1)
 	f.mergeTokens(f.tokens[0], duplicate)
-	if f.chargeTokens("after", 1, f.tokens[0]) == 0 {
-		t.Fatal("the person was denied: the bug is fixed, so make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: one transaction spent half of the person's allowance, although the duplicate's ceiling is 0.25")
+	checkEqual(t, "charged_count above the duplicate's ceiling", f.chargeTokens("after", 1, f.tokens[0]), 0)
+	checkEqual(t, "charged_count within the duplicate's ceiling", f.chargeTokens("small", 0.1, f.tokens[0]), 1)
 }

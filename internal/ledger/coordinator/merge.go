@@ -184,6 +184,7 @@ func (token tokenBudget) addUnresolvedHolds() {
 // makeFinalUpdate returns the command of step 5.
 func makeFinalUpdate(person *statev1.PersonRecord, tokens []tokenBudget, overlapUnits uint64) (*statev1.UpdateMerge, error) {
 	var duplicates []*statev1.Balance
+	var policyIDs []uint32
 	for _, token := range tokens[1:] {
 		if token.balance.PriorSpend == nil {
 			return nil, apierror.New(apierror.Unavailable,
@@ -191,11 +192,12 @@ func makeFinalUpdate(person *statev1.PersonRecord, tokens []tokenBudget, overlap
 		}
 		duplicates = append(duplicates,
 			&statev1.Balance{Policy: token.Policy, Statement: token.Statement, PriorSpend: token.balance.PriorSpend})
+		policyIDs = append(policyIDs, token.Policy.Id)
 	}
 	state := budget.DescribeDuplicates(tokens[0].Policy, duplicates)
 	state.OverlapUnits = overlapUnits
 	return &statev1.UpdateMerge{
-		TokenDigest: person.TokenDigests[0], State: state,
+		TokenDigest: person.TokenDigests[0], State: state, DuplicatePolicyIds: policyIDs,
 		ConsentWithdrawn: slices.ContainsFunc(tokens, func(token tokenBudget) bool { return token.ConsentWithdrawn }),
 	}, nil
 }

@@ -3033,8 +3033,10 @@ type UpdateMerge struct {
 	// For a duplicate: the operator's call names it as duplicate_token.
 	NamedDuplicate bool           `protobuf:"varint,6,opt,name=named_duplicate,json=namedDuplicate,proto3" json:"named_duplicate,omitempty"`
 	OverlapSearch  *OverlapSearch `protobuf:"bytes,7,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a kept token: the policies of its duplicates, whose ceilings also bind it.
+	DuplicatePolicyIds []uint32 `protobuf:"varint,8,rep,packed,name=duplicate_policy_ids,json=duplicatePolicyIds,proto3" json:"duplicate_policy_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UpdateMerge) Reset() {
@@ -3112,6 +3114,13 @@ func (x *UpdateMerge) GetNamedDuplicate() bool {
 func (x *UpdateMerge) GetOverlapSearch() *OverlapSearch {
 	if x != nil {
 		return x.OverlapSearch
+	}
+	return nil
+}
+
+func (x *UpdateMerge) GetDuplicatePolicyIds() []uint32 {
+	if x != nil {
+		return x.DuplicatePolicyIds
 	}
 	return nil
 }
@@ -3438,7 +3447,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0ewithheld_units\x18\x06 \x01(\x04R\rwithheldUnits\x12@\n" +
 	"\n" +
 	"duplicates\x18\a \x03(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
-	"duplicates\"\xda\x02\n" +
+	"duplicates\"\x8c\x03\n" +
 	"\vUpdateMerge\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05state\x12+\n" +
@@ -3446,7 +3455,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x06caller\x18\x04 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12'\n" +
 	"\x0fpatient_indexes\x18\x05 \x03(\rR\x0epatientIndexes\x12'\n" +
 	"\x0fnamed_duplicate\x18\x06 \x01(\bR\x0enamedDuplicate\x12E\n" +
-	"\x0eoverlap_search\x18\a \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\"\x84\x01\n" +
+	"\x0eoverlap_search\x18\a \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x120\n" +
+	"\x14duplicate_policy_ids\x18\b \x03(\rR\x12duplicatePolicyIds\"\x84\x01\n" +
 	"\x10WithdrawPatients\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
 	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\x12/\n" +

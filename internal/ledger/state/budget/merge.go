@@ -144,6 +144,7 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 	if command.ConsentWithdrawn {
 		shard.withdrawn.Add(index)
 	}
+	shard.addDuplicatePolicies(index, command.DuplicatePolicyIds)
 	record.Merge = joinMergeStates(record.Merge, command.State)
 	record.OverlapSearch = joinOverlapSearches(record.OverlapSearch, command.OverlapSearch)
 	if search := record.OverlapSearch; record.Merge.Finished &&

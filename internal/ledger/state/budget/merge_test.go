@@ -82,3 +82,17 @@ func BenchmarkRoundBesideDuplicates(b *testing.B) {
 		})
 	}
 }
+
+func TestKeptTokenIsDeniedWithoutACostUnderItsDuplicatesPolicy(t *testing.T) {
+	shard := newTestShard(t, 2)
+	command := makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true})
+	command.GetUpdateMerge().DuplicatePolicyIds = []uint32{0}
+	shard.mustApply(command)
+	for sequence, costUnits := range [][]uint64{{0, 10}, {0, 20, 3}, {7, 5}} {
+		reserve := makeReserve(uint64(sequence), 0, makeSet(0, 1))
+		reserve.GetReserve().CostUnits = costUnits
+		shard.mustApply(reserve)
+		shard.restart()
+	}
+	shard.expectRemaining(100-5, 100-35)
+}

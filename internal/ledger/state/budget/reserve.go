@@ -73,16 +73,17 @@ func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult
 		return rejection
 	}
 
-	added, withdrawn := newHold(command, named), named.ListCommonMembers(shard.withdrawn)
+	allExcluded := shard.selectExcludedPatients(command.CostUnits)
+	added, excluded := newHold(command, named), named.ListCommonMembers(allExcluded)
 	if named.HasRuns() {
 		// The library decides which runs remain, and the admitted set's bytes are part of the log's outcome.
-		added.admitted = named.Subtract(shard.withdrawn)
-	} else if len(withdrawn) > 0 {
-		added.admitted = patient.OpenPackedSet(named.EncodeWithout(withdrawn))
+		added.admitted = named.Subtract(allExcluded)
+	} else if len(excluded) > 0 {
+		added.admitted = patient.OpenPackedSet(named.EncodeWithout(excluded))
 	}
 	denied := shard.debitHold(added)
 	// The hold's set shares memory with its record, and never with buffer.
-	if command.StoresDelta || len(withdrawn)+len(denied) > 0 {
+	if command.StoresDelta || len(excluded)+len(denied) > 0 {
 		command.PatientSet = added.admitted.EncodeWithout(denied)
 		named = patient.OpenPackedSet(command.PatientSet)
 	}
@@ -92,8 +93,8 @@ func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult
 	shard.holds.Set(key, added)
 	shard.holdIndex.addHold(added, &shard.batchBuffer)
 	if command.StoresDelta {
-		if len(withdrawn) > 0 {
-			denied = roaring.Or(patient.NewSet(denied...), patient.NewSet(withdrawn...)).ToArray()
+		if len(excluded) > 0 {
+			denied = roaring.Or(patient.NewSet(denied...), patient.NewSet(excluded...)).ToArray()
 		}
 		shard.addRoundHold(added, denied)
 	}

@@ -23,6 +23,7 @@ import (
 //	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster version 2)
 //	"e" hospital name    the same for prior spend that it declared as shared (cluster version 3)
 //	"q" slot:8           PriorSpendRecord (cluster version 2)
+//	"m" policy ID:1      a patient set; see mergedpolicy.go (cluster version 3)
 //	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go
 //	"c" decision group:8 DecisionCursorRecord
 //	"s" study name       ChargingStudyRecord
@@ -151,7 +152,7 @@ func (shard *Shard) loadState() (err error) {
 	if shard.studies, err = statestore.OpenTable(shard.store, studyCodec); err != nil {
 		return err
 	}
-	return errors.Join(shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
+	return errors.Join(shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
 }
 
 func (shard *Shard) loadColumns(patientCount int) error {

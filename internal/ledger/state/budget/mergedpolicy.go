@@ -1,0 +1,59 @@
+package budget
+
+import (
+	"fmt"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// A reservation has no cost under a policy whose ceiling it would exceed, which denies that policy's patients. From
+// version 3 it also denies each kept token that has a duplicate under that policy, so a merge raises no ceiling.
+const duplicatePolicyPrefix = 'm'
+
+func (shard *Shard) loadDuplicatePolicies() (err error) {
+	shard.keptByDuplicatePolicy = map[uint8]*patient.Set{}
+	prefix := []byte{duplicatePolicyPrefix}
+	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(key, encoded []byte) bool {
+		policyID := key[len(key)-1]
+		if shard.keptByDuplicatePolicy[policyID], err = patient.DecodeSet(encoded); err != nil {
+			err = fmt.Errorf("decode the patients with a duplicate under policy %d: %w", policyID, err)
+		}
+		return err == nil
+	})
+	return err
+}
+
+// addDuplicatePolicies binds the kept token at index to the ceilings of policyIDs.
+func (shard *Shard) addDuplicatePolicies(index patient.Index, policyIDs []uint32) {
+	for _, id := range policyIDs {
+		policyID := uint8(id)
+		if policyID == shard.policyIDs[patient.GetSlot(index)] {
+			continue
+		}
+		if shard.keptByDuplicatePolicy[policyID] == nil {
+			shard.keptByDuplicatePolicy[policyID] = patient.NewSet()
+		}
+		if kept := shard.keptByDuplicatePolicy[policyID]; kept.CheckedAdd(index) {
+			shard.store.Set([]byte{duplicatePolicyPrefix, policyID}, patient.EncodeSet(kept))
+		}
+	}
+}
+
+// selectExcludedPatients returns those whom a reservation of costUnits denies whatever their balance. The caller must
+// not modify the result.
+func (shard *Shard) selectExcludedPatients(costUnits []uint64) *patient.Set {
+	excluded := shard.withdrawn
+	if len(shard.keptByDuplicatePolicy) == 0 {
+		return excluded
+	}
+	// The order is fixed, because it can affect the encoding of the admitted set.
+	for policyID := range MaxPolicyCount {
+		if kept := shard.keptByDuplicatePolicy[uint8(policyID)]; kept != nil && (policyID >= len(costUnits) || costUnits[policyID] == 0) {
+			excluded = roaring.Or(excluded, kept)
+		}
+	}
+	return excluded
+}

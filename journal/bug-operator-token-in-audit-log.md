@@ -5,11 +5,12 @@ and every hospital can export it.
 
 **Cause.** protojson and the ledger quoted their input. A key is checked only against the caller's patients.
 
-**Fix.** The errors omit such text. The key remains open: checking it against all patients would let a hospital probe for tokens without a record, and refusing
-every key with the form of a token would refuse SHA-256 hashes, which are common keys. A salted digest in place of the key would fix it, and changes the format
-of the audit log.
+**Fix.** The errors omit such text. From cluster version 3, the record of a transaction whose key has the form of a token has a digest of the key, salted with the
+group's secret. That also covers a token that is enrolled later, or whose shard is down. The record is indexed by the digest, so retries and restores find it.
+Checking the key against all patients would have let a hospital probe for tokens without a record, and refusing such keys would have refused SHA-256 hashes.
 
-**Cost.** Errors about a transaction do not name a key that has the form of a token.
+**Cost.** Errors, the audit log and the access log do not name such a key. Earlier records keep theirs, because they are chained. If a restore starts from a
+backup of version 2 in which the group had no salt key yet, a redacted key of the gap can be used again.
 
-**Test.** `TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens` and `TestKeyWithPatientTokenIsRefused`. `TestKeyWithAnotherHospitalsTokenIsRefused` is
-expected to fail.
+**Test.** `TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens`, `TestKeyWithPatientTokenIsRefused`, `TestKeyWithAnotherHospitalsTokenIsRedacted` and
+`TestRedactedKeyKeepsItsOutcome`.

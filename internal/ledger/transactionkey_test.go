@@ -34,14 +34,22 @@ func TestKeyWithPatientTokenIsRefused(t *testing.T) {
 	checkEqual(t, "charged_count", f.chargeTokens(hex.EncodeToString(hash[:]), 1, token), 1)
 }
 
-// This test shows an open bug, and is expected to fail: a key is checked only against the caller's own patients.
-func TestKeyWithAnotherHospitalsTokenIsRefused(t *testing.T) {
+func TestKeyWithAnotherHospitalsTokenIsRedacted(t *testing.T) {
 	t.Parallel()
 	f, token := startFixture(t, smallTopology), patient.Token(sha256.Sum256([]byte("foreign")))
 	enrollment := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: token[:]}
-	testutil.Must(f.NewClient("hospital/hospital-1/admin").EnrollPatients(f.ctx, enrollment))
-	if _, err := f.hospital.ReserveBudget(f.ctx, newReserveRequest(hex.EncodeToString(token[:]), selectTokens(f.tokens[0]))); err != nil {
-		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
+	reader, key := f.NewClient("hospital/hospital-1/admin"), hex.EncodeToString(token[:])
+	testutil.Must(reader.EnrollPatients(f.ctx, enrollment))
+	testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest(key, selectTokens(f.tokens[0]))))
+	for range 2 {
+		committed := testutil.Must(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key}))
+		checkEqual(t, "key", committed.Transaction.GetTransaction().Key, key)
 	}
-	t.Skip("expected failure: the key has another hospital's token, and was accepted")
+	var records [][]byte
+	for group := range testutil.Must(reader.GetLayout(f.ctx, &pomonav1.GetLayoutRequest{})).DecisionGroupCount {
+		records = append(records, testutil.Must(reader.ListAuditRecords(f.ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group})).Records...)
+	}
+	if len(records) != 1 || strings.Contains(string(records[0]), key) {
+		t.Errorf("records are %q, expected one without the token", records)
+	}
 }

@@ -1232,7 +1232,12 @@ func (x *GetStudyResponse) GetStudy() *Study {
 }
 
 type ListStudiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Returns at most 16 MiB of studies, and next_cursors for the others. Without
+	// it, the call fails if all studies together exceed a message.
+	Paged bool `protobuf:"varint,1,opt,name=paged,proto3" json:"paged,omitempty"`
+	// The previous page's next_cursors, or none for the first page.
+	Cursors       []*StudyCursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,19 +1272,88 @@ func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *ListStudiesRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *ListStudiesRequest) GetCursors() []*StudyCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// StudyCursor selects the studies of a decision group that follow a name.
+type StudyCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DecisionGroup uint32                 `protobuf:"varint,1,opt,name=decision_group,json=decisionGroup,proto3" json:"decision_group,omitempty"`
+	AfterName     string                 `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudyCursor) Reset() {
+	*x = StudyCursor{}
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudyCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudyCursor) ProtoMessage() {}
+
+func (x *StudyCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudyCursor.ProtoReflect.Descriptor instead.
+func (*StudyCursor) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StudyCursor) GetDecisionGroup() uint32 {
+	if x != nil {
+		return x.DecisionGroup
+	}
+	return 0
+}
+
+func (x *StudyCursor) GetAfterName() string {
+	if x != nil {
+		return x.AfterName
+	}
+	return ""
+}
+
 type ListStudiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In order of name.
+	// In order of name, within one page.
 	Studies []*Study `protobuf:"bytes,1,rep,name=studies,proto3" json:"studies,omitempty"`
 	// Decision groups whose studies are missing from the list.
 	UnavailableDecisionGroups []uint32 `protobuf:"varint,2,rep,packed,name=unavailable_decision_groups,json=unavailableDecisionGroups,proto3" json:"unavailable_decision_groups,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Empty in the last page.
+	NextCursors   []*StudyCursor `protobuf:"bytes,3,rep,name=next_cursors,json=nextCursors,proto3" json:"next_cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1365,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1378,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -1317,6 +1391,13 @@ func (x *ListStudiesResponse) GetStudies() []*Study {
 func (x *ListStudiesResponse) GetUnavailableDecisionGroups() []uint32 {
 	if x != nil {
 		return x.UnavailableDecisionGroups
+	}
+	return nil
+}
+
+func (x *ListStudiesResponse) GetNextCursors() []*StudyCursor {
+	if x != nil {
+		return x.NextCursors
 	}
 	return nil
 }
@@ -1338,7 +1419,7 @@ type SetStudyStateRequest struct {
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1431,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1444,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetStudyStateRequest) GetStudy() string {
@@ -1403,7 +1484,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1496,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1509,7 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
@@ -1452,7 +1533,7 @@ type ListAttemptsRequest struct {
 
 func (x *ListAttemptsRequest) Reset() {
 	*x = ListAttemptsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1545,7 @@ func (x *ListAttemptsRequest) String() string {
 func (*ListAttemptsRequest) ProtoMessage() {}
 
 func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1558,7 @@ func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsRequest.ProtoReflect.Descriptor instead.
 func (*ListAttemptsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAttemptsRequest) GetStudy() string {
@@ -1518,7 +1599,7 @@ type ListAttemptsResponse struct {
 
 func (x *ListAttemptsResponse) Reset() {
 	*x = ListAttemptsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1611,7 @@ func (x *ListAttemptsResponse) String() string {
 func (*ListAttemptsResponse) ProtoMessage() {}
 
 func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1624,7 @@ func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsResponse.ProtoReflect.Descriptor instead.
 func (*ListAttemptsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListAttemptsResponse) GetAttempts() []*Outcome {
@@ -1576,7 +1657,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1669,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1682,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetModelRequest) GetStudy() string {
@@ -1668,7 +1749,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1761,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1774,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetModelResponse) GetModel() *ModelVersion {
@@ -1733,7 +1814,7 @@ type ListModelsRequest struct {
 
 func (x *ListModelsRequest) Reset() {
 	*x = ListModelsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1826,7 @@ func (x *ListModelsRequest) String() string {
 func (*ListModelsRequest) ProtoMessage() {}
 
 func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1839,7 @@ func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListModelsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListModelsRequest) GetStudy() string {
@@ -1778,7 +1859,7 @@ type ListModelsResponse struct {
 
 func (x *ListModelsResponse) Reset() {
 	*x = ListModelsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1871,7 @@ func (x *ListModelsResponse) String() string {
 func (*ListModelsResponse) ProtoMessage() {}
 
 func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1884,7 @@ func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListModelsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListModelsResponse) GetModels() []*ModelVersion {
@@ -1827,7 +1908,7 @@ type PinModelRequest struct {
 
 func (x *PinModelRequest) Reset() {
 	*x = PinModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1920,7 @@ func (x *PinModelRequest) String() string {
 func (*PinModelRequest) ProtoMessage() {}
 
 func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1933,7 @@ func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelRequest.ProtoReflect.Descriptor instead.
 func (*PinModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PinModelRequest) GetStudy() string {
@@ -1891,7 +1972,7 @@ type PinModelResponse struct {
 
 func (x *PinModelResponse) Reset() {
 	*x = PinModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1984,7 @@ func (x *PinModelResponse) String() string {
 func (*PinModelResponse) ProtoMessage() {}
 
 func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1997,7 @@ func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelResponse.ProtoReflect.Descriptor instead.
 func (*PinModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{25}
 }
 
 var File_pomona_v1_study_proto protoreflect.FileDescriptor
@@ -2021,11 +2102,18 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x0fGetStudyRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\":\n" +
 	"\x10GetStudyResponse\x12&\n" +
-	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"\x14\n" +
-	"\x12ListStudiesRequest\"\x81\x01\n" +
+	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"\\\n" +
+	"\x12ListStudiesRequest\x12\x14\n" +
+	"\x05paged\x18\x01 \x01(\bR\x05paged\x120\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.pomona.v1.StudyCursorR\acursors\"S\n" +
+	"\vStudyCursor\x12%\n" +
+	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x02 \x01(\tR\tafterName\"\xbc\x01\n" +
 	"\x13ListStudiesResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12>\n" +
-	"\x1bunavailable_decision_groups\x18\x02 \x03(\rR\x19unavailableDecisionGroups\"\xc2\x01\n" +
+	"\x1bunavailable_decision_groups\x18\x02 \x03(\rR\x19unavailableDecisionGroups\x129\n" +
+	"\fnext_cursors\x18\x03 \x03(\v2\x16.pomona.v1.StudyCursorR\vnextCursors\"\xc2\x01\n" +
 	"\x14SetStudyStateRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
@@ -2095,7 +2183,7 @@ func file_pomona_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_pomona_v1_study_proto_goTypes = []any{
 	(EvaluationTask)(0),           // 0: pomona.v1.EvaluationTask
 	(StudyState)(0),               // 1: pomona.v1.StudyState
@@ -2113,52 +2201,55 @@ var file_pomona_v1_study_proto_goTypes = []any{
 	(*GetStudyRequest)(nil),       // 13: pomona.v1.GetStudyRequest
 	(*GetStudyResponse)(nil),      // 14: pomona.v1.GetStudyResponse
 	(*ListStudiesRequest)(nil),    // 15: pomona.v1.ListStudiesRequest
-	(*ListStudiesResponse)(nil),   // 16: pomona.v1.ListStudiesResponse
-	(*SetStudyStateRequest)(nil),  // 17: pomona.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil), // 18: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsRequest)(nil),   // 19: pomona.v1.ListAttemptsRequest
-	(*ListAttemptsResponse)(nil),  // 20: pomona.v1.ListAttemptsResponse
-	(*GetModelRequest)(nil),       // 21: pomona.v1.GetModelRequest
-	(*GetModelResponse)(nil),      // 22: pomona.v1.GetModelResponse
-	(*ListModelsRequest)(nil),     // 23: pomona.v1.ListModelsRequest
-	(*ListModelsResponse)(nil),    // 24: pomona.v1.ListModelsResponse
-	(*PinModelRequest)(nil),       // 25: pomona.v1.PinModelRequest
-	(*PinModelResponse)(nil),      // 26: pomona.v1.PinModelResponse
-	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(OutcomeState)(0),             // 29: pomona.v1.OutcomeState
-	(*Evaluation)(nil),            // 30: pomona.v1.Evaluation
-	(*Outcome)(nil),               // 31: pomona.v1.Outcome
+	(*StudyCursor)(nil),           // 16: pomona.v1.StudyCursor
+	(*ListStudiesResponse)(nil),   // 17: pomona.v1.ListStudiesResponse
+	(*SetStudyStateRequest)(nil),  // 18: pomona.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil), // 19: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsRequest)(nil),   // 20: pomona.v1.ListAttemptsRequest
+	(*ListAttemptsResponse)(nil),  // 21: pomona.v1.ListAttemptsResponse
+	(*GetModelRequest)(nil),       // 22: pomona.v1.GetModelRequest
+	(*GetModelResponse)(nil),      // 23: pomona.v1.GetModelResponse
+	(*ListModelsRequest)(nil),     // 24: pomona.v1.ListModelsRequest
+	(*ListModelsResponse)(nil),    // 25: pomona.v1.ListModelsResponse
+	(*PinModelRequest)(nil),       // 26: pomona.v1.PinModelRequest
+	(*PinModelResponse)(nil),      // 27: pomona.v1.PinModelResponse
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(OutcomeState)(0),             // 30: pomona.v1.OutcomeState
+	(*Evaluation)(nil),            // 31: pomona.v1.Evaluation
+	(*Outcome)(nil),               // 32: pomona.v1.Outcome
 }
 var file_pomona_v1_study_proto_depIdxs = []int32{
 	4,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
-	27, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
-	28, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
-	27, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
-	27, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
+	28, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
+	29, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
+	28, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
+	28, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
 	5,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
 	3,  // 6: pomona.v1.StudySpec.evaluation:type_name -> pomona.v1.EvaluationSpec
 	0,  // 7: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
 	6,  // 8: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
 	7,  // 9: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
 	1,  // 10: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
-	29, // 11: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
+	30, // 11: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
 	9,  // 12: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
-	30, // 13: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
+	31, // 13: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
 	2,  // 14: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
 	8,  // 15: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
 	8,  // 16: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
-	8,  // 17: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
-	1,  // 18: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
-	8,  // 19: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
-	31, // 20: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
-	10, // 21: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
-	10, // 22: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 17: pomona.v1.ListStudiesRequest.cursors:type_name -> pomona.v1.StudyCursor
+	8,  // 18: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
+	16, // 19: pomona.v1.ListStudiesResponse.next_cursors:type_name -> pomona.v1.StudyCursor
+	1,  // 20: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
+	8,  // 21: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
+	32, // 22: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
+	10, // 23: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
+	10, // 24: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_study_proto_init() }
@@ -2173,15 +2264,15 @@ func file_pomona_v1_study_proto_init() {
 		(*OptimizerSpec_Adam)(nil),
 	}
 	file_pomona_v1_study_proto_msgTypes[5].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[15].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[19].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[16].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_study_proto_rawDesc), len(file_pomona_v1_study_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

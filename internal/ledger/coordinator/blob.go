@@ -27,7 +27,9 @@ type Staging struct {
 	// RequestDigest, unless it is nil, identifies the request and its values, and determines the blobs' IDs. A retry
 	// then builds the same command, and joins the proposal in progress.
 	RequestDigest []byte
-	Chunks        []*statev1.DecisionCommand
+	// Tenant is StageChunk.tenant, which needs cluster version 3.
+	Tenant string
+	Chunks []*statev1.DecisionCommand
 }
 
 // AddBlob returns the reference to value, which is nil if value is empty.
@@ -38,6 +40,9 @@ func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 		id = binary.BigEndian.Uint64(hash[:])
 	}
 	blob, chunks := decision.SplitBlob(max(id, 1), value)
+	for _, chunk := range chunks {
+		chunk.GetStageChunk().Tenant = staging.Tenant
+	}
 	staging.Chunks = append(staging.Chunks, chunks...)
 	return blob
 }

@@ -203,11 +203,6 @@ func (client *Client) LocateStudies(
 	return callLedger(ctx, client, stub.LocateStudies, request, smallCall)
 }
 
-// ListStudies calls LedgerService.ListStudies.
-func (client *Client) ListStudies(ctx context.Context, request *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
-	return callLedger(ctx, client, stub.ListStudies, request, largeCall)
-}
-
 // SetStudyState calls LedgerService.SetStudyState.
 func (client *Client) SetStudyState(ctx context.Context, request *pomonav1.SetStudyStateRequest) (*pomonav1.SetStudyStateResponse, error) {
 	request = proto.CloneOf(request)

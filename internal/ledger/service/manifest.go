@@ -44,17 +44,20 @@ func (service *Service) checkTrusteeRemovals(ctx context.Context, current, next 
 	if err := service.fenceEarlierCommittees(ctx, current); err != nil {
 		return err
 	}
-	listed, err := service.ListStudies(ctx, &pomonav1.ListStudiesRequest{})
+	var pendingStudies []*pomonav1.Study
+	groups, err := service.visitStudies(ctx, func(study *pomonav1.Study) error {
+		if study.ReleasePending && study.State != pomonav1.StudyState_STUDY_STATE_STOPPED {
+			pendingStudies = append(pendingStudies, &pomonav1.Study{Name: study.Name, CurrentRound: study.CurrentRound})
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	if groups := listed.UnavailableDecisionGroups; len(groups) > 0 {
+	if len(groups) > 0 {
 		return apierror.New(apierror.Unavailable, "decision groups %v did not answer, and their rounds may need a removed trustee", groups)
 	}
-	for _, study := range listed.Studies {
-		if !study.ReleasePending || study.State == pomonav1.StudyState_STUDY_STATE_STOPPED {
-			continue
-		}
+	for _, study := range pendingStudies {
 		query := &statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: study.Name, Round: study.CurrentRound}}
 		result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), service.layout.GetDecisionGroup(study.Name),
 			&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}})

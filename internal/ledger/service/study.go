@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -85,7 +82,7 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 	if err != nil {
 		return nil, asInvalidArgument(err)
 	}
-	var staging coordinator.Staging
+	staging := service.newTenantStaging(ctx)
 	create := &statev1.CreateStudy{
 		Name:                 spec.GetName(),
 		Spec:                 spec.Encoded,
@@ -100,7 +97,7 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 	if create.CeilingShares, err = service.listCeilingShares(ctx, spec); err != nil {
 		return nil, err
 	}
-	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), &staging,
+	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), staging,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
 	if err != nil {
 		return nil, err
@@ -112,36 +109,6 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 func (service *Service) GetStudy(ctx context.Context, request *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
 	study, err := service.readStudy(ctx, request.Study)
 	return &pomonav1.GetStudyResponse{Study: redactStudy(ctx, study)}, err
-}
-
-// ListStudies implements LedgerService.
-func (service *Service) ListStudies(ctx context.Context, request *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
-	ctx, cancel := context.WithTimeout(router.WithLargeResult(ctx), surveyTimeout)
-	defer cancel()
-	results, errs := make([]*statev1.DecisionResult, service.layout.DecisionGroupCount), make([]error, service.layout.DecisionGroupCount)
-	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListStudies{ListStudies: request}}
-	var running sync.WaitGroup
-	for index := range results {
-		running.Go(func() {
-			results[index], errs[index] = service.router.QueryDecisions(ctx, sharding.MakeDecisionGroupID(uint32(index)), query)
-		})
-	}
-	running.Wait()
-	// With no answer at all, this node may be the one that is cut off.
-	if !slices.Contains(errs, nil) {
-		return nil, errs[0]
-	}
-	response := &pomonav1.ListStudiesResponse{}
-	for index, result := range results {
-		if errs[index] != nil {
-			response.UnavailableDecisionGroups = append(response.UnavailableDecisionGroups, uint32(index))
-		}
-		for _, study := range result.Studies {
-			response.Studies = append(response.Studies, redactStudy(ctx, study))
-		}
-	}
-	slices.SortFunc(response.Studies, func(a, b *pomonav1.Study) int { return cmp.Compare(a.Name, b.Name) })
-	return response, nil
 }
 
 // SetStudyState implements LedgerService.

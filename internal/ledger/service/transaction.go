@@ -157,8 +157,16 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
 	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	outcome, err := service.proposeCommit(ctx, group, &coordinator.Staging{}, commit, request.Mechanism, uncharged)
+	outcome, err := service.proposeCommit(ctx, group, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
+}
+
+// newTenantStaging returns a staging that uses the caller's share, so that it leaves room for the values of rounds.
+func (service *Service) newTenantStaging(ctx context.Context) *coordinator.Staging {
+	if service.members.Placements.GetClusterVersion() < clusterversion.Third {
+		return &coordinator.Staging{}
+	}
+	return &coordinator.Staging{Tenant: getTenant(ctx)}
 }
 
 // encodeUncharged does not check a set's enrollment, because the decision group

@@ -442,7 +442,9 @@ type DecisionQuery struct {
 	//	*DecisionQuery_ListAccessRecords
 	//	*DecisionQuery_ListUnrestrictedRecords
 	//	*DecisionQuery_ReadChunk
-	Operation     isDecisionQuery_Operation `protobuf_oneof:"operation"`
+	Operation isDecisionQuery_Operation `protobuf_oneof:"operation"`
+	// Bounds list_studies. A node of version 2 ignores it, and lists all.
+	StudyPage     *StudyPage `protobuf:"bytes,70,opt,name=study_page,json=studyPage,proto3" json:"study_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *DecisionQuery) GetReadChunk() *ReadChunk {
 	return nil
 }
 
+func (x *DecisionQuery) GetStudyPage() *StudyPage {
+	if x != nil {
+		return x.StudyPage
+	}
+	return nil
+}
+
 type isDecisionQuery_Operation interface {
 	isDecisionQuery_Operation()
 }
@@ -716,6 +725,59 @@ func (*DecisionQuery_ListUnrestrictedRecords) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ReadChunk) isDecisionQuery_Operation() {}
 
+// StudyPage selects the studies that follow after_name, up to max_bytes.
+type StudyPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterName     string                 `protobuf:"bytes,1,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
+	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudyPage) Reset() {
+	*x = StudyPage{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudyPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudyPage) ProtoMessage() {}
+
+func (x *StudyPage) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudyPage.ProtoReflect.Descriptor instead.
+func (*StudyPage) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StudyPage) GetAfterName() string {
+	if x != nil {
+		return x.AfterName
+	}
+	return ""
+}
+
+func (x *StudyPage) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 // DecisionResult answers a command or a query.
 type DecisionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,14 +822,16 @@ type DecisionResult struct {
 	OptimizerState *Blob `protobuf:"bytes,61,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
 	MaskedSum      *Blob `protobuf:"bytes,62,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
 	// For ReadChunk.
-	Chunk         []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chunk []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// For list_studies: study_page has left later studies out.
+	HasMoreStudies bool `protobuf:"varint,70,opt,name=has_more_studies,json=hasMoreStudies,proto3" json:"has_more_studies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
 	*x = DecisionResult{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[2]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +843,7 @@ func (x *DecisionResult) String() string {
 func (*DecisionResult) ProtoMessage() {}
 
 func (x *DecisionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[2]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +856,7 @@ func (x *DecisionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionResult.ProtoReflect.Descriptor instead.
 func (*DecisionResult) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DecisionResult) GetError() *v1.Error {
@@ -956,6 +1020,13 @@ func (x *DecisionResult) GetChunk() []byte {
 	return nil
 }
 
+func (x *DecisionResult) GetHasMoreStudies() bool {
+	if x != nil {
+		return x.HasMoreStudies
+	}
+	return false
+}
+
 // Subject is what a transaction is for.
 type Subject struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1041,7 @@ type Subject struct {
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[3]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1053,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[3]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1066,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Subject) GetKind() isSubject_Kind {
@@ -1058,7 +1129,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1141,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1154,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetSequence() uint64 {
@@ -1137,7 +1208,7 @@ type ShardPatients struct {
 
 func (x *ShardPatients) Reset() {
 	*x = ShardPatients{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1220,7 @@ func (x *ShardPatients) String() string {
 func (*ShardPatients) ProtoMessage() {}
 
 func (x *ShardPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1233,7 @@ func (x *ShardPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPatients.ProtoReflect.Descriptor instead.
 func (*ShardPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardPatients) GetShard() uint32 {
@@ -1211,7 +1282,7 @@ type AdvanceClock struct {
 
 func (x *AdvanceClock) Reset() {
 	*x = AdvanceClock{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1294,7 @@ func (x *AdvanceClock) String() string {
 func (*AdvanceClock) ProtoMessage() {}
 
 func (x *AdvanceClock) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1307,7 @@ func (x *AdvanceClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceClock.ProtoReflect.Descriptor instead.
 func (*AdvanceClock) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdvanceClock) GetNowMs() uint64 {
@@ -1259,7 +1330,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1342,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1355,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Blob) GetId() uint64 {
@@ -1302,17 +1373,19 @@ func (x *Blob) GetSizeBytes() uint64 {
 }
 
 type StageChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blob          *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
-	ChunkIndex    uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Blob       *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	ChunkIndex uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	Data       []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The hospital or principal whose share the blob uses. Empty for a round's.
+	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageChunk) Reset() {
 	*x = StageChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1397,7 @@ func (x *StageChunk) String() string {
 func (*StageChunk) ProtoMessage() {}
 
 func (x *StageChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1410,7 @@ func (x *StageChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageChunk.ProtoReflect.Descriptor instead.
 func (*StageChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StageChunk) GetBlob() *Blob {
@@ -1359,6 +1432,13 @@ func (x *StageChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *StageChunk) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type OpenTransaction struct {
@@ -1384,7 +1464,7 @@ type OpenTransaction struct {
 
 func (x *OpenTransaction) Reset() {
 	*x = OpenTransaction{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1476,7 @@ func (x *OpenTransaction) String() string {
 func (*OpenTransaction) ProtoMessage() {}
 
 func (x *OpenTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1489,7 @@ func (x *OpenTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTransaction.ProtoReflect.Descriptor instead.
 func (*OpenTransaction) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenTransaction) GetId() *v1.TransactionID {
@@ -1495,7 +1575,7 @@ type GrantSequences struct {
 
 func (x *GrantSequences) Reset() {
 	*x = GrantSequences{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1587,7 @@ func (x *GrantSequences) String() string {
 func (*GrantSequences) ProtoMessage() {}
 
 func (x *GrantSequences) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1600,7 @@ func (x *GrantSequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantSequences.ProtoReflect.Descriptor instead.
 func (*GrantSequences) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GrantSequences) GetSequenceCount() uint32 {
@@ -1554,7 +1634,7 @@ type SequenceGrant struct {
 
 func (x *SequenceGrant) Reset() {
 	*x = SequenceGrant{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1646,7 @@ func (x *SequenceGrant) String() string {
 func (*SequenceGrant) ProtoMessage() {}
 
 func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1659,7 @@ func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceGrant.ProtoReflect.Descriptor instead.
 func (*SequenceGrant) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SequenceGrant) GetFirstSequence() uint64 {
@@ -1624,7 +1704,7 @@ type Presumption struct {
 
 func (x *Presumption) Reset() {
 	*x = Presumption{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1716,7 @@ func (x *Presumption) String() string {
 func (*Presumption) ProtoMessage() {}
 
 func (x *Presumption) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1729,7 @@ func (x *Presumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presumption.ProtoReflect.Descriptor instead.
 func (*Presumption) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Presumption) GetSequence() uint64 {
@@ -1681,7 +1761,7 @@ type PresumptionReport struct {
 
 func (x *PresumptionReport) Reset() {
 	*x = PresumptionReport{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1773,7 @@ func (x *PresumptionReport) String() string {
 func (*PresumptionReport) ProtoMessage() {}
 
 func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1786,7 @@ func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresumptionReport.ProtoReflect.Descriptor instead.
 func (*PresumptionReport) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PresumptionReport) GetId() *v1.TransactionID {
@@ -1740,7 +1820,7 @@ type ReportPresumptions struct {
 
 func (x *ReportPresumptions) Reset() {
 	*x = ReportPresumptions{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1832,7 @@ func (x *ReportPresumptions) String() string {
 func (*ReportPresumptions) ProtoMessage() {}
 
 func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1845,7 @@ func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPresumptions.ProtoReflect.Descriptor instead.
 func (*ReportPresumptions) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportPresumptions) GetReports() []*PresumptionReport {
@@ -1788,7 +1868,7 @@ type AttemptOpening struct {
 
 func (x *AttemptOpening) Reset() {
 	*x = AttemptOpening{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1880,7 @@ func (x *AttemptOpening) String() string {
 func (*AttemptOpening) ProtoMessage() {}
 
 func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1893,7 @@ func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptOpening.ProtoReflect.Descriptor instead.
 func (*AttemptOpening) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AttemptOpening) GetStudy() string {
@@ -1862,7 +1942,7 @@ type OpenAttempt struct {
 
 func (x *OpenAttempt) Reset() {
 	*x = OpenAttempt{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1954,7 @@ func (x *OpenAttempt) String() string {
 func (*OpenAttempt) ProtoMessage() {}
 
 func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1967,7 @@ func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttempt.ProtoReflect.Descriptor instead.
 func (*OpenAttempt) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenAttempt) GetRequest() *AttemptOpening {
@@ -1959,7 +2039,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2051,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2064,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Admit) GetSubject() *Subject {
@@ -2059,7 +2139,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2151,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2164,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetSubject() *Subject {
@@ -2183,7 +2263,7 @@ type RoundCommit struct {
 
 func (x *RoundCommit) Reset() {
 	*x = RoundCommit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2275,7 @@ func (x *RoundCommit) String() string {
 func (*RoundCommit) ProtoMessage() {}
 
 func (x *RoundCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2288,7 @@ func (x *RoundCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCommit.ProtoReflect.Descriptor instead.
 func (*RoundCommit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoundCommit) GetCertificate() *v1.SurvivorCertificate {
@@ -2278,7 +2358,7 @@ type RequireManifest struct {
 
 func (x *RequireManifest) Reset() {
 	*x = RequireManifest{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2370,7 @@ func (x *RequireManifest) String() string {
 func (*RequireManifest) ProtoMessage() {}
 
 func (x *RequireManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2383,7 @@ func (x *RequireManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireManifest.ProtoReflect.Descriptor instead.
 func (*RequireManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequireManifest) GetSequence() uint64 {
@@ -2323,7 +2403,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2415,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2428,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -2383,7 +2463,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2475,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2488,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -2463,7 +2543,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2555,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2568,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -2508,7 +2588,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2600,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2613,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -2560,7 +2640,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2652,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2665,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -2620,7 +2700,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2712,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2725,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -2718,7 +2798,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2810,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2823,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -2786,7 +2866,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2878,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2891,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -2849,7 +2929,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2941,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2954,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -2928,7 +3008,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3020,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3033,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -3045,7 +3125,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3150,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -3155,7 +3235,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3247,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3260,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -3215,7 +3295,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3307,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3320,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -3269,7 +3349,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3361,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3374,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -3314,7 +3394,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3406,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3419,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -3367,7 +3447,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3459,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3472,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -3421,7 +3501,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3513,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3526,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -3465,7 +3545,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3557,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3570,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -3508,7 +3588,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3600,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3613,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 type DecisionStatistics struct {
@@ -3553,7 +3633,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3645,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3658,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -3650,7 +3730,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3742,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3755,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -3754,7 +3834,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3846,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3859,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -3850,7 +3930,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3942,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3955,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -3916,7 +3996,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4008,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4021,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -4007,14 +4087,16 @@ type StagedBlobRecord struct {
 	// By chunk index.
 	Received []bool `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
 	// As in TransactionRecord.
-	AwaitsClock   bool `protobuf:"varint,4,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	AwaitsClock bool `protobuf:"varint,4,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	// As in StageChunk.
+	Tenant        string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4108,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4121,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -4068,6 +4150,13 @@ func (x *StagedBlobRecord) GetAwaitsClock() bool {
 		return x.AwaitsClock
 	}
 	return false
+}
+
+func (x *StagedBlobRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type StudyRecord struct {
@@ -4110,7 +4199,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4211,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4224,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -4289,7 +4378,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4390,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4403,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -4353,7 +4442,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4454,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4467,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -4422,7 +4511,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4523,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4536,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -4510,7 +4599,7 @@ type ReadChunk struct {
 
 func (x *ReadChunk) Reset() {
 	*x = ReadChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4611,7 @@ func (x *ReadChunk) String() string {
 func (*ReadChunk) ProtoMessage() {}
 
 func (x *ReadChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4624,7 @@ func (x *ReadChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
 func (*ReadChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadChunk) GetBlob() *Blob {
@@ -4583,7 +4672,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
 	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
-	"\toperation\"\xf1\b\n" +
+	"\toperation\"\xac\t\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -4603,8 +4692,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x12f\n" +
 	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecords\x12;\n" +
 	"\n" +
-	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunkB\v\n" +
-	"\toperation\"\x86\n" +
+	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x129\n" +
+	"\n" +
+	"study_page\x18F \x01(\v2\x1a.pomona.state.v1.StudyPageR\tstudyPageB\v\n" +
+	"\toperation\"G\n" +
+	"\tStudyPage\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xb0\n" +
 	"\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
@@ -4634,7 +4729,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0foptimizer_state\x18= \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerState\x124\n" +
 	"\n" +
 	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12\x14\n" +
-	"\x05chunk\x18? \x01(\fR\x05chunk\"\x81\x01\n" +
+	"\x05chunk\x18? \x01(\fR\x05chunk\x12(\n" +
+	"\x10has_more_studies\x18F \x01(\bR\x0ehasMoreStudies\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -4658,13 +4754,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"l\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\x84\x01\n" +
 	"\n" +
 	"StageChunk\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8f\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x8f\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4884,13 +4981,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x06 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
-	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\"\x9d\x01\n" +
+	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\"\xb5\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
-	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\"\x95\a\n" +
+	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x95\a\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -4957,209 +5055,211 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
 	(*DecisionQuery)(nil),                // 2: pomona.state.v1.DecisionQuery
-	(*DecisionResult)(nil),               // 3: pomona.state.v1.DecisionResult
-	(*Subject)(nil),                      // 4: pomona.state.v1.Subject
-	(*Reservation)(nil),                  // 5: pomona.state.v1.Reservation
-	(*ShardPatients)(nil),                // 6: pomona.state.v1.ShardPatients
-	(*AdvanceClock)(nil),                 // 7: pomona.state.v1.AdvanceClock
-	(*Blob)(nil),                         // 8: pomona.state.v1.Blob
-	(*StageChunk)(nil),                   // 9: pomona.state.v1.StageChunk
-	(*OpenTransaction)(nil),              // 10: pomona.state.v1.OpenTransaction
-	(*GrantSequences)(nil),               // 11: pomona.state.v1.GrantSequences
-	(*SequenceGrant)(nil),                // 12: pomona.state.v1.SequenceGrant
-	(*Presumption)(nil),                  // 13: pomona.state.v1.Presumption
-	(*PresumptionReport)(nil),            // 14: pomona.state.v1.PresumptionReport
-	(*ReportPresumptions)(nil),           // 15: pomona.state.v1.ReportPresumptions
-	(*AttemptOpening)(nil),               // 16: pomona.state.v1.AttemptOpening
-	(*OpenAttempt)(nil),                  // 17: pomona.state.v1.OpenAttempt
-	(*Admit)(nil),                        // 18: pomona.state.v1.Admit
-	(*Commit)(nil),                       // 19: pomona.state.v1.Commit
-	(*RoundCommit)(nil),                  // 20: pomona.state.v1.RoundCommit
-	(*RequireManifest)(nil),              // 21: pomona.state.v1.RequireManifest
-	(*StagedPackage)(nil),                // 22: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 23: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 24: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 25: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 26: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 27: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 28: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 29: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 30: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 31: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 32: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 33: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 34: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 35: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 36: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 37: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 38: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 39: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 40: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 41: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 42: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 43: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 44: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 45: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 46: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 47: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 48: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 49: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 50: pomona.state.v1.TransactionAccessRecord
-	(*ReadChunk)(nil),                    // 51: pomona.state.v1.ReadChunk
-	(*v1.GetStudyRequest)(nil),           // 52: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 53: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 54: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 55: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 56: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 57: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 58: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 59: pomona.state.v1.ListAccessRecords
-	(*v1.Error)(nil),                     // 60: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 61: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 62: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 63: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 64: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 65: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 66: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 67: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 68: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 69: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 70: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 71: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 72: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 73: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 74: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 75: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 76: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 77: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 78: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 79: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 80: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 81: pomona.v1.ModelVersion
+	(*StudyPage)(nil),                    // 3: pomona.state.v1.StudyPage
+	(*DecisionResult)(nil),               // 4: pomona.state.v1.DecisionResult
+	(*Subject)(nil),                      // 5: pomona.state.v1.Subject
+	(*Reservation)(nil),                  // 6: pomona.state.v1.Reservation
+	(*ShardPatients)(nil),                // 7: pomona.state.v1.ShardPatients
+	(*AdvanceClock)(nil),                 // 8: pomona.state.v1.AdvanceClock
+	(*Blob)(nil),                         // 9: pomona.state.v1.Blob
+	(*StageChunk)(nil),                   // 10: pomona.state.v1.StageChunk
+	(*OpenTransaction)(nil),              // 11: pomona.state.v1.OpenTransaction
+	(*GrantSequences)(nil),               // 12: pomona.state.v1.GrantSequences
+	(*SequenceGrant)(nil),                // 13: pomona.state.v1.SequenceGrant
+	(*Presumption)(nil),                  // 14: pomona.state.v1.Presumption
+	(*PresumptionReport)(nil),            // 15: pomona.state.v1.PresumptionReport
+	(*ReportPresumptions)(nil),           // 16: pomona.state.v1.ReportPresumptions
+	(*AttemptOpening)(nil),               // 17: pomona.state.v1.AttemptOpening
+	(*OpenAttempt)(nil),                  // 18: pomona.state.v1.OpenAttempt
+	(*Admit)(nil),                        // 19: pomona.state.v1.Admit
+	(*Commit)(nil),                       // 20: pomona.state.v1.Commit
+	(*RoundCommit)(nil),                  // 21: pomona.state.v1.RoundCommit
+	(*RequireManifest)(nil),              // 22: pomona.state.v1.RequireManifest
+	(*StagedPackage)(nil),                // 23: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 24: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 25: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 26: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 27: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 28: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 29: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 30: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 31: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 32: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 33: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 34: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 35: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 36: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 37: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 38: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 39: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 40: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 41: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 42: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 43: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 44: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 45: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 46: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 47: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 48: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 49: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 50: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 51: pomona.state.v1.TransactionAccessRecord
+	(*ReadChunk)(nil),                    // 52: pomona.state.v1.ReadChunk
+	(*v1.GetStudyRequest)(nil),           // 53: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 54: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 55: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 56: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 57: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 58: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 59: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 60: pomona.state.v1.ListAccessRecords
+	(*v1.Error)(nil),                     // 61: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 62: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 63: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 64: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 65: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 66: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 67: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 68: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 69: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 70: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 71: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 72: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 73: pomona.v1.SurvivorCertificate
+	(v1.LeaseMode)(0),                    // 74: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 75: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 76: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 77: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 78: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 79: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 80: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 81: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 82: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
-	7,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
-	9,   // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
-	10,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
-	17,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
-	18,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
-	19,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	23,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	24,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	26,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	31,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	28,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	32,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	29,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	30,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	38,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
-	21,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
-	11,  // 16: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
-	15,  // 17: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
-	9,   // 18: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	4,   // 19: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	33,  // 20: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	35,  // 21: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	52,  // 22: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	53,  // 23: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	54,  // 24: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	55,  // 25: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	56,  // 26: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	37,  // 27: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	40,  // 28: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	57,  // 29: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	58,  // 30: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	59,  // 31: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	39,  // 32: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	51,  // 33: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	60,  // 34: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	61,  // 35: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	5,   // 36: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	62,  // 37: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	63,  // 38: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	34,  // 39: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	36,  // 40: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	64,  // 41: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	65,  // 42: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	66,  // 43: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	67,  // 44: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	41,  // 45: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	68,  // 46: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	69,  // 47: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	12,  // 48: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	8,   // 49: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	8,   // 50: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	8,   // 51: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	70,  // 52: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	71,  // 53: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	6,   // 54: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	6,   // 55: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	8,   // 56: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	71,  // 57: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	13,  // 58: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	14,  // 59: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 60: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	71,  // 61: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	14,  // 62: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 63: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	4,   // 64: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	6,   // 65: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	14,  // 66: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	4,   // 67: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 68: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	20,  // 69: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	6,   // 70: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	14,  // 71: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	72,  // 72: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	8,   // 73: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	8,   // 74: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	22,  // 75: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	8,   // 76: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 77: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	4,   // 78: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	25,  // 79: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	27,  // 80: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	73,  // 81: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	74,  // 82: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	70,  // 83: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 84: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	70,  // 85: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	8,   // 86: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	8,   // 87: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	75,  // 88: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	76,  // 89: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	77,  // 90: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 91: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	25,  // 92: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	78,  // 93: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	79,  // 94: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	57,  // 95: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	25,  // 96: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	49,  // 97: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	61,  // 98: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	5,   // 99: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	80,  // 100: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	8,   // 101: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	31,  // 102: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	74,  // 103: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	20,  // 104: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	48,  // 105: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	8,   // 106: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	77,  // 107: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	81,  // 108: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	8,   // 109: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	8,   // 110: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	8,   // 111: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	8,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
+	10,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
+	11,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
+	18,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
+	19,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
+	20,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
+	24,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	25,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	27,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	32,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	29,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	33,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	30,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	31,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	39,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	22,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
+	12,  // 16: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	16,  // 17: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	10,  // 18: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	5,   // 19: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	34,  // 20: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	36,  // 21: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	53,  // 22: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	54,  // 23: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	55,  // 24: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	56,  // 25: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	57,  // 26: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	38,  // 27: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	41,  // 28: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	58,  // 29: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	59,  // 30: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	60,  // 31: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	40,  // 32: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	52,  // 33: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	3,   // 34: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	61,  // 35: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	62,  // 36: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	6,   // 37: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	63,  // 38: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	64,  // 39: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	35,  // 40: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	37,  // 41: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	65,  // 42: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	66,  // 43: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	67,  // 44: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	68,  // 45: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	42,  // 46: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	69,  // 47: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	70,  // 48: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	13,  // 49: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	9,   // 50: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	9,   // 51: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	9,   // 52: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	71,  // 53: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	72,  // 54: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	7,   // 55: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	7,   // 56: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	9,   // 57: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	72,  // 58: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	14,  // 59: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	15,  // 60: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	7,   // 61: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	72,  // 62: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	15,  // 63: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	17,  // 64: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	5,   // 65: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	7,   // 66: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	15,  // 67: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	5,   // 68: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	9,   // 69: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	21,  // 70: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	7,   // 71: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	15,  // 72: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	73,  // 73: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	9,   // 74: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	9,   // 75: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	23,  // 76: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	9,   // 77: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	9,   // 78: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	5,   // 79: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	26,  // 80: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	28,  // 81: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	74,  // 82: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	75,  // 83: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	71,  // 84: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	9,   // 85: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	71,  // 86: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	9,   // 87: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	9,   // 88: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	76,  // 89: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	77,  // 90: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	78,  // 91: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 92: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	26,  // 93: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	79,  // 94: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	80,  // 95: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	58,  // 96: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	26,  // 97: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	50,  // 98: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	62,  // 99: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	6,   // 100: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	81,  // 101: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	9,   // 102: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	32,  // 103: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	75,  // 104: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	21,  // 105: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	49,  // 106: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	9,   // 107: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	78,  // 108: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	82,  // 109: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	9,   // 110: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	9,   // 111: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	9,   // 112: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -5205,18 +5305,18 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_ListUnrestrictedRecords)(nil),
 		(*DecisionQuery_ReadChunk)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[3].OneofWrappers = []any{
+	file_pomona_state_v1_decision_proto_msgTypes[4].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[27].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

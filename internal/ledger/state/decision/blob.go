@@ -68,8 +68,12 @@ func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionRes
 			return reject(apierror.Overloaded, "decision group %d has %d bytes staged in %d blobs",
 				group.id, stagedBytes, group.stagedBlobs.Len())
 		}
+		if rejection := group.checkStagingShare(command); rejection != nil {
+			return rejection
+		}
 		staged = &statev1.StagedBlobRecord{
 			Blob:       blob,
+			Tenant:     command.Tenant,
 			DeadlineMs: group.nowMs + stagingTimeoutMs,
 			Received:   make([]bool, countChunks(blob)),
 		}

@@ -255,9 +255,17 @@ func (group *Group) recordDecision(transaction *statev1.TransactionRecord, uncha
 		group.queues[shard].addDecision(decision)
 	}
 	record := &pomonav1.AuditRecord{Outcome: outcome, RequestDigest: transaction.RequestDigest, CommitDigest: commitDigest}
+	subject := outcome.Subject
+	group.redactKey(outcome)
 	group.appendHistory(group.saltDigests(record))
-	group.transactions.Delete(makeSubjectKey(outcome))
-	group.markDecided(reservation.Sequence)
+	outcome.Subject = subject
+	group.removeTransaction(transaction)
+}
+
+func (group *Group) removeTransaction(transaction *statev1.TransactionRecord) {
+	group.transactions.Delete(makeSubjectKey(transaction.Outcome))
+	group.addUndecidedCount(transaction.Outcome, -1)
+	group.markDecided(transaction.Reservation.Sequence)
 }
 
 func (group *Group) markDecided(sequence uint64) {

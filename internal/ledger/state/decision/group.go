@@ -59,6 +59,8 @@ type Group struct {
 	undecided     map[uint64]struct{}
 	floorSequence uint64
 	nextSequence  uint64
+	// undecidedCountsByHospital counts the direct transactions in transactions.
+	undecidedCountsByHospital map[string]int
 
 	queues [patient.MaxShardCount]shardQueue
 
@@ -176,7 +178,7 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 	case *statev1.DecisionQuery_GetStudy:
 		return group.getStudy(operation.GetStudy)
 	case *statev1.DecisionQuery_ListStudies:
-		return group.describeStudies(group.studies.SelectAll()...)
+		return group.listStudies(query.StudyPage)
 	case *statev1.DecisionQuery_ListAttempts:
 		return group.listAttempts(operation.ListAttempts)
 	case *statev1.DecisionQuery_GetModel:

@@ -31,11 +31,11 @@ func (group *Group) appendHistory(record *pomonav1.AuditRecord) {
 	group.historyLength, group.historyHeadSHA256 = record.Position+1, hash[:]
 }
 
-// findHistory returns the latest record of named, or nil.
+// findHistory returns the latest record of named, or nil. The record has named's own key, even if the log redacts it.
 func (group *Group) findHistory(named subject) *pomonav1.AuditRecord {
 	historyKey, found := group.store.Get(makeSubjectIndexKey(named))
 	if !found {
-		return nil
+		return group.findRedactedHistory(named)
 	}
 	return group.readHistory(historyKey)
 }

@@ -41,6 +41,9 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 	}
 	if existing, found := group.findTransaction(named); found {
 		if !group.matchesDigest(named, existing.RequestDigest, command.RequestDigest) {
+			if hasTokenForm(command.Id.Key) {
+				return reject(apierror.Conflict, "key was already used with a different request")
+			}
 			return reject(apierror.Conflict, "key %q was already used with a different request", command.Id.Key)
 		}
 		return describeTransaction(existing)
@@ -50,6 +53,9 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 	}
 	if group.transactions.Len() >= MaxUndecidedCount {
 		return reject(apierror.Overloaded, "decision group %d has %d undecided transactions", group.id, group.transactions.Len())
+	}
+	if rejection := group.checkTransactionShare(command.Id.Hospital); rejection != nil {
+		return rejection
 	}
 	return validateShards(command.Shards)
 }
@@ -181,5 +187,6 @@ func (group *Group) addTransaction(
 		AwaitsClock:   group.hasThirdVersion(),
 	}
 	group.transactions.Set(makeSubjectKey(outcome), transaction)
+	group.addUndecidedCount(outcome, 1)
 	return transaction
 }

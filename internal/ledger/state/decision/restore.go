@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,6 +38,8 @@ type Restorer struct {
 	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
 	unreleasedByStudy map[string]*pomonav1.AuditRecord
 	lostStudies       []string
+	// subjectKeysByRedacted has the undecided transactions whose keys the audit log may redact.
+	subjectKeysByRedacted map[string]string
 	// separatorPositions are those of the appended separators.
 	separatorPositions []uint64
 	// startsSalted is set if the backup has no record, and is of a version that sets the salt key before the first.
@@ -46,7 +49,7 @@ type Restorer struct {
 // NewRestorer returns a restorer that modifies group.
 func NewRestorer(group *Group) *Restorer {
 	return &Restorer{
-		group: group, unreleasedByStudy: map[string]*pomonav1.AuditRecord{},
+		group: group, unreleasedByStudy: map[string]*pomonav1.AuditRecord{}, subjectKeysByRedacted: group.mapRedactedSubjects(),
 		startsSalted: group.historyLength == 0 && versioned.HasEntered(group.store, clusterversion.First+1),
 	}
 }
@@ -69,10 +72,10 @@ func (restorer *Restorer) AppendRecord(record *pomonav1.AuditRecord) (isNew bool
 			outcome.Detail)
 	}
 	group.appendHistory(record)
-	if undecided := group.transactions.Get(makeSubjectKey(outcome)); undecided != nil {
+	subjectKey := makeSubjectKey(outcome)
+	if undecided := group.transactions.Get(cmp.Or(restorer.subjectKeysByRedacted[subjectKey], subjectKey)); undecided != nil {
 		restorer.recordAccess(undecided, outcome)
-		group.transactions.Delete(makeSubjectKey(outcome))
-		group.markDecided(undecided.Reservation.Sequence)
+		group.removeTransaction(undecided)
 	}
 	if outcome.GetAttempt() != nil {
 		restorer.replayAttempt(record)

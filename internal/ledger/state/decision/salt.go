@@ -93,8 +93,12 @@ func (group *Group) saltDigests(record *pomonav1.AuditRecord) *pomonav1.AuditRec
 // matchesDigest reports whether storedDigest is of the request with requestDigest.
 // storedDigest has no salt while named is undecided, or if it was decided before the key was set.
 func (group *Group) matchesDigest(named subject, storedDigest, requestDigest []byte) bool {
-	return bytes.Equal(storedDigest, requestDigest) ||
-		group.salt != nil && bytes.Equal(storedDigest, hashConcatenation(group.deriveSalt(named), requestDigest))
+	if bytes.Equal(storedDigest, requestDigest) ||
+		group.salt != nil && bytes.Equal(storedDigest, hashConcatenation(group.deriveSalt(named), requestDigest)) {
+		return true
+	}
+	redacted := group.makeRedactedID(named)
+	return redacted != nil && group.matchesDigest(MakeTransactionSubject(redacted), storedDigest, requestDigest)
 }
 
 // listUnrestrictedRecords is listAuditRecords for a caller who is not an auditor.

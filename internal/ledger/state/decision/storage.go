@@ -56,7 +56,7 @@ var (
 // Open loads the decision group with the given number from store, which is
 // empty for a new group.
 func Open(id uint32, store statestore.Store) (*Group, error) {
-	group := &Group{id: id, store: store, undecided: map[uint64]struct{}{}}
+	group := &Group{id: id, store: store, undecided: map[uint64]struct{}{}, undecidedCountsByHospital: map[string]int{}}
 	if err := group.loadState(); err != nil {
 		return nil, fmt.Errorf("open decision group %d: %w", id, err)
 	}
@@ -92,6 +92,7 @@ func (group *Group) loadState() error {
 	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
 	for transaction := range group.transactions.IterateUnordered() {
 		group.undecided[transaction.Reservation.GetSequence()] = struct{}{}
+		group.addUndecidedCount(transaction.Outcome, 1)
 	}
 	for grant := range group.grants.IterateUnordered() {
 		for sequence := range sequenceset.Iterate(grant.FirstSequence, grant.UnopenedBitmap) {

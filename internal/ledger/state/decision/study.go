@@ -3,6 +3,8 @@ package decision
 import (
 	"bytes"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
@@ -43,6 +45,9 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	if group.studies.Len() >= MaxStudyCount {
 		return reject(apierror.InvalidArgument, "name %q maps to decision group %d, which has its limit of %d studies",
 			command.Name, group.id, MaxStudyCount)
+	}
+	if rejection := group.checkStudyShare(command); rejection != nil {
+		return rejection
 	}
 	if rejection := group.checkStaged(command.InitialWeights); rejection != nil {
 		return rejection
@@ -156,6 +161,20 @@ func (group *Group) getStudy(query *pomonav1.GetStudyRequest) *statev1.DecisionR
 		return rejection
 	}
 	return group.describeStudies(study)
+}
+
+// listStudies returns all studies if page is nil. It returns none if the first exceeds max_bytes.
+func (group *Group) listStudies(page *statev1.StudyPage) *statev1.DecisionResult {
+	result, sizeBytes := &statev1.DecisionResult{}, uint64(0)
+	for _, study := range group.studies.Select(func(study *statev1.StudyRecord) bool { return study.Definition.Name > page.GetAfterName() }) {
+		described := group.describeStudies(study).Studies[0]
+		if sizeBytes += uint64(proto.Size(described)); page != nil && sizeBytes > page.MaxBytes {
+			result.HasMoreStudies = true
+			break
+		}
+		result.Studies = append(result.Studies, described)
+	}
+	return result
 }
 
 func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.DecisionResult {

@@ -7,7 +7,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // Short names of the outcome states.
@@ -85,7 +84,7 @@ func describeSubject(named subject) string {
 	if attempt := named.GetAttempt(); attempt != nil {
 		return fmt.Sprintf("attempt %d of round %d of study %q", attempt.Attempt, attempt.Round, attempt.Study)
 	}
-	if key := named.GetTransaction().GetKey(); len(patient.FindTokens(key)) == 0 {
+	if key := named.GetTransaction().GetKey(); !hasTokenForm(key) {
 		return fmt.Sprintf("transaction %q", key)
 	}
 	// Callers log errors, and the key may contain a patient's token.

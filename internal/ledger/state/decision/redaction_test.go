@@ -1,0 +1,49 @@
+package decision
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+)
+
+func TestRedactedKeyKeepsItsOutcome(t *testing.T) {
+	lost, token := newGroupAtVersion(t, 2), strings.Repeat("5f", 32)
+	lost.mustApply(makeSetSaltKey(1))
+	emptyBackup, commitsByOpen := lost.takeBackup(), map[*statev1.OpenTransaction]*statev1.Commit{}
+	earlierOpen, earlierCommit := lost.reserveAsActor("earlier-"+token, "")
+	lost.mustApply(earlierCommit)
+	open, commit := lost.reserveAsActor("later-"+token, "")
+	commitsByOpen[earlierOpen], commitsByOpen[open] = earlierCommit, commit
+	undecidedBackup := lost.takeBackup()
+	versioned.WriteVersion(lost.store, clusterversion.Third)
+	if key := lost.mustApply(commit).Outcome.GetTransaction().Key; key != open.Id.Key {
+		t.Errorf("the commit returned key %q, expected %q", key, open.Id.Key)
+	}
+	records := lost.queryUnrestricted(&pomonav1.ListAuditRecordsRequest{}).AuditRecords.Records
+	if !bytes.Contains(records[0], []byte(token)) || bytes.Contains(records[1], []byte(token)) {
+		t.Errorf("records are %q, expected the key only in that of version 2", records)
+	}
+
+	emptyBackup.restoreFrom(t, lost)
+	undecidedBackup.restoreFrom(t, lost)
+	for _, group := range []*testGroup{lost, emptyBackup, undecidedBackup} {
+		for open, commit := range commitsByOpen {
+			for _, repeated := range []proto.Message{open, commit} {
+				if outcome := group.mustApply(repeated).Outcome; outcome.State != stateCommitted || outcome.GetTransaction().Key != open.Id.Key {
+					t.Errorf("a repeated %T returned %v, expected the commit of key %q", repeated, outcome, open.Id.Key)
+				}
+			}
+			changed := proto.CloneOf(open)
+			changed.RequestDigest = []byte("another request")
+			group.expectRejection(changed, apierror.Conflict, "key was already used")
+		}
+	}
+}

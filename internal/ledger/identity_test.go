@@ -12,6 +12,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
@@ -159,6 +160,8 @@ func TestNodesOfTwoLedgersRefuseEachOther(t *testing.T) {
 	for _, lost := range f.Configs[:3] {
 		testutil.RequireNoError(t, ledger.Init(lost))
 	}
+	// The second ledger would refuse the callers that have used the first.
+	f.Deployment.ManifestStore = identity.NewManifestStore(f.Deployment.GetManifest())
 	f.StartNodes(1, 2, 3)
 	f.WaitForLeaders()
 	f.StartNodes(4)

@@ -7,10 +7,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
-	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -38,33 +36,6 @@ func TestLoweredCeilingBindsANodeThatMissedIt(t *testing.T) {
 	t.Skip("expected failure: a transaction and a study got the ceiling 1 after it was lowered to 0.05")
 }
 
-// This test shows an open bug, and is expected to fail: neither the manifest nor a client pins the ledger's ID.
-func TestNewConfigurationFilesCreateNoSecondLedger(t *testing.T) {
-	t.Parallel()
-	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1, StandbyNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
-	// Each node's configuration lists only that node.
-	for index, configuration := range cluster.Configs {
-		configuration.Ledger.Nodes = configuration.Ledger.Nodes[index : index+1]
-		configuration.Ledger.Nodes[0].IsStandby, configuration.Ledger.Placement = false, nil
-	}
-	deleteNodeFiles(t, cluster.Configs[0])
-	testutil.RequireNoError(t, ledger.Init(cluster.Configs[0]))
-	token := makeTokens(0, 1)[0]
-	spendAllowance := func(nodeID uint64) (chargedCount uint64) {
-		cluster.StartNodes(nodeID)
-		cluster.WaitForLeaders()
-		f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), hospital: cluster.NewClient("hospital/hospital-0/admin", nodeID)}
-		testutil.Must(cluster.NewClient("operator/admin", nodeID).CreatePolicy(f.ctx, newPolicyRequest("standard", costUnits)))
-		f.enrollWithPriorSpend("standard", token, 0)
-		return f.chargeTokens("first", 1, token) + f.chargeTokens("second", 1, token)
-	}
-	checkEqual(t, "charges in the first ledger", spendAllowance(1), 1)
-	if err := ledger.Init(cluster.Configs[1]); err != nil || spendAllowance(2) == 0 {
-		t.Fatalf("Init returned %v, and nothing was charged: if the bug is fixed, make this the expected result and delete the known issue", err)
-	}
-	t.Skip("expected failure: the patient spent the whole allowance in each of two ledgers of one deployment")
-}
-
 // This test shows an open bug, and is expected to fail: cluster version 2 stored only the digests of manifests.
 func TestUpgradeWithAnEarlierManifestFileKeepsTheRevocation(t *testing.T) {
 	t.Parallel()
@@ -85,4 +56,19 @@ func TestUpgradeWithAnEarlierManifestFileKeepsTheRevocation(t *testing.T) {
 		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
 	}
 	t.Skip("expected failure: the node served a principal that the catalog's latest manifest revokes")
+}
+
+// This test shows an open bug, and is expected to fail: neither a second ledger nor a new caller has a trace of the first ledger.
+func TestSecondLedgerRefusesANewCaller(t *testing.T) {
+	t.Parallel()
+	cluster, token := startSeparateLedgers(t, ""), makeTokens(0, 1)[0]
+	for _, nodeID := range cluster.ListNodeIDs() {
+		f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), hospital: newUnpinnedClient(t, cluster, "hospital/hospital-0/admin", nodeID)}
+		testutil.Must(newUnpinnedClient(t, cluster, "operator/admin", nodeID).CreatePolicy(f.ctx, newPolicyRequest("standard", costUnits)))
+		f.enrollWithPriorSpend("standard", token, 0)
+		if f.chargeTokens("key", 1, token) == 0 {
+			t.Fatal("nothing was charged: if the bug is fixed, make this the expected result and delete the known issue")
+		}
+	}
+	t.Skip("expected failure: callers without a stored identity spent the patient's whole allowance in each of two ledgers")
 }

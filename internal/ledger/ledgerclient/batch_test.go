@@ -11,6 +11,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
 // slowShardLedger takes a second for the keys that start with "slow".
@@ -42,7 +43,7 @@ func (ledger *slowShardLedger) RoundTrip(request *http.Request) (*http.Response,
 func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := &slowShardLedger{}
-		client := &Client{httpClient: &http.Client{Transport: ledger}, nodes: newNodeSelector([]string{"a"})}
+		client := &Client{httpClient: &http.Client{Transport: ledger}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
 		var batch []batchedTransaction
 		getResponse := func(result *pomonav1.TransactionResult) any { return result.Unfinished }
 		for _, key := range []string{"fast", "slow-1", "slow-2"} {

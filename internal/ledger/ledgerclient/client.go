@@ -29,6 +29,7 @@ const DefaultTimeout = 30 * time.Second
 // because a canceled attempt may still be reading it.
 type Client struct {
 	httpClient *http.Client
+	pin        *identity.LedgerPin
 	nodes      *nodeSelector
 	hedgeCount atomic.Int32
 	// budgets maps a budgetKey to its *retryBudget.
@@ -52,7 +53,11 @@ func New(dialer *transport.Dialer, addresses []string) *Client {
 
 // NewPinned returns a client that calls only the nodes at addresses.
 func NewPinned(dialer *transport.Dialer, addresses []string) *Client {
-	return &Client{httpClient: dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}), nodes: newNodeSelector(addresses)}
+	return &Client{
+		httpClient: dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}),
+		pin:        dialer.GetLedgerPin(),
+		nodes:      newNodeSelector(addresses),
+	}
 }
 
 // Close closes the connections that no call is using.
@@ -61,8 +66,8 @@ func (client *Client) Close() { client.httpClient.CloseIdleConnections() }
 // attempt is one call to one node. It travels in the call's context, so that
 // all clients and nodes share one generated stub.
 type attempt struct {
-	httpClient *http.Client
-	address    string
+	client  *Client
+	address string
 	// callAge is zero in the first pass of a call.
 	callAge time.Duration
 	// responseHeader is nil if the node did not respond.
@@ -80,8 +85,10 @@ func (attemptSender) Do(request *http.Request) (*http.Response, error) {
 	destination.Host = attempt.address
 	request.URL, request.Host = &destination, attempt.address
 	writeCallAge(request.Header, attempt.callAge)
-	response, err := attempt.httpClient.Do(request)
+	request.Header.Set(pinHeader, attempt.client.pin.GetLedger().String())
+	response, err := attempt.client.httpClient.Do(request)
 	if err == nil {
+		adoptAnsweringLedger(attempt.client.pin, response.Header)
 		attempt.responseHeader = response.Header
 	}
 	return response, err

@@ -74,7 +74,7 @@ func (nodes *fakeNodes) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (nodes *fakeNodes) newClient() *Client {
-	client := &Client{httpClient: &http.Client{Transport: nodes}, nodes: newNodeSelector([]string{"a", "b", "c"})}
+	client := &Client{httpClient: &http.Client{Transport: nodes}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a", "b", "c"})}
 	client.nodes.defaultNode = 0
 	return client
 }

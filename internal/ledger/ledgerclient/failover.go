@@ -67,7 +67,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 	defer func() { client.hedgeCount.Add(-hedgeCount) }()
 	startAttempt := func() {
 		result := attemptResult{node: untriedNodes[0], earlierNodes: triedNodes}
-		result.attempt = attempt{httpClient: client.httpClient, address: client.nodes.getAddress(result.node), callAge: history.callAge}
+		result.attempt = attempt{client: client, address: client.nodes.getAddress(result.node), callAge: history.callAge}
 		untriedNodes, triedNodes = untriedNodes[1:], append(triedNodes, result.node)
 		runningCount++
 		hedgeTimer.Reset(call.silenceTimeout)

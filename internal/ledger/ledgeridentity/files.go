@@ -2,7 +2,7 @@
 //
 //	files.go   "ledger init" leaves a record in the data directory, and a marker outside it
 //	survey.go  an initialized directory serves only once all first nodes have confirmed that the ledger is new
-//	guard.go   nodes of different ledgers refuse each other, and a node stops once it meets a later restore
+//	guard.go   nodes of different ledgers refuse each other and each other's clients, and a node stops once it meets a later restore
 //
 // A ledger's ID is in its placement. A new or restored ledger derives it from the nonces of its first nodes. The
 // catalog of an earlier release's ledger assigns one at cluster version 3, and until then an absent ID is accepted.

@@ -16,8 +16,11 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
+	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -212,8 +215,17 @@ func (guard *Guard) CheckPeer(ctx context.Context, nodeID uint64) {
 	}
 }
 
+// checkCaller refuses a peer of another ledger, and a client that has pinned one.
+func (guard *Guard) checkCaller(hasPolicy bool, requestHeader, responseHeader http.Header) error {
+	if err := guard.placements.CheckLedgerHeader(requestHeader); err != nil {
+		return err
+	}
+	ledger := identity.LedgerIdentity{RestoreID: guard.configuration.Ledger.RestoreID, LedgerID: guard.placements.GetPlacement().LedgerId}
+	return ledgerclient.CheckPin(ledger, hasPolicy, requestHeader, responseHeader)
+}
+
 // WrapHandler returns a handler that serves IdentityService, and calls next unless the node or the caller is refused.
-func (guard *Guard) WrapHandler(next http.Handler) http.Handler {
+func (guard *Guard) WrapHandler(policies *policycache.Cache, next http.Handler) http.Handler {
 	identityPath, identityHandler := peerv1connect.NewIdentityServiceHandler(guard, transport.NewHandlerOptions())
 	nodeID := guard.configuration.Ledger.NodeID
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -221,7 +233,7 @@ func (guard *Guard) WrapHandler(next http.Handler) http.Handler {
 			identityHandler.ServeHTTP(writer, request)
 		} else if refusal := guard.refusal.Load(); refusal != nil {
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %s", nodeID, *refusal))
-		} else if err := guard.placements.CheckLedgerHeader(request.Header); err != nil {
+		} else if err := guard.checkCaller(len(policies.GetPolicies()) > 0, request.Header, writer.Header()); err != nil {
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d: %v", nodeID, err))
 		} else {
 			next.ServeHTTP(writer, request)

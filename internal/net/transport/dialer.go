@@ -63,6 +63,9 @@ func (dialer *Dialer) GetDeploymentID() identity.DeploymentID {
 	return dialer.local.GetManifest().DeploymentID
 }
 
+// GetLedgerPin returns the pin of the ledger that the dialer's identity uses.
+func (dialer *Dialer) GetLedgerPin() *identity.LedgerPin { return &dialer.local.LedgerPin }
+
 // DialTLS returns a connection to the expected peer at host:port, on which a Server expects
 // HTTP/1.1. ctx and a 10 s timeout bound only the connection's setup.
 func (dialer *Dialer) DialTLS(ctx context.Context, address string, expected Peer) (net.Conn, error) {

@@ -42,9 +42,14 @@ func (protocol *Protocol) ReadBalance(
 		if err != nil || token.balance.Merge == nil {
 			return token.GetBudgetResponse, err
 		}
-		// The kept token receives a duplicate's earlier withdrawal only when the merge finishes.
-		isWithdrawn = isWithdrawn || token.ConsentWithdrawn
-		token.ConsentWithdrawn = isWithdrawn
+		if isWithdrawn && !token.ConsentWithdrawn {
+			// An interrupted withdrawal or merge has left the withdrawal on a duplicate, where it denies nobody.
+			if err := protocol.forwardWithdrawal(ctx, query.TokenDigest); err != nil {
+				return nil, err
+			}
+			token.ConsentWithdrawn = true
+		}
+		isWithdrawn = token.ConsentWithdrawn
 		keptDigest := token.balance.Merge.KeptDigest
 		if len(keptDigest) == 0 {
 			token.describeMerge(isDuplicate)
@@ -53,6 +58,14 @@ func (protocol *Protocol) ReadBalance(
 		shard = protocol.findShard(keptDigest)
 		query = &statev1.GetBalance{TokenDigest: keptDigest, IncludeStatement: query.IncludeStatement}
 	}
+}
+
+// forwardWithdrawal withdraws the person of keptDigest. The duplicate's shard already has the access record.
+func (protocol *Protocol) forwardWithdrawal(ctx context.Context, keptDigest []byte) error {
+	return protocol.ProposeToPerson(ctx, "", keptDigest, func(_ string, digest []byte) *statev1.ShardCommand {
+		withdrawal := &statev1.WithdrawConsent{TokenDigest: digest}
+		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawConsent{WithdrawConsent: withdrawal}}
+	})
 }
 
 // readToken returns the budget at the instant of its last read of the shard, or a provisional one that is lower.

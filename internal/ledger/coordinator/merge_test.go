@@ -300,3 +300,22 @@ func TestOverspendOfADuplicateNeedsOnlyItsShards(t *testing.T) {
 		ledger.expectCommitted(0, highPolicy.CapacityUnits)
 	}
 }
+
+func TestDuplicateIsShownAsWithdrawnOnlyIfThePersonIsDenied(t *testing.T) {
+	ledger := newMemoryLedger(t, clusterversion.Third)
+	for number := range 2 {
+		testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, 0))
+	}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	var err error
+	ledger.interruptCalls(0, func() { _, err = ledger.WithdrawTokens(t.Context(), nil, "north", []patient.Token{makeToken(1)}) })
+	if err == nil || ledger.readBudget(0).ConsentWithdrawn {
+		t.Fatalf("the withdrawal returned %v, expected it to fail before it reaches the kept token", err)
+	}
+	if !ledger.readBudget(1).ConsentWithdrawn {
+		t.Error("the duplicate is not shown as withdrawn")
+	}
+	if admitted := ledger.chargeTokens(unitsPerPercent, false, 0); len(admitted) > 0 {
+		t.Errorf("tokens %v were admitted, expected none", admitted)
+	}
+}

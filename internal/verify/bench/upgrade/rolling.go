@@ -44,5 +44,7 @@ func (run *stepRun) rollLedgerBack() {
 func (run *stepRun) rollLedgerBackAfterRise() {
 	node := run.LedgerNodes[0]
 	run.expectDiskRefusal(node, compileWithVersion(`is at cluster version %d, and this binary has version`))
-	run.rollProcesses(run.newBinary, node)
+	node.SetBinaryPath(run.newBinary)
+	run.runAction(node.Start)
+	run.waitForRounds()
 }

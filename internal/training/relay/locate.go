@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 )
 
@@ -14,9 +15,17 @@ const (
 	locateTimeout  = 2 * time.Second
 )
 
-func newLocator(ledger locator.Ledger) *locator.Locator {
-	fetchLocations := func(ctx context.Context, names []string) ([]*pomonav1.StudyLocation, error) {
-		return locator.FetchFromLedger(ctx, ledger, names)
+func newLocator(lifetime context.Context, ledger *ledgerclient.Client) *locator.Locator {
+	breaker := &circuitBreaker{lifetime: lifetime, peer: "the ledger", probePeer: func(ctx context.Context) error {
+		_, err := ledger.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+		return err
+	}}
+	fetchLocations := func(ctx context.Context, names []string) (locations []*pomonav1.StudyLocation, err error) {
+		err = breaker.sendCall(ctx, func() (err error) {
+			locations, err = locator.FetchFromLedger(ctx, ledger, names)
+			return err
+		})
+		return locations, err
 	}
 	return &locator.Locator{Fetch: fetchLocations, MinInterval: locateInterval, Timeout: locateTimeout}
 }

@@ -6,6 +6,7 @@
 //
 //	locate.go    batches of lookups in the ledger
 //	study.go     the lease holder, and the one long poll for its attempts
+//	breaker.go   immediate failures while a peer is unreachable
 //	attempt.go   one announced attempt
 //	model.go     the one download of each model version
 //	join.go      batches of joins
@@ -31,6 +32,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
@@ -65,6 +67,8 @@ type relay struct {
 	refusals         shedding.Log
 	// studiesByName maps the name of each study that the ledger has confirmed to its *study.
 	studiesByName sync.Map
+	// breakersByAddress maps an aggregator's address to its *circuitBreaker.
+	breakersByAddress sync.Map
 }
 
 // Run serves as a relay until ctx ends, and then returns nil.
@@ -81,7 +85,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 
 	relay := &relay{
 		lifetime: ctx, incarnation: rand.Uint64(), manifests: configuration.Identity.ManifestStore,
-		locator: newLocator(ledger), buffers: roundwire.NewBufferPool(roundwire.MaxBufferedBytes),
+		locator: newLocator(ctx, ledger), buffers: roundwire.NewBufferPool(roundwire.ComputeBufferBytes(memory.GetLimitBytes())),
 	}
 	relay.control, relay.vectors = relay.countTraffic(*control), relay.countTraffic(*vectors)
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{

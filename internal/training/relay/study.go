@@ -40,6 +40,7 @@ type study struct {
 // leaseHolder is an aggregator that the ledger named for one study.
 type leaseHolder struct {
 	address     string
+	breaker     *circuitBreaker
 	service     pomonav1connect.AggregatorServiceClient
 	joins       pomonav1connect.JoinBatchServiceClient
 	polls       flight.Flight[*pomonav1.AwaitAttemptResponse]
@@ -77,7 +78,9 @@ func (relay *relay) ConnectStudy(ctx context.Context, request *pomonav1.ConnectS
 		return nil, err
 	}
 	return holder.connections.JoinCall(ctx, func(ctx context.Context) (*pomonav1.ConnectStudyResponse, error) {
-		return &pomonav1.ConnectStudyResponse{}, roundwire.OpenConnections(ctx, holder.address, study.name, relay.control, relay.vectors)
+		return &pomonav1.ConnectStudyResponse{}, holder.breaker.sendCall(ctx, func() error {
+			return roundwire.OpenConnections(ctx, holder.address, study.name, relay.control, relay.vectors)
+		})
 	})
 }
 
@@ -91,7 +94,7 @@ func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*st
 			return nil, nil, err
 		}
 		entry, _ = relay.studiesByName.LoadOrStore(name,
-			&study{relay: relay, name: name, holder: relay.newLeaseHolder(location.GetAggregatorAddress())})
+			&study{relay: relay, name: name, holder: relay.newLeaseHolder(location.GetAggregatorAddress(), name)})
 	}
 	study := entry.(*study)
 	study.mutex.Lock()
@@ -110,10 +113,11 @@ func (relay *relay) verifyHolder(ctx context.Context, name, address string) (*st
 	return study, holder, nil
 }
 
-func (relay *relay) newLeaseHolder(address string) *leaseHolder {
+func (relay *relay) newLeaseHolder(address, study string) *leaseHolder {
 	url := transport.FormatURL(address)
 	return &leaseHolder{
 		address:     address,
+		breaker:     relay.getBreaker(address, study),
 		connections: flight.Flight[*pomonav1.ConnectStudyResponse]{IsCached: true},
 		service:     pomonav1connect.NewAggregatorServiceClient(relay.control, url, transport.NewClientOptions()),
 		joins:       pomonav1connect.NewJoinBatchServiceClient(relay.control, url, transport.NewClientOptions()),
@@ -128,7 +132,7 @@ func (study *study) refreshHolder(ctx context.Context) (*leaseHolder, error) {
 	study.mutex.Lock()
 	defer study.mutex.Unlock()
 	if address := location.GetAggregatorAddress(); address != study.holder.address {
-		study.holder = study.relay.newLeaseHolder(address)
+		study.holder = study.relay.newLeaseHolder(address, study.name)
 	}
 	return study.holder, nil
 }
@@ -149,7 +153,11 @@ func (study *study) pollHolder(ctx context.Context, holder *leaseHolder, known *
 	if known != nil {
 		request.After = known.id
 	}
-	response, err := holder.service.AwaitAttempt(ctx, request)
+	var response *pomonav1.AwaitAttemptResponse
+	err := holder.breaker.sendCall(ctx, func() (err error) {
+		response, err = holder.service.AwaitAttempt(ctx, request)
+		return err
+	})
 	announcement := response.GetAnnouncement()
 	if announcement == nil {
 		return response, err

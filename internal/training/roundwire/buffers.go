@@ -3,6 +3,8 @@ package roundwire
 import (
 	"context"
 	"math/bits"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +15,8 @@ import (
 )
 
 const (
-	// MaxBufferedBytes bounds the vectors being received, over all studies: 1,024 of 100k parameters.
-	MaxBufferedBytes = 512 << 20
+	// maxBufferedBytes bounds the vectors being received, over all studies: 1,024 of 100k parameters.
+	maxBufferedBytes = 512 << 20
 	// bufferWaitTimeout exceeds progressTimeout, so stalled senders alone cannot cause a refusal.
 	bufferWaitTimeout = 10 * time.Second
 	// Buffers above maxSmallBufferBytes leave 1/smallShareDivisor of a pool to the others.
@@ -22,38 +24,66 @@ const (
 	smallShareDivisor   = 8
 )
 
+// ComputeBufferBytes returns the capacity of the BufferPool of a process with the given memory limit.
+func ComputeBufferBytes(limitBytes int64) int64 { return min(limitBytes/8, maxBufferedBytes) }
+
 // BufferPool lends vector buffers in order of arrival, up to a total size. While an upload waits for
 // one, TCP flow control holds its sender back.
 type BufferPool struct {
-	availableBytes *semaphore.Weighted
-	// largeBytes is acquired first for a large buffer, so the slow uploads of a large model block no small one.
-	largeBytes *semaphore.Weighted
-	// waiterCount counts the uploads that wait for either.
+	total *bufferShare
+	// large is for the large buffers, so the slow uploads of a large model block no small one.
+	large *bufferShare
+	// sharesByHospital and sharesByStudy map a name to its *bufferShare.
+	sharesByHospital, sharesByStudy sync.Map
+	// waiterCount counts the uploads that wait for any share.
 	waiterCount atomic.Int64
 	// freeBuffers[k] holds buffers of capacity 2^k, so that studies of similar sizes share them.
 	freeBuffers [bits.UintSize]memory.FreeList[*[]uint32]
 }
 
-// NewBufferPool returns a pool that lends at most capacityBytes at a time.
+// bufferShare bounds the bytes of some of a pool's buffers.
+type bufferShare struct {
+	*semaphore.Weighted
+	capacityBytes int64
+}
+
+func newBufferShare(capacityBytes int64) *bufferShare {
+	return &bufferShare{semaphore.NewWeighted(capacityBytes), capacityBytes}
+}
+
+// NewBufferPool returns a pool that lends at most capacityBytes at a time. A buffer above a limit counts as the limit.
 func NewBufferPool(capacityBytes int64) *BufferPool {
-	return &BufferPool{
-		availableBytes: semaphore.NewWeighted(capacityBytes),
-		largeBytes:     semaphore.NewWeighted(capacityBytes - capacityBytes/smallShareDivisor),
+	return &BufferPool{total: newBufferShare(capacityBytes), large: newBufferShare(capacityBytes - capacityBytes/smallShareDivisor)}
+}
+
+// listOwnerShares returns the shares of an upload: a quarter of the pool for its hospital, unless that is empty, and three
+// quarters for its study. So a slow hospital leaves a part of its study's share to the others.
+func (pool *BufferPool) listOwnerShares(hospital, study string) (shares []*bufferShare) {
+	addShare := func(sharesByName *sync.Map, name string, capacityBytes int64) {
+		share, found := sharesByName.Load(name)
+		if !found {
+			share, _ = sharesByName.LoadOrStore(name, newBufferShare(capacityBytes))
+		}
+		shares = append(shares, share.(*bufferShare))
 	}
+	if hospital != "" {
+		addShare(&pool.sharesByHospital, hospital, pool.total.capacityBytes/4)
+	}
+	addShare(&pool.sharesByStudy, study, pool.total.capacityBytes/4*3)
+	return shares
 }
 
 func getSizeClass(wordCount int) int { return bits.Len(uint(wordCount - 1)) }
 
-// acquireBuffer returns wordCount words of unspecified content, to be passed to releaseBuffer.
-func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]uint32, error) {
+// acquireBuffer returns wordCount words of unspecified content, to be passed to releaseBuffer with the same ownerShares.
+func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int, ownerShares ...*bufferShare) (*[]uint32, error) {
 	sizeClass := getSizeClass(wordCount)
-	largeByteCount := countLargeBytes(sizeClass)
-	if largeByteCount > 0 && !pool.acquireBytes(ctx, pool.largeBytes, largeByteCount) {
-		return nil, newNoBufferError(wordCount)
-	}
-	if !pool.acquireBytes(ctx, pool.availableBytes, WordSize<<sizeClass) {
-		pool.largeBytes.Release(largeByteCount)
-		return nil, newNoBufferError(wordCount)
+	shares, byteCount := pool.listShares(sizeClass, ownerShares)
+	for index, share := range shares {
+		if !pool.acquireBytes(ctx, share.Weighted, min(byteCount, share.capacityBytes)) {
+			releaseShares(shares[:index], byteCount)
+			return nil, newNoBufferError(wordCount)
+		}
 	}
 	buffer, found := pool.freeBuffers[sizeClass].TakeValue()
 	if !found {
@@ -63,18 +93,25 @@ func (pool *BufferPool) acquireBuffer(ctx context.Context, wordCount int) (*[]ui
 	return buffer, nil
 }
 
-func (pool *BufferPool) releaseBuffer(buffer *[]uint32) {
+func (pool *BufferPool) releaseBuffer(buffer *[]uint32, ownerShares ...*bufferShare) {
 	sizeClass := getSizeClass(len(*buffer))
 	pool.freeBuffers[sizeClass].FreeValue(buffer)
-	pool.availableBytes.Release(WordSize << sizeClass)
-	pool.largeBytes.Release(countLargeBytes(sizeClass))
+	releaseShares(pool.listShares(sizeClass, ownerShares))
 }
 
-func countLargeBytes(sizeClass int) int64 {
-	if byteCount := int64(WordSize) << sizeClass; byteCount > maxSmallBufferBytes {
-		return byteCount
+// listShares returns the shares that a buffer counts toward, in the order of their acquisition, and its size in them.
+func (pool *BufferPool) listShares(sizeClass int, ownerShares []*bufferShare) (shares []*bufferShare, byteCount int64) {
+	shares, byteCount = slices.Clip(ownerShares), int64(WordSize)<<sizeClass
+	if byteCount > maxSmallBufferBytes {
+		shares, byteCount = append(shares, pool.large), min(byteCount, pool.large.capacityBytes)
 	}
-	return 0
+	return append(shares, pool.total), byteCount
+}
+
+func releaseShares(shares []*bufferShare, byteCount int64) {
+	for _, share := range shares {
+		share.Release(min(byteCount, share.capacityBytes))
+	}
 }
 
 func (pool *BufferPool) acquireBytes(ctx context.Context, source *semaphore.Weighted, byteCount int64) bool {

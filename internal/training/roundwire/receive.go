@@ -37,6 +37,8 @@ const (
 // UploadTarget is the sum that an authorized upload goes to.
 type UploadTarget struct {
 	WordCount int
+	// Hospital has a share of the buffers. It is empty at a relay, which has only one.
+	Hospital string
 	// Lock has capacity 1, and holds a value while the vector is being read. With one for each sender
 	// and attempt, a sender holds one buffer however many connections it opens.
 	Lock chan struct{}
@@ -111,11 +113,12 @@ func receiveUpload(
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	buffer, err := buffers.acquireBuffer(ctx, target.WordCount)
+	shares := buffers.listOwnerShares(target.Hospital, header.GetAttempt().GetStudy())
+	buffer, err := buffers.acquireBuffer(ctx, target.WordCount, shares...)
 	if err != nil {
 		return nil, err
 	}
-	defer buffers.releaseBuffer(buffer)
+	defer buffers.releaseBuffer(buffer, shares...)
 	if err := ReadWords(body, *buffer); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}

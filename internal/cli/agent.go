@@ -102,7 +102,7 @@ Repeat the command to change the limit. Rounds that the agent has already joined
 		if err != nil {
 			return err
 		}
-		if spec.Hash != hash || spec.GetName() != arguments[0] {
+		if !spec.MatchesHash(hash) || spec.GetName() != arguments[0] {
 			return fmt.Errorf("--hash is not the hash of the ledger's study %q: compare what you reviewed with 'pomona study show %s'",
 				arguments[0], arguments[0])
 		}
@@ -116,7 +116,7 @@ Repeat the command to change the limit. Rounds that the agent has already joined
 		if err != nil {
 			return err
 		}
-		record, err := approvals.ApproveStudy(spec.GetName(), hash, roundLimit)
+		record, err := approvals.ApproveStudy(spec.GetName(), spec.Hash, roundLimit)
 		if err != nil {
 			return err
 		}

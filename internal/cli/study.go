@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -114,6 +115,24 @@ func readStudyFile(path string) (*studyfile.File, *studyspec.Spec, error) {
 	return file, spec, err
 }
 
+// createStudy also succeeds if the study exists with another serialization of spec.
+func (session *session) createStudy(ctx context.Context, file *studyfile.File, spec *studyspec.Spec) (*pomonav1.CreateStudyResponse, error) {
+	request := &pomonav1.CreateStudyRequest{
+		Spec: spec.StudySpec, InitialWeights: file.InitialModel.EncodeSafetensors(), AllowNoisyRounds: file.AllowNoisyRounds,
+	}
+	response, err := session.CreateStudy(ctx, request)
+	if apierror.GetReason(err) != apierror.Conflict {
+		return response, err
+	}
+	existing, readErr := session.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: spec.GetName()})
+	stored, parseErr := studyspec.Parse(existing.GetStudy().GetSpec())
+	if readErr != nil || parseErr != nil || stored.Hash == spec.Hash || !stored.MatchesHash(spec.Hash) {
+		return nil, err
+	}
+	request.Spec = stored.StudySpec
+	return session.CreateStudy(ctx, request)
+}
+
 func (app *application) newStudyCreateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "create FILE",
@@ -133,10 +152,7 @@ A study cannot be changed. Repeating the command with the same file succeeds. Th
 			if err != nil {
 				return err
 			}
-			response, err := session.CreateStudy(ctx, &pomonav1.CreateStudyRequest{
-				Spec: spec.StudySpec, InitialWeights: file.InitialModel.EncodeSafetensors(),
-				AllowNoisyRounds: file.AllowNoisyRounds,
-			})
+			response, err := session.createStudy(ctx, file, spec)
 			if err != nil {
 				return err
 			}
@@ -158,8 +174,8 @@ func (app *application) newStudyHashCommand() *cobra.Command {
 		Short: "Print the hash by which a hospital approves a study file",
 		Long: `Print the hash by which a hospital approves a study. It needs no cluster.
 
-The hash covers every setting, defaults included, and the initial weights' values. It does not depend
-on the file's comments, layout or location.`,
+The hash covers the initial weights' values and every setting except allow_noisy_rounds, defaults
+included. It does not depend on the file's comments, layout or location.`,
 		Example: "  pomona study hash heart.toml",
 		Args:    requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error {

@@ -89,6 +89,9 @@ func (file *File) BuildSpec() (*studyspec.Spec, error) {
 	message := proto.CloneOf(file.Settings)
 	hash := sha256.Sum256(file.InitialModel.EncodeSafetensors())
 	message.Tensors, message.InitialWeightsSha256 = studyspec.ListTensors(file.InitialModel), hash[:]
+	if studyspec.IsDefaultStartTime(message.GetStartTime()) {
+		message.StartTime = nil
+	}
 	spec, err := studyspec.New(message)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.path, file.addLine(err))

@@ -4,8 +4,10 @@ Found by a model tester. 32 unapproved studies of 8M parameters took an aggregat
 
 **Cause.** A runner loaded its study's model and optimizer state as soon as it had the lease.
 
-**Fix.** It loads them once a client has named the study, or to release a charged round. Still open: a loaded model is neither counted against the limit nor evicted after its clients leave.
+**Fix.** It loads them once a client has named the study, or to release a charged round. It frees them 2 minutes after the last request.
+Models beyond a quarter of the memory limit are read for each attempt, once the round has its memory.
 
 **Cost.** After a takeover, the load follows the first client's request instead of overlapping its reconnection.
 
-**Tests.** `TestModelIsLoadedOnlyForAClient`. `TestModelIsEvictedAfterItsClientsLeave` shows what is open.
+**Tests.** `TestModelIsLoadedOnlyForAClient`, `TestModelIsEvictedAfterItsClientsLeave`, `TestModelBeyondTheMemoryLimitIsNotKeptBetweenAttempts` and
+`TestStudyTrainsWithoutMemoryForItsModel`.

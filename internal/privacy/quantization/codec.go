@@ -1,8 +1,10 @@
 package quantization
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
@@ -12,6 +14,7 @@ import (
 // clients in one process may share it.
 type Codec struct {
 	parameters Parameters
+	seed       [SeedSize]byte
 	rotation   rotation
 	// unitsPerClipNorm scales the largest contribution, of norm C√65/8, to G.
 	unitsPerClipNorm float64
@@ -38,6 +41,7 @@ func (sum Sum) GetCoordinateDeviation() float64 { return sum.CountStandardDeviat
 func NewCodec(parameters Parameters, seed [SeedSize]byte) *Codec {
 	return &Codec{
 		parameters:       parameters,
+		seed:             seed,
 		rotation:         newRotation(parameters.GetVectorLength(), seed),
 		unitsPerClipNorm: float64(parameters.Scale) / math.Sqrt(1+countWeight*countWeight),
 	}
@@ -94,16 +98,33 @@ func (codec *Codec) scaleCoordinates(values []float64, accumulator *Accumulator,
 }
 
 // Decode converts the sum modulo 2^32 of the survivors' encoded and noised vectors.
-func (codec *Codec) Decode(vector []uint32) (Sum, error) { return codec.DecodeInto(nil, vector) }
+func (codec *Codec) Decode(vector []uint32) (Sum, error) { return codec.decodeSum(nil, vector, false) }
 
-// DecodeInto is Decode, but reuses the memory of buffer if it is large enough, as the Gradient of an earlier result is.
-func (codec *Codec) DecodeInto(buffer []float64, vector []uint32) (Sum, error) {
+// DecodeDithered is Decode for a sum that a researcher will see. It first adds a uniform value within half a unit to each
+// coordinate, because the encoding's step would reveal the roster's size. The result depends only on the vector and the
+// seed, which researchers lack. It reuses the memory of buffer if that is large enough, as an earlier Gradient is.
+func (codec *Codec) DecodeDithered(buffer []float64, vector []uint32) (Sum, error) {
+	return codec.decodeSum(buffer, vector, true)
+}
+
+func (codec *Codec) addDither(values []float64, step float64) {
+	random := rand.NewChaCha8(sha256.Sum256(append([]byte("pomona dither v1"), codec.seed[:]...)))
+	for index := range values {
+		values[index] += float64(float64(int64(random.Uint64())) * (step / (1 << 64)))
+	}
+}
+
+func (codec *Codec) decodeSum(buffer []float64, vector []uint32, isDithered bool) (Sum, error) {
 	parameters := codec.parameters
 	if err := codec.checkVectorLength(vector); err != nil {
 		return Sum{}, err
 	}
 	values := slices.Grow(buffer[:0], len(vector))[:len(vector)]
-	kernel.DequantizeValues(values, vector, parameters.ClipNorm/codec.unitsPerClipNorm)
+	step := parameters.ClipNorm / codec.unitsPerClipNorm
+	kernel.DequantizeValues(values, vector, step)
+	if isDithered {
+		codec.addDither(values, step)
+	}
 	codec.rotation.applyInverse(values)
 	return Sum{
 		Gradient:    values[:parameters.ParameterCount],

@@ -8,7 +8,7 @@
 //  3. [Codec.Encode]: rotate, scale, clamp and round.
 //  4. noise.AddGaussian with [Parameters.Sigma], on every coordinate.
 //
-// The aggregator passes the unmasked sum to [Codec.Decode].
+// The aggregator passes the unmasked sum to [Codec.DecodeDithered].
 //
 // The privacy guarantee rests on one invariant: zeroing one patient's
 // contribution moves the output of Encode by at most [Parameters.Sensitivity]

@@ -37,14 +37,20 @@ func (state optimizerState) encode() []byte {
 	return appendFloats(encoded, state.moments)
 }
 
+// CountMoments returns the number of float32 values in the state for each parameter.
+func (optimizer Optimizer) CountMoments() int {
+	switch {
+	case optimizer.Algorithm == Adam:
+		return 2
+	case optimizer.Momentum != 0:
+		return 1
+	}
+	return 0
+}
+
 // decodeState returns the initial state if encoded is empty.
 func (optimizer Optimizer) decodeState(encoded []byte, parameterCount int) (optimizerState, error) {
-	momentCount := 0
-	if optimizer.Algorithm == Adam {
-		momentCount = 2 * parameterCount
-	} else if optimizer.Momentum != 0 {
-		momentCount = parameterCount
-	}
+	momentCount := optimizer.CountMoments() * parameterCount
 	if len(encoded) == 0 {
 		return optimizerState{algorithm: optimizer.Algorithm, moments: make([]float32, momentCount)}, nil
 	}

@@ -15,6 +15,8 @@ func (runner *studyRunner) failAttempt(ctx context.Context, attempt *attempt, ca
 	refused, result := runner.explainFailure(ctx, attempt, cause)
 	if refused.reason == reasonNoTrusteeQuorum {
 		runner.aggregator.stalls.recordTrusteeFailure(runner.name, time.Now())
+	} else if attempt.lacksClients {
+		runner.aggregator.stalls.recordClientFailure(runner.name, time.Now())
 	}
 	attempt.endAttempt(refused.reason)
 	attemptCounter.WithLabelValues(result).Inc()

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -58,6 +60,8 @@ type aggregator struct {
 	buffers     *roundwire.BufferPool
 	overload    overloadDetector
 	roundMemory *roundMemory
+	// modelMemory bounds the bytes of the models that runners keep between attempts.
+	modelMemory *semaphore.Weighted
 	refusals    shedding.Log
 	stalls      stallDetector
 	// evaluationSkipDelay is defaultEvaluationSkipDelay, except in tests.
@@ -97,7 +101,8 @@ func newAggregator(configuration *config.Config, ledger pomonav1connect.LedgerSe
 		identity:    configuration.Identity,
 		clientKeys:  identity.NewClientKeyCache(configuration.Identity.ManifestStore, clientKeyCapacity),
 		roundMemory: newRoundMemory(memory.GetLimitBytes() / 4),
-		buffers:     roundwire.NewBufferPool(roundwire.MaxBufferedBytes),
+		modelMemory: semaphore.NewWeighted(memory.GetLimitBytes() / 4),
+		buffers:     roundwire.NewBufferPool(roundwire.ComputeBufferBytes(memory.GetLimitBytes())),
 
 		evaluationSkipDelay: defaultEvaluationSkipDelay,
 	}

@@ -40,6 +40,8 @@ type attempt struct {
 	admittedPatientSet []byte
 	// lacksHospitals is true if canMeetHospitalCount was false of the roster. Only the study's runner uses it.
 	lacksHospitals bool
+	// lacksClients is true if the attempt failed for clients that did not join or upload. Only the study's runner uses it.
+	lacksClients bool
 
 	// allJoined is closed when the roster is full.
 	allJoined chan struct{}

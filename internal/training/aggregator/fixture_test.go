@@ -268,7 +268,7 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 	for _, survivors := range rounds {
 		roundContext := &survivors[0].assignment.Context
 		sum := requireValue(quantization.NewCodec(roundContext.Parameters,
-			roundContext.DeriveRotationSeed()).Decode(sumPlaintexts(survivors)))(t)
+			roundContext.DeriveRotationSeed()).DecodeDithered(nil, sumPlaintexts(survivors)))(t)
 		var err error
 		if weights, state, err = study.spec.GetModelOptimizer().ApplyUpdate(weights, state, sum); err != nil {
 			t.Fatal(err)

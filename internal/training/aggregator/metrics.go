@@ -32,6 +32,7 @@ var resultsByReason = map[string]string{
 	reasonTooFewHospitals:   "no_admission",
 	reasonCohortTooLarge:    "cohort_too_large",
 	reasonTooManyDropouts:   "too_many_dropouts",
+	reasonCommitTooLarge:    "too_many_dropouts",
 	reasonInterrupted:       "interrupted",
 }
 

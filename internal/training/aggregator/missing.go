@@ -24,6 +24,7 @@ func countMembersByHospital(members []*member) map[string]int {
 // refuseRoster names the hospitals that did not join. A study does not list its hospitals, so the expected ones
 // are those of this runner's last accepted roster, and before that all of the manifest.
 func (runner *studyRunner) refuseRoster(attempt *attempt, joined []*member, cause error) error {
+	attempt.lacksClients = len(joined) < int(attempt.definition.spec.GetClientCount())
 	reason, expectedCounts, label := reasonRosterRefused, runner.rosterCounts, "missing since the last roster"
 	if expectedCounts == nil {
 		expectedCounts, label = map[string]int{}, "that did not join"

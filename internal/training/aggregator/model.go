@@ -51,8 +51,7 @@ func (runner *studyRunner) checkModelHash(expectedHash []byte) error {
 	if bytes.Equal(latest.hash[:], expectedHash) {
 		return nil
 	}
-	runner.latestModel = nil
-	runner.broadcaster.updateStatus(func(status *studyStatus) { status.model = nil })
+	runner.evictModel()
 	return fmt.Errorf("version %d has SHA-256 %x, expected the ledger's %x", latest.metadata.GetVersion(), latest.hash, expectedHash)
 }
 

@@ -140,7 +140,7 @@ func (runner *studyRunner) computeNextModel(
 	chargedCount uint64,
 ) (*modelVersion, error) {
 	buffer, _ := freeGradients.TakeValue()
-	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).DecodeInto(buffer, sum)
+	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).DecodeDithered(buffer, sum)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (aggregator *aggregator) AwaitAttempt(
 	if err != nil {
 		return nil, err
 	}
-	aggregator.stalls.recordClientCall(time.Now())
+	aggregator.stalls.recordClientCall(runner.name, time.Now())
 	aggregator.enrollment.RetainHospital(transport.GetPrincipal(ctx).Hospital)
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -27,6 +29,7 @@ const (
 	reasonInterrupted     = "the attempt was interrupted"
 
 	reasonAwaitingApprovals = reasonRosterRefused + "; the study waits for hospitals to approve it and start training"
+	reasonCommitTooLarge    = reasonTooManyDropouts + " for the trustees' shares to fit one commit; a lower max_dropout or client_count needs fewer"
 	reasonDropoutTooHigh    = "max_dropout is too high for the clients that joined, so no round has enough noise"
 	reasonNoEncoding        = "the study's noise_multiplier, max_cohort_size and max_dropout allow no encoding for the clients that joined"
 	reasonAllDenied         = reasonNoAdmission +
@@ -60,8 +63,11 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 		return nil, fmt.Errorf("open an attempt: %w", err)
 	}
 	// The cached model is out of date only if another aggregator held the study in the meantime.
-	if err = runner.loadModel(openCtx, opened.GetModel().GetVersion()); err == nil {
-		err = runner.checkModelHash(opened.GetModel().GetSha256())
+	// There is none for an attempt that only records a shed slot.
+	if runner.latestModel != nil {
+		if err = runner.loadModel(openCtx, opened.GetModel().GetVersion()); err == nil {
+			err = runner.checkModelHash(opened.GetModel().GetSha256())
+		}
 	}
 	if err != nil {
 		runner.pendingAbort = &pomonav1.AbortAttemptRequest{Attempt: opened.GetAttempt(), Reason: reasonInterrupted, Detail: formatDetail(err)}
@@ -88,7 +94,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 		runner.failAttempt(ctx, attempt, err)
 		return nil, err
 	}
-	attempt.log.logStage("open", "slot", planned.slot, "model_version", attempt.model.metadata.GetVersion())
+	attempt.log.logStage("open", "slot", planned.slot, "model_version", opened.GetModel().GetVersion())
 	return attempt, nil
 }
 
@@ -213,6 +219,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
 	assignPatients(lists, roaring.AndNot(named, admitted))
 	if err := checkHospitalCount(members); err != nil {
+		attempt.lacksClients = !attempt.lacksHospitals && len(members) < int(attempt.definition.spec.GetClientCount())
 		return refusal{reasonTooFewHospitals, err}
 	}
 	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(),
@@ -234,9 +241,11 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 		if hasTrainingTime {
 			runner.backoff.recordAbort(attempt.plan.slot)
 		}
-		return nil, admission.refuseSurvivors(err)
+	} else {
+		err = checkHospitalCount(admission.listSurvivors())
 	}
-	if err := checkHospitalCount(admission.listSurvivors()); err != nil {
+	if err != nil {
+		attempt.lacksClients = true
 		return nil, admission.refuseSurvivors(err)
 	}
 	attempt.log.logStage("upload", "honest_survivor_count", closed.HonestSurvivorCount)
@@ -294,7 +303,7 @@ func (runner *studyRunner) commitRound(
 		// The ledger needs the admitted set only to check the uncharged patients.
 		attempt.admittedPatientSet = nil
 	}
-	response, err := runner.aggregator.ledger.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
+	request := &pomonav1.CommitAttemptRequest{
 		Attempt:             attempt.id,
 		UnchargedPatientSet: patient.EncodeSet(collectAssigned(droppedLists)),
 		AdmittedPatientSet:  attempt.admittedPatientSet,
@@ -303,7 +312,11 @@ func (runner *studyRunner) commitRound(
 		SealedSum:           prepared.GetSealedSum(),
 		RosterClientCount:   uint32(len(members)),
 		Survivors:           survivors,
-	})
+	}
+	if err := checkCommitSize(request); err != nil {
+		return err
+	}
+	response, err := runner.aggregator.ledger.CommitAttempt(ctx, request)
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
@@ -314,6 +327,16 @@ func (runner *studyRunner) commitRound(
 	prepared.ChargedCount = response.GetOutcome().GetChargedCount()
 	attempt.log.logStage("commit", "survivor_count", len(survivors), "dropout_count", len(droppedLists),
 		"charged_count", response.GetOutcome().GetChargedCount(), "noise_multiplier", noiseMultiplier)
+	return nil
+}
+
+// checkCommitSize refuses a commit that exceeds one message. GetCommittedRound returns less than the commit has, so any
+// other can be read back.
+func checkCommitSize(request *pomonav1.CommitAttemptRequest) error {
+	if byteCount := proto.Size(request); byteCount > transport.MaxMessageBytes {
+		return refusal{reasonCommitTooLarge, fmt.Errorf("the commit has %d bytes with %d survivors of %d clients, expected at most %d",
+			byteCount, len(request.GetSurvivors()), request.GetRosterClientCount(), transport.MaxMessageBytes)}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -9,64 +10,87 @@ import (
 )
 
 const (
-	// trusteeStallTimeout is how long a study's calls to the trustees may keep failing.
+	// trusteeStallTimeout is how long a study's calls to the trustees may keep failing. It doubles, up to maxStallTimeout,
+	// each time that the study returns with the same charged round, which has then failed at the other aggregators too.
 	trusteeStallTimeout = 10 * time.Second
 	// clientStallTimeout exceeds the interval of a waiting client's calls. It doubles, up to maxStallTimeout, each time
-	// that a study stalls in the same round, because an idle study looks the same.
+	// that a study stalls in the same round, because a study whose trainers have stopped looks the same.
 	clientStallTimeout = roundwire.AwaitTimeout + 10*time.Second
 	// maxStallTimeout is also how long after a stall the groups move no study here for balance.
 	maxStallTimeout = 10 * time.Minute
 )
 
 // stallDetector finds the studies that this process may be unable to advance although it reaches the ledger: it gets no
-// quorum of trustees, or no client calls it. Their groups move them to another aggregator, if there is one. It is safe
-// for concurrent use.
+// quorum of trustees, or too few of the study's clients reach it. Their groups move them to another aggregator, if there
+// is one. It is safe for concurrent use.
 type stallDetector struct {
-	mutex          sync.Mutex // guards the fields below
-	lastClientTime time.Time
-	// lastStallTime is zero if a release has followed.
-	lastStallTime time.Time
+	mutex         sync.Mutex // guards the fields below
 	stallsByStudy map[string]*studyStall
+	// deferralTimesByStudy has the time of each study's latest stall that this process probably caused.
+	deferralTimesByStudy map[string]time.Time
 }
 
+// studyStall lasts until this process releases a round of the study.
 type studyStall struct {
 	// round and assignmentNumber are those of the latest renewal.
 	round, assignmentNumber uint64
-	// idleStart is when the study was last assigned, busy or reported.
-	idleStart     time.Time
-	clientTimeout time.Duration
-	// firstFailureTime and lastFailureTime span the failures of the trustees since the last report.
-	firstFailureTime, lastFailureTime time.Time
+	// clientStallRound is the round of the latest report for a lack of clients, or 0.
+	clientStallRound uint64
+	// idleStart is when the study was last assigned, called by a client, busy or reported.
+	idleStart                     time.Time
+	clientTimeout, trusteeTimeout time.Duration
+	// The spans are of the failures since the last report.
+	trusteeFailures, clientFailures failureSpan
 }
 
-func (detector *stallDetector) recordClientCall(now time.Time) {
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	detector.lastClientTime = now
+type failureSpan struct{ firstTime, lastTime time.Time }
+
+func (span *failureSpan) addFailure(now time.Time) {
+	if span.lastTime = now; span.firstTime.IsZero() {
+		span.firstTime = now
+	}
 }
 
-func (detector *stallDetector) recordTrusteeFailure(study string, now time.Time) {
+func (span *failureSpan) getDuration() time.Duration { return span.lastTime.Sub(span.firstTime) }
+
+func (detector *stallDetector) updateStall(study string, update func(*studyStall)) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	if stall := detector.stallsByStudy[study]; stall != nil {
-		if stall.lastFailureTime = now; stall.firstFailureTime.IsZero() {
-			stall.firstFailureTime = now
-		}
+		update(stall)
 	}
+}
+
+func (detector *stallDetector) recordClientCall(study string, now time.Time) {
+	detector.updateStall(study, func(stall *studyStall) { stall.idleStart = now })
+}
+
+// recordClientFailure records an attempt that too few clients joined or finished.
+func (detector *stallDetector) recordClientFailure(study string, now time.Time) {
+	detector.updateStall(study, func(stall *studyStall) { stall.clientFailures.addFailure(now) })
+}
+
+func (detector *stallDetector) recordTrusteeFailure(study string, now time.Time) {
+	detector.updateStall(study, func(stall *studyStall) { stall.trusteeFailures.addFailure(now) })
 }
 
 func (detector *stallDetector) recordRelease(study string) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	detector.lastStallTime = time.Time{}
 	delete(detector.stallsByStudy, study)
+	delete(detector.deferralTimesByStudy, study)
+	delete(detector.deferralTimesByStudy, allStudies)
 }
+
+// allStudies is the key in deferralTimesByStudy for the trustees, which any release shows to be reachable.
+const allStudies = ""
 
 // hasRecentStall reports whether this process should get no study that runs elsewhere.
 func (detector *stallDetector) hasRecentStall(now time.Time) bool {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	return now.Sub(detector.lastStallTime) < maxStallTimeout
+	maps.DeleteFunc(detector.deferralTimesByStudy, func(_ string, stallTime time.Time) bool { return now.Sub(stallTime) >= maxStallTimeout })
+	return len(detector.deferralTimesByStudy) > 0
 }
 
 // listStalledStudies takes the studies of each renewal, and returns those to report in the next.
@@ -74,29 +98,26 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	if detector.stallsByStudy == nil {
-		detector.stallsByStudy = map[string]*studyStall{}
+		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
 	}
 	for _, study := range studies {
 		stall := detector.stallsByStudy[study.GetName()]
-		if stall == nil || stall.round != study.GetCurrentRound() {
-			stall = &studyStall{round: study.GetCurrentRound(), clientTimeout: clientStallTimeout}
+		if stall == nil {
+			stall = &studyStall{}
 			detector.stallsByStudy[study.GetName()] = stall
 		}
-		if stall.idleStart.IsZero() || stall.assignmentNumber != study.GetAssignmentNumber() {
-			stall.assignmentNumber = study.GetAssignmentNumber()
-			stall.restartTimeouts(now)
-		}
-		if study.GetReleasePending() || study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED {
-			stall.idleStart = now
-		}
-		lacksClients := min(now.Sub(stall.idleStart), now.Sub(detector.lastClientTime)) >= stall.clientTimeout
-		lacksTrustees := stall.lastFailureTime.Sub(stall.firstFailureTime) >= trusteeStallTimeout
-		// A study that has never run, or that has stalled here in this round before, may have no clients anywhere.
-		if lacksTrustees || lacksClients && stall.round > 1 && stall.clientTimeout == clientStallTimeout {
-			detector.lastStallTime = now
+		stall.applyRenewal(study, now)
+		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout
+		lacksTrustees := stall.trusteeFailures.getDuration() >= stall.trusteeTimeout
+		if lacksTrustees && stall.trusteeTimeout == trusteeStallTimeout {
+			detector.deferralTimesByStudy[allStudies] = now
 		}
 		if lacksClients {
-			stall.clientTimeout = min(2*stall.clientTimeout, maxStallTimeout)
+			// One stall may mean that the study has too few clients anywhere. This one has advanced elsewhere since the last.
+			if stall.clientStallRound != 0 && stall.clientStallRound != stall.round {
+				detector.deferralTimesByStudy[study.GetName()] = now
+			}
+			stall.clientStallRound, stall.clientTimeout = stall.round, min(2*stall.clientTimeout, maxStallTimeout)
 		}
 		if lacksClients || lacksTrustees {
 			names = append(names, study.GetName())
@@ -106,6 +127,22 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 	return names
 }
 
+func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {
+	switch {
+	case stall.idleStart.IsZero() || stall.round != study.GetCurrentRound():
+		stall.clientTimeout, stall.trusteeTimeout = clientStallTimeout, trusteeStallTimeout
+		stall.restartTimeouts(now)
+	case stall.assignmentNumber != study.GetAssignmentNumber():
+		if study.GetReleasePending() {
+			stall.trusteeTimeout = min(2*stall.trusteeTimeout, maxStallTimeout)
+		}
+		stall.restartTimeouts(now)
+	case study.GetReleasePending() || study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED:
+		stall.idleStart = now
+	}
+	stall.round, stall.assignmentNumber = study.GetCurrentRound(), study.GetAssignmentNumber()
+}
+
 func (stall *studyStall) restartTimeouts(now time.Time) {
-	stall.idleStart, stall.firstFailureTime, stall.lastFailureTime = now, time.Time{}, time.Time{}
+	stall.idleStart, stall.trusteeFailures, stall.clientFailures = now, failureSpan{}, failureSpan{}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 )
@@ -17,8 +19,15 @@ func TestStallDetector(t *testing.T) {
 		expectedSeconds []int
 	}{
 		"no client": {func(*stallDetector, *pomonav1.Study, time.Time) {}, []int{70, 210}},
-		"clients of any study": {
-			func(detector *stallDetector, _ *pomonav1.Study, now time.Time) { detector.recordClientCall(now) }, nil,
+		"clients wait for a slot": {
+			func(detector *stallDetector, study *pomonav1.Study, now time.Time) {
+				detector.recordClientCall(study.Name, now)
+			}, nil,
+		},
+		"clients of another study": {
+			func(detector *stallDetector, _ *pomonav1.Study, now time.Time) {
+				detector.recordClientCall("other", now)
+			}, []int{70, 210},
 		},
 		"clients are training": {
 			func(_ *stallDetector, study *pomonav1.Study, _ time.Time) {
@@ -49,8 +58,8 @@ func TestStallDetector(t *testing.T) {
 				seconds = append(seconds, second)
 			}
 		}
-		if !slices.Equal(seconds, testCase.expectedSeconds) || detector.hasRecentStall(time.Unix(300, 0)) != (seconds != nil) {
-			t.Errorf("%s: stalls are at %v s, expected %v s, and deferred moves after any", name, seconds, testCase.expectedSeconds)
+		if !slices.Equal(seconds, testCase.expectedSeconds) || detector.hasRecentStall(time.Unix(300, 0)) != study.ReleasePending {
+			t.Errorf("%s: stalls are at %v s, expected %v s, and deferred moves only after those of trustees", name, seconds, testCase.expectedSeconds)
 		}
 	}
 }
@@ -97,36 +106,71 @@ func TestIdleStudyDoesNotDeferMoves(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a study whose trainers have stopped looks like lost clients.
 func TestStudyWhoseTrainersStoppedDoesNotDeferMoves(t *testing.T) {
-	if !isDeferredAfterIdleTime(2, 150*time.Second) {
-		t.Fatal("moves are not deferred: if the bug is fixed, make this the expected result and delete the known issue")
+	if isDeferredAfterIdleTime(2, 150*time.Second) {
+		t.Error("the aggregator gets no study for balance")
 	}
-	t.Skip("expected failure: the aggregator gets no study for balance for 10 minutes")
 }
 
-// This test shows an open bug, and is expected to fail: refused rosters are no stall.
-func TestPartlyIsolatedAggregatorGivesItsStudyUp(t *testing.T) {
-	var detector stallDetector
-	for second := range int64(3600) {
+// findClientStall fails an attempt of round in each second from startSecond, and returns the second of the report, or -1.
+func findClientStall(detector *stallDetector, round uint64, startSecond int64) int64 {
+	for second := startSecond; second < startSecond+3600; second++ {
 		now := time.Unix(second, 0)
-		detector.recordClientCall(now)
-		if detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: 2}}, now) != nil {
-			t.Fatal("the study was reported: if the bug is fixed, make this the expected result and delete the known issue")
+		detector.recordClientCall("study", now)
+		detector.recordClientFailure("study", now)
+		if detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: round}}, now) != nil {
+			return second
 		}
 	}
-	t.Skip("expected failure: one client's calls keep a study that has not advanced for an hour")
+	return -1
 }
 
-func TestAwaitAttemptRecordsAClientCall(t *testing.T) {
+func TestPartlyIsolatedAggregatorGivesItsStudyUp(t *testing.T) {
+	var detector stallDetector
+	if second := findClientStall(&detector, 2, 0); second != 71 {
+		t.Fatalf("the study was reported at %d s, expected 71 s", second)
+	}
+	// The study advances elsewhere, and returns for balance.
+	now := time.Unix(findClientStall(&detector, 3, 100), 0)
+	if detector.recordRelease("other"); !detector.hasRecentStall(now) {
+		t.Error("moves are not deferred after the second stall")
+	}
+	if detector.recordRelease("study"); detector.hasRecentStall(now) {
+		t.Error("moves are deferred after a release of the study")
+	}
+}
+
+func TestRoundThatNoAggregatorUnmasksMovesLessOften(t *testing.T) {
+	var detector stallDetector
+	study, moveCount := &pomonav1.Study{Name: "study", CurrentRound: 2, ReleasePending: true}, 0
+	for second := range int64(3600) {
+		detector.recordTrusteeFailure(study.Name, time.Unix(second, 0))
+		if detector.listStalledStudies([]*pomonav1.Study{study}, time.Unix(second, 0)) != nil {
+			study.AssignmentNumber++
+			moveCount++
+		}
+	}
+	if isDeferred := detector.hasRecentStall(time.Unix(3600, 0)); moveCount != 10 || isDeferred {
+		t.Errorf("the study moved %d times in an hour and deferral is %t, expected 10 and false", moveCount, isDeferred)
+	}
+}
+
+func TestClientCallsAndRefusedRostersReachTheStallDetector(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	var detector *stallDetector
-	cluster.startAggregator(t, "only", func(started *aggregator) { detector = &started.stalls })
-	cluster.createStudy(t, "called", threeHospitals, smallParameterCount, nil).waitForAttempt(nil)
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	if detector.lastClientTime.IsZero() {
-		t.Error("lastClientTime is zero after AwaitAttempt")
+	var only *aggregator
+	cluster.startAggregator(t, "only", func(started *aggregator) { only = started })
+	study := cluster.createStudy(t, "called", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
+		spec.JoinTimeout = durationpb.New(500 * time.Millisecond)
+	})
+	study.waitForOutcome(study.waitForAttempt(nil).GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+	var recorded studyStall
+	callTime := time.Now()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireValue(only.AwaitAttempt(ctx, &pomonav1.AwaitAttemptRequest{Study: "called"}))(t)
+	only.stalls.updateStall("called", func(stall *studyStall) { recorded = *stall })
+	if recorded.idleStart.Before(callTime) || recorded.clientFailures.firstTime.IsZero() {
+		t.Errorf("stall is %+v, expected a call after %s and a client failure", recorded, callTime)
 	}
 }

@@ -1,10 +1,12 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -37,9 +39,9 @@ type studyRunner struct {
 	logger      *slog.Logger
 	broadcaster *statusBroadcaster
 	cancel      context.CancelFunc
-	// firstRequest ends when a client first names the study, through recordRequest.
-	firstRequest  context.Context
-	recordRequest context.CancelFunc
+	// lastRequestTime is when a client last named the study, or nil. requestArrived has a value if that has changed.
+	lastRequestTime atomic.Pointer[time.Time]
+	requestArrived  chan struct{}
 	// assignmentNumber is the study's when the runner started. The runner ends once it changes.
 	assignmentNumber uint64
 
@@ -50,6 +52,8 @@ type studyRunner struct {
 	record *pomonav1.Study
 	// latestModel caches the version that the current round trains from.
 	latestModel *modelVersion
+	// cachedModelBytes is the runner's part of aggregator.modelMemory. While it is 0, latestModel lasts for one step.
+	cachedModelBytes int64
 	// excludedClients sealed bad shares in an earlier attempt of the current round.
 	excludedClients map[identity.Principal]bool
 	// evaluationRefusalCount attempts of refusedEvaluationRound, from firstRefusalTime on, had lacksHospitals.
@@ -79,15 +83,13 @@ type studyDefinition struct {
 }
 
 func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFunc) *studyRunner {
-	firstRequest, recordRequest := context.WithCancel(context.Background())
 	return &studyRunner{
-		firstRequest:  firstRequest,
-		recordRequest: recordRequest,
-		aggregator:    aggregator,
-		name:          name,
-		logger:        slog.With("study", name),
-		broadcaster:   newStatusBroadcaster(),
-		cancel:        cancel,
+		requestArrived: make(chan struct{}, 1),
+		aggregator:     aggregator,
+		name:           name,
+		logger:         slog.With("study", name),
+		broadcaster:    newStatusBroadcaster(),
+		cancel:         cancel,
 	}
 }
 
@@ -105,12 +107,16 @@ func (runner *studyRunner) runStudy(ctx, drainCtx context.Context) {
 	for failureDelay := ledgerPollInterval; idleCtx.Err() == nil; {
 		if err := runner.advanceStudy(ctx, idleCtx); err != nil && idleCtx.Err() == nil {
 			runner.logger.Warn("study cannot advance", "error", err)
+			if missing, isMissing := errors.AsType[*missingSignersError](err); isMissing {
+				runner.waitForSigners(idleCtx, missing)
+			}
 			_ = transport.Sleep(idleCtx, failureDelay)
 			failureDelay = min(2*failureDelay, maxFailureDelay)
 		} else {
 			failureDelay = ledgerPollInterval
 		}
 	}
+	runner.evictModel()
 	if runner.shedRequest != nil {
 		runner.shedRequest.releaseBytes()
 	}
@@ -137,10 +143,11 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
 		return transport.Sleep(idleCtx, ledgerPollInterval)
 	}
-	if !study.GetReleasePending() && runner.firstRequest.Err() == nil {
+	if !study.GetReleasePending() && !runner.hasRecentRequest() {
 		// A study without clients holds no model. The next step reads the study again.
+		runner.evictModel()
 		select {
-		case <-runner.firstRequest.Done():
+		case <-runner.requestArrived:
 		case <-idleCtx.Done():
 		}
 		return nil
@@ -149,16 +156,22 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err := runner.loadDefinition(study); err != nil {
 		return err
 	}
-	if err := runner.loadModel(idleCtx, study.GetLatestVersion()); err != nil {
-		return err
+	if runner.reserveModelMemory() || study.GetReleasePending() {
+		if err := runner.loadModel(idleCtx, study.GetLatestVersion()); err != nil {
+			return err
+		}
+		if study.GetReleasePending() {
+			return runner.resumeRound(ctx, study.GetCurrentRound())
+		}
+		runner.publishModel(study.GetChargedSlot())
+	} else {
+		runner.evictModel()
 	}
-	if study.GetReleasePending() {
-		return runner.resumeRound(ctx, study.GetCurrentRound())
-	}
-	runner.publishModel(study.GetChargedSlot())
 
 	planned, err := runner.waitForSlot(idleCtx, study.GetChargedSlot())
-	if err != nil {
+	if errors.Is(err, errNoClient) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	memory, err := runner.admitRound(idleCtx, planned)
@@ -168,10 +181,14 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		return err
 	}
 	defer memory.releaseBytes()
+	if err := runner.loadModel(idleCtx, study.GetLatestVersion()); err != nil {
+		return err
+	}
 	attempt, err := runner.openAttempt(ctx, planned, study.GetChargedSlot())
 	if err != nil {
 		runner.logger.Warn("attempt did not open", "slot", planned.slot, "error", err)
 		memory.releaseBytes()
+		runner.evictUncachedModel()
 		runner.confirmAbort(ctx)
 		if retryDelay := apierror.GetRetryDelay(err); retryDelay > 0 {
 			// The ledger has shed the slot, and recorded the reason.
@@ -183,6 +200,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err != nil {
 		runner.failAttempt(ctx, attempt, err)
 		memory.releaseBytes()
+		runner.evictUncachedModel()
 		runner.confirmAbort(ctx)
 		return runner.waitBeforeRetry(idleCtx, attempt.plan)
 	}
@@ -215,11 +233,16 @@ func (runner *studyRunner) loadDefinition(study *pomonav1.Study) error {
 	return nil
 }
 
-// waitForSlot returns once an attempt may open and some client is waiting for one.
+var errNoClient = errors.New("no client is waiting for an attempt")
+
+// waitForSlot returns once an attempt may open and some client is waiting for one, or with errNoClient after
+// idleModelTimeout without a client.
 func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) (plan, error) {
 	for {
-		if err := runner.broadcaster.waitForClient(ctx); err != nil {
-			return plan{}, err
+		waitCtx, cancel := context.WithTimeout(ctx, idleModelTimeout)
+		err := runner.broadcaster.waitForClient(waitCtx)
+		if cancel(); err != nil {
+			return plan{}, cmp.Or(ctx.Err(), errNoClient)
 		}
 		now, aligned := time.Now(), *runner.definition
 		aligned.schedule.alignSlots(now, chargedSlot)

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/study/model"
@@ -52,10 +54,10 @@ func (ledger *singleModelLedger) GetModel(context.Context, *pomonav1.GetModelReq
 }
 
 // startIdleStudy advances a study without clients until the test ends.
-func startIdleStudy(t *testing.T) (*studyRunner, *singleModelLedger) {
+func startIdleStudy(t *testing.T, modelMemoryBytes int64) (*studyRunner, *singleModelLedger) {
 	weights := requireValue(model.New([]model.Tensor{{Name: "weights", Shape: []int{4}}}))(t)
 	ledger := &singleModelLedger{weights: weights.EncodeSafetensors()}
-	runner := newStudyRunner(&aggregator{ledger: ledger}, "sepsis", nil)
+	runner := newStudyRunner(&aggregator{ledger: ledger, modelMemory: semaphore.NewWeighted(modelMemoryBytes)}, "sepsis", nil)
 	runner.aggregator.runnersByStudy.Store(runner.name, runner)
 	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{Tensors: studyspec.ListTensors(weights)}, ParameterCount: 4}
 	runner.definition = &studyDefinition{spec: spec}
@@ -81,7 +83,7 @@ func (runner *studyRunner) requireModel(t *testing.T) {
 
 func TestModelIsLoadedOnlyForAClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner, ledger := startIdleStudy(t)
+		runner, ledger := startIdleStudy(t, 16)
 		if readCount := ledger.readCount.Load(); readCount != 0 {
 			t.Errorf("GetModel was called %d times without a client, expected 0", readCount)
 		}
@@ -89,15 +91,35 @@ func TestModelIsLoadedOnlyForAClient(t *testing.T) {
 	})
 }
 
-// This test shows an open bug, and is expected to fail: nothing evicts a model while the lease covers its study.
 func TestModelIsEvictedAfterItsClientsLeave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner, _ := startIdleStudy(t)
+		runner, _ := startIdleStudy(t, 16)
 		runner.requireModel(t)
 		time.Sleep(24 * time.Hour)
-		if status, _ := runner.broadcaster.getStatus(); status.model == nil {
-			t.Fatal("the model was evicted: if the bug is fixed, make this the expected result and delete the known issue")
+		if status, _ := runner.broadcaster.getStatus(); status.model != nil {
+			t.Error("the model is in memory a day after the last client's request")
+		}
+		runner.requireModel(t)
+	})
+}
+
+func TestModelBeyondTheMemoryLimitIsNotKeptBetweenAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runner, ledger := startIdleStudy(t, 15)
+		requireValue(runner.aggregator.AwaitModel(t.Context(), &pomonav1.AwaitModelRequest{Study: runner.name}))(t)
+		if readCount := ledger.readCount.Load(); readCount != 0 {
+			t.Errorf("GetModel was called %d times for a model of 16 bytes, expected 0", readCount)
 		}
 	})
-	t.Skip("expected failure: the model is in memory a day after the last client's request")
+}
+
+func TestStudyTrainsWithoutMemoryForItsModel(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startAggregator(t, "only", func(started *aggregator) { started.modelMemory = semaphore.NewWeighted(0) })
+	study := cluster.createStudy(t, "uncached", threeHospitals, 10_000, func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 })
+	first, firstSurvivors := study.runAttempt(nil)
+	_, secondSurvivors := study.runAttempt(first.GetAttempt())
+	study.waitForRelease(secondSurvivors)
+	study.checkWeights(firstSurvivors, secondSurvivors)
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -263,12 +265,15 @@ func (clients *trusteeClients) unmaskSum(
 
 	shares := map[int][]byte{}
 	var failures []error
-	unmaskError, areAnswersFinal := secagg.ErrTooFewShares, true
+	var missingIndexes []int
+	unmaskError := secagg.ErrTooFewShares
 	for range signerIndexes {
 		reply := <-replies
 		if reply.err != nil {
 			failures = append(failures, reply.err)
-			areAnswersFinal = areAnswersFinal && apierror.GetReason(reply.err) == apierror.InvalidArgument
+			if !isFinalReveal(reply.err) {
+				missingIndexes = append(missingIndexes, reply.trusteeIndex)
+			}
 			continue
 		}
 		shares[reply.trusteeIndex] = reply.value.GetShares()
@@ -277,8 +282,15 @@ func (clients *trusteeClients) unmaskSum(
 			return sum, nil
 		}
 	}
-	if areAnswersFinal {
+	if len(missingIndexes) == 0 {
 		return nil, errors.Join(unmaskError, errors.Join(failures...))
 	}
-	return nil, fmt.Errorf("%s: %w", unmaskError.Error(), errors.Join(failures...))
+	err := fmt.Errorf("%s: %w", unmaskError.Error(), errors.Join(failures...))
+	if len(shares) >= clients.committee.GetThreshold() {
+		// Some shares were wrong, and a retry may get others from the same signers.
+		return nil, err
+	}
+	return nil, &missingSignersError{
+		cause: err, trusteeIndexes: missingIndexes, request: proto.CloneOf(request), roundContext: record.Context,
+	}
 }

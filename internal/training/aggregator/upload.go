@@ -31,6 +31,7 @@ func (aggregator *aggregator) authorizeUpload(sender identity.Principal, header 
 	}
 	target := &roundwire.UploadTarget{
 		WordCount: admission.round.GetContext().GetMaskedLength(),
+		Hospital:  sender.Hospital,
 		AddVector: func(vector []uint32) (*pomonav1.UploadResponse, error) {
 			return attempt.addUpload(contributions, vector)
 		},

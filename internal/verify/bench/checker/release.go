@@ -81,7 +81,8 @@ func areReadsDifferent(a, b *history.Version) bool {
 // and use SGD with learning rate 1 and divisor 1, so a version is its predecessor less the decoded sum.
 func (checker modelChecker) checkSums() {
 	weights := make([]float32, checker.model.ParameterCount)
-	isChainIntact, areWeightsKnown := true, true
+	// An aggregator of cluster version 2 adds no dither. An unread version is assumed to be like its predecessor.
+	isChainIntact, areWeightsKnown, isDithered := true, true, true
 	for index := range checker.record.Attempts {
 		attempt := &checker.record.Attempts[index]
 		version := checker.record.FindFirstRead(attempt.ID.Round)
@@ -103,21 +104,37 @@ func (checker modelChecker) checkSums() {
 				"the clients' parameters are %+v, expected parameter_count %d and clip_norm 1", parameters, len(weights))
 			return
 		}
-		decoded, err := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed).Decode(attempt.Sum)
+		next, decoded, err := subtractSum(weights, attempt, isDithered)
+		if err == nil && hasWeights && history.HashWords(next) != version.WeightsHash {
+			isDithered = !isDithered
+			next, decoded, err = subtractSum(weights, attempt, isDithered)
+		}
 		if err != nil {
 			checker.addAttemptViolation(CheckSum, attempt.ID, "decode the sum: %v", err)
 			return
 		}
 		checker.checkDistance(attempt, decoded.Gradient)
-		for coordinate, value := range decoded.Gradient {
-			weights[coordinate] = float32(float64(weights[coordinate]) - value)
-		}
+		weights = next
 		// Every later version builds on this one, so only the first difference is reported.
 		if hasWeights && isChainIntact && history.HashWords(weights) != version.WeightsHash {
 			isChainIntact = false
 			checker.addAttemptViolation(CheckSum, attempt.ID, "the released weights are not the previous version less the decoded sum")
 		}
 	}
+}
+
+// subtractSum returns weights less the decoded sum of attempt, and that sum.
+func subtractSum(weights []float32, attempt *history.Attempt, isDithered bool) (next []float32, decoded quantization.Sum, err error) {
+	if codec := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed); isDithered {
+		decoded, err = codec.DecodeDithered(nil, attempt.Sum)
+	} else {
+		decoded, err = codec.Decode(attempt.Sum)
+	}
+	next = make([]float32, len(weights))
+	for coordinate, value := range decoded.Gradient {
+		next[coordinate] = float32(float64(weights[coordinate]) - value)
+	}
+	return next, decoded, err
 }
 
 // checkSurvivors compares the service's list of survivors with what the clients sent and were told.

@@ -187,7 +187,7 @@ func (builder *builder) addRound(roundIndex int, namedLists [][]patient.Index) {
 	builder.checkError(err)
 	attempt.Decision = builder.chargePatients(attempt.Contributed.ToArray(), pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED,
 		1/(2*multiplier*multiplier))
-	decoded, err := codec.Decode(attempt.Sum)
+	decoded, err := codec.DecodeDithered(nil, attempt.Sum)
 	builder.checkError(err)
 	for coordinate, value := range decoded.Gradient {
 		builder.weights[coordinate] = float32(float64(builder.weights[coordinate]) - value)

@@ -13,6 +13,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
@@ -96,8 +97,15 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 		if _, summary, err := ledger.verifyLines(exportLines(t, ledger)); err != nil || summary != expected {
 			t.Errorf("summary is %+v, %v; expected %+v", summary, err, expected)
 		}
-		testutil.RequireNoError(t, earlierCopy.CompareWithCluster(t.Context(), ledger))
+		testutil.RequireNoError(t, expected.CheckAccess(identity.RoleHospital))
 	}
+	// A ledger that has erased its log can give the same answers as this one gives a hospital.
+	expectErrorText(t, earlierCopy.CompareWithCluster(t.Context(), hospital), "cannot be compared: it has 3 records")
+	expectErrorText(t, audit.Summary{RestrictedCount: 6}.CheckAccess(identity.RoleAuditor), "withheld 6 records")
+	testutil.RequireNoError(t, earlierCopy.CompareWithCluster(t.Context(), auditor))
+	laterCopy, _, err := hospital.verifyLines(exportLines(t, hospital))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, laterCopy.CompareWithCluster(t.Context(), hospital))
 	lines := exportLines(t, hospital)
 	_, _, err = hospital.verifyLines(slices.Concat(lines[:1], lines[2:]))
 	expectErrorText(t, err, "found position 7, expected 6")
@@ -109,7 +117,7 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 	hospital.outcomesByGroup = hospital.outcomesByGroup[:1]
 	otherCopy, _, err := hospital.verifyLines(exportLines(t, hospital.fakeLedger))
 	testutil.RequireNoError(t, err)
-	expectErrorText(t, otherCopy.CompareWithCluster(t.Context(), hospital), "was rewritten: its record 3")
+	expectErrorText(t, otherCopy.CompareWithCluster(t.Context(), auditor), "was rewritten: its record 3")
 }
 
 func TestReleaseOfAnUnsaltedChargeRestrictsNoFurtherRecord(t *testing.T) {

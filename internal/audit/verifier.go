@@ -15,7 +15,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -31,6 +30,14 @@ type Summary struct {
 	RestrictedCount uint64 `json:"restricted_count"`
 	// RestoreCount counts the restores from a backup. Each may have lost the records of the time before it.
 	RestoreCount uint64 `json:"restore_count,omitempty"`
+}
+
+// CheckAccess fails if the cluster withheld records from a caller with role who may read them all.
+func (summary Summary) CheckAccess(role identity.Role) error {
+	if role == identity.RoleAuditor && summary.RestrictedCount > 0 {
+		return fmt.Errorf("the ledger withheld %d records as restricted, but an auditor may read every record", summary.RestrictedCount)
+	}
+	return nil
 }
 
 // Verifier checks a log line by line, in memory proportional to its studies.
@@ -242,8 +249,8 @@ func (verifier *Verifier) Finish() (Summary, error) {
 
 // CompareWithCluster checks that the cluster still has the last record of each
 // verified group. Together with [VerifyCluster], that shows that the cluster's
-// log continues this one, and was neither rewritten nor rolled back. For a
-// record that is restricted to auditors, other callers rely on the ledger's answer.
+// log continues this one, and was neither rewritten nor rolled back. It fails
+// if that record is restricted, because the ledger's own comparison proves nothing.
 func (verifier *Verifier) CompareWithCluster(ctx context.Context, ledger Ledger) error {
 	for _, head := range verifier.heads {
 		if head.RecordCount == 0 {
@@ -265,24 +272,15 @@ func compareHead(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead) e
 	if err != nil {
 		return err
 	}
-	var isEqual bool
-	switch {
-	case lastPosition < page.Head.GetRestrictedCount():
-		// The caller may not read the record, so the ledger compares the hashes.
-		request = proto.CloneOf(request)
-		request.FirstPosition, request.ExpectedPreviousSha256 = head.RecordCount, head.LastSha256
-		if _, err = ledger.ListAuditRecords(ctx, request); err != nil && apierror.GetReason(err) != apierror.Conflict {
-			return err
-		}
-		isEqual = err == nil
-	case len(page.Records) == 0:
+	if restrictedCount := page.Head.GetRestrictedCount(); lastPosition < restrictedCount {
+		return fmt.Errorf("the copy of decision group %d cannot be compared: it has %d records, and the ledger restricts the first %d "+
+			"to auditors. Have an auditor run this command", group, head.RecordCount, restrictedCount)
+	}
+	if len(page.Records) == 0 {
 		return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d",
 			group, page.Head.GetRecordCount(), head.RecordCount)
-	default:
-		hash := sha256.Sum256(page.Records[0])
-		isEqual = bytes.Equal(hash[:], head.LastSha256)
 	}
-	if !isEqual {
+	if hash := sha256.Sum256(page.Records[0]); !bytes.Equal(hash[:], head.LastSha256) {
 		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, lastPosition)
 	}
 	return nil

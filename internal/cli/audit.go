@@ -77,6 +77,9 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 			}
 		}
 		summary, err := audit.VerifyCluster(ctx, session, manifest)
+		if err == nil {
+			err = summary.CheckAccess(session.principal.Role)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package memory
 
 import (
+	"io/fs"
 	"math"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 
@@ -41,13 +43,29 @@ func getMachineBytes() int64 {
 	if unix.Sysinfo(&system) != nil {
 		return defaultMachineBytes
 	}
-	machineBytes := int64(system.Totalram) * int64(system.Unit)
-	// Without a container's limit, the file is missing or contains "max".
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if containerBytes, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		return min(machineBytes, containerBytes)
+	return min(int64(system.Totalram)*int64(system.Unit), readCgroupLimit(os.DirFS("/")))
+}
+
+// readCgroupLimit returns the lowest memory.max of the process's cgroup and its ancestors. A container's is
+// that of the root, and a systemd unit's that of a descendant.
+func readCgroupLimit(root fs.FS) int64 {
+	cgroupPath, limitBytes := "/", int64(math.MaxInt64)
+	memberships, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(memberships)) {
+		if rest, isUnified := strings.CutPrefix(line, "0::/"); isUnified {
+			cgroupPath = path.Clean("/" + strings.TrimSpace(rest))
+		}
 	}
-	return machineBytes
+	for ; ; cgroupPath = path.Dir(cgroupPath) {
+		// Without a limit, the file is missing or contains "max".
+		text, _ := fs.ReadFile(root, path.Join("sys/fs/cgroup", cgroupPath, "memory.max"))
+		if byteCount, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			limitBytes = min(limitBytes, byteCount)
+		}
+		if cgroupPath == "/" {
+			return limitBytes
+		}
+	}
 }
 
 func collapsePages(hugePage []byte) {

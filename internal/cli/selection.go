@@ -17,14 +17,17 @@ import (
 )
 
 // fileSelection names the patients of a token file in a direct transaction. It has their tokens, for which the ledger
-// needs only some of the shards. A file of more rows than a request has tokens is resolved first, which needs all.
+// needs only some of the shards. A file of more rows than a request has tokens is resolved first; see largeselection.go.
 //
-// The message depends neither on the rows' order nor on the available shards, so a repeated command is the same request.
+// The message does not depend on the rows' order, so a repeated command is the same request. Only that of a resolved
+// file depends on the available shards.
 type fileSelection struct {
 	message *pomonav1.PatientSelection
 	// If message has tokens, a row's index is its token's position in them.
 	rows  []resolvedRow
 	input *tokenInput
+	// omitted describes the rows of a resolved file that are in neither message nor rows.
+	omitted omittedRows
 }
 
 // selectTokenFile reads the file at path. The caller closes the result's input.
@@ -37,10 +40,7 @@ func (session *session) selectTokenFile(ctx context.Context, path, column string
 	if input.rowCount <= service.MaxTokenCount {
 		err = selection.addTokens(ctx)
 	} else {
-		var patients *patient.Set
-		if patients, err = session.resolveTokenInput(ctx, input, func(row resolvedRow) { selection.rows = append(selection.rows, row) }); err == nil {
-			selection.message = selectPatientSet(patients)
-		}
+		err = session.addResolvedRows(ctx, selection)
 	}
 	if err != nil {
 		input.closeFile()

@@ -78,7 +78,8 @@ func (ledger *outageLedger) ResolvePatients(
 	_ context.Context, request *pomonav1.ResolvePatientsRequest,
 ) (*pomonav1.ResolvePatientsResponse, error) {
 	unknownPositions, err := ledger.visitTokens(request.Tokens, func(patient.Token) {})
-	return &pomonav1.ResolvePatientsResponse{UnknownPositions: unknownPositions}, err
+	indexes := slices.Repeat([]patient.Index{patient.MakeIndex(healthyShard, 0)}, len(request.Tokens)/patient.TokenSize)
+	return &pomonav1.ResolvePatientsResponse{PatientIndexes: indexes, UnknownPositions: unknownPositions}, err
 }
 
 func (ledger *outageLedger) WithdrawPatients(
@@ -93,6 +94,9 @@ func (ledger *outageLedger) WithdrawPatients(
 }
 
 func (*outageLedger) ReserveBudget(_ context.Context, request *pomonav1.ReserveBudgetRequest) (*pomonav1.ReserveBudgetResponse, error) {
+	if set := request.Patients.GetPatientSet(); set != nil {
+		return &pomonav1.ReserveBudgetResponse{AdmittedPatientSet: set}, nil
+	}
 	response := &pomonav1.ReserveBudgetResponse{UnavailableShards: []uint32{downShard}}
 	for position, token := range testutil.Must(patient.SplitTokens(request.Patients.GetTokens())) {
 		if isOnDownShard(token) {
@@ -180,13 +184,21 @@ func TestReserveCommandAdmitsHealthyShardDuringOutage(t *testing.T) {
 	})
 }
 
-// This test shows an open bug, and is expected to fail: a file with more rows than a request has tokens is resolved first.
 func TestLargeReservationFileNeedsNoDownShard(t *testing.T) {
-	session, path := newOutageSession(t, &outageLedger{}, slices.Repeat(generateShardTokens(downShard, 1), service.MaxTokenCount+1))
+	healthyTokens := generateShardTokens(healthyShard, 1)
+	session, path := newOutageSession(t, &outageLedger{},
+		append(slices.Repeat(generateShardTokens(downShard, 1), service.MaxTokenCount), healthyTokens...))
 	synctest.Test(t, func(t *testing.T) {
-		if _, err := session.selectTokenFile(t.Context(), path, ""); apierror.GetReason(err) != apierror.Unavailable {
-			t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
+		var output strings.Builder
+		app := &application{stdout: &output}
+		options := reserveOptions{tokensPath: path, admittedPath: path + ".admitted", timeout: maxReservationTimeout}
+		command := &cobra.Command{}
+		options.mechanism.addFlags(command)
+		testutil.RequireNoError(t, command.Flags().Set("noise-multiplier", "10"))
+		testutil.RequireNoError(t, app.reserveBudget(t.Context(), session, "survey", options))
+		admitted, expected := string(testutil.Must(os.ReadFile(options.admittedPath))), fmt.Sprintf("token\n%x\n", healthyTokens[0][:])
+		if admitted != expected || !strings.Contains(output.String(), "[0]") {
+			t.Errorf("admitted file is %q and output %q, expected %q and shard 0 as unavailable", admitted, output.String(), expected)
 		}
 	})
-	t.Skip("expected failure: the selection needs the shard that is down")
 }

@@ -140,13 +140,17 @@ func (session *session) resolveTokenFile(
 // unknownTokenError lists the lines of the tokens that the caller may not name.
 type unknownTokenError struct{ error }
 
+func (session *session) newUnknownPatientError() error {
+	if hospital := session.principal.Hospital; hospital != "" {
+		return fmt.Errorf("token names no patient enrolled by hospital %q", hospital)
+	}
+	return errors.New("token names no enrolled patient")
+}
+
 // resolveTokenInput returns the patients of input, and calls visit for each row. It fails with an
 // unknownTokenError if the caller may not name some of them.
 func (session *session) resolveTokenInput(ctx context.Context, input *tokenInput, visit func(resolvedRow)) (*patient.Set, error) {
-	errUnknownPatient := errors.New("token names no enrolled patient")
-	if hospital := session.principal.Hospital; hospital != "" {
-		errUnknownPatient = fmt.Errorf("token names no patient enrolled by hospital %q", hospital)
-	}
+	errUnknownPatient := session.newUnknownPatientError()
 	patients := patient.NewSet()
 	var problems tokenfile.Problems
 	err := input.processBatches(ctx, resolveBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -123,6 +124,9 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		return err
 	}
 	defer selection.input.closeFile()
+	if selection.omitted.isMajority {
+		return selection.omitted.err
+	}
 	policies, err := session.fetchPolicies(ctx)
 	if err != nil {
 		return err
@@ -132,16 +136,17 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		Key: key, Patients: selection.message, Mechanism: mechanism, Timeout: durationpb.New(options.timeout),
 	})
 	if err != nil {
-		return session.addUnknownLines(ctx, selection, err)
+		return selection.addConflictHint(session.addUnknownLines(ctx, selection, err))
 	}
 	admitted, err := selection.decodeAdmitted(response)
 	if err != nil {
 		return err
 	}
 	result := newTransactionResult(response.GetTransaction())
-	result.UnavailableShards = response.GetUnavailableShards()
+	result.UnavailableShards = slices.Sorted(slices.Values(slices.Concat(response.GetUnavailableShards(), selection.omitted.shards)))
+	result.DeniedCount += selection.omitted.patientCount
 	if output == nil {
-		result.DeniedLines = listDeniedLines(selection.rows, admitted)
+		result.DeniedLines = slices.Sorted(slices.Values(append(listDeniedLines(selection.rows, admitted), selection.omitted.lines...)))
 	} else if err := session.writeAdmittedTokens(output, selection.rows, admitted); err != nil {
 		return err
 	}
@@ -199,6 +204,10 @@ For a sampled reservation, state --sampling-rate with it: the default is 1, not 
 			if unusedPath != "" {
 				if unused, err = session.selectTokenFile(ctx, unusedPath, column); err == nil {
 					defer unused.input.closeFile()
+					if unused.omitted.err != nil {
+						// The commit would charge the omitted rows.
+						return unused.omitted.err
+					}
 					request.UnchargedPatients = unused.message
 				} else if !errors.Is(err, tokenfile.ErrNoRows) {
 					return err

@@ -6,6 +6,6 @@ Found by a model tester. 125 downloads of a 4 MB model took it to 1.8 GB, and a 
 
 **Fix.** A call whose result would take the batch past 63 MiB fails as unavailable, before its model is read. A header counts too.
 
-**Cost.** Direct callers send those calls again, as the client library does. In JSON, a response above 48 MiB still exceeds the message limit.
+**Cost.** Direct callers send those calls again, as the client library does.
 
 **Tests.** `TestBatchedReadsFitOneResponse`.

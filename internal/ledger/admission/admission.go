@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 )
@@ -50,7 +51,9 @@ type Request struct {
 	// Method names the call in the status and the metrics.
 	Method string
 	// Tenant is the hospital or other principal whose share the call uses.
-	Tenant   string
+	Tenant string
+	// Sender is set if several servers are one tenant. Each then has its own bound on waiting calls.
+	Sender   string
 	Priority Priority
 	// Age is the time since the caller's first attempt of the call.
 	Age time.Duration
@@ -95,8 +98,12 @@ type Controller struct {
 	// Log counts all of the node's refusals, including those of other limits.
 	shedding.Log
 
-	mutex                           sync.Mutex // guards the fields below, and all tickets
-	smallPool, largePool, roundPool pool
+	mutex                sync.Mutex // guards the fields below, and all tickets
+	smallPool, largePool pool
+	// roundLane has the rounds of all decision groups but those of slowLanes.
+	roundLane
+	slowLanes map[sharding.GroupID]*roundLane
+	coreCount int
 	// usage leaves out the calls of rounds.
 	usage          tenantUsage
 	dominantTenant string
@@ -105,9 +112,6 @@ type Controller struct {
 	// bottleneck is the resource that last exceeded its target.
 	bottleneck pomonav1.Resource
 	backlog    Backlog
-	rounds     roundGate
-	// peakLogPressure is the decaying peak of the ratio of the log delay to targetLogDelay.
-	peakLogPressure float64
 }
 
 // NewController returns a controller whose limits stay fixed until [Controller.UpdateLimit] is called.
@@ -119,7 +123,9 @@ func newControllerForCores(coreCount int) *Controller {
 	return &Controller{
 		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
 		largePool:  newPool(newCostLimit(coreCount, 1), 1),
-		roundPool:  newPool(newCostLimit(coreCount, 4), minRoundCallCount),
+		roundLane:  *newRoundLane(coreCount),
+		slowLanes:  map[sharding.GroupID]*roundLane{},
+		coreCount:  coreCount,
 		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
 	}
@@ -131,14 +137,14 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
 	pool, ticket := controller.selectPool(request), newTicket(ctx, request)
 	finishCall = func() {
 		controller.mutex.Lock()
 		defer controller.mutex.Unlock()
 		pool.finishTicket(ticket)
 	}
-	controller.mutex.Lock()
-	defer controller.mutex.Unlock()
 	if request.Priority != PriorityRound {
 		controller.recordUsage(request)
 		ticket.isProtected = controller.dominantTenant != "" && controller.dominantTenant != request.Tenant
@@ -207,10 +213,11 @@ func waitForStart(ctx context.Context, ticket *ticket) {
 	}
 }
 
+// selectPool requires the mutex.
 func (controller *Controller) selectPool(request Request) *pool {
 	switch {
 	case request.Priority == PriorityRound:
-		return &controller.roundPool
+		return &controller.selectLane(request.Round).roundPool
 	case request.Cost > maxSmallCost:
 		return &controller.largePool
 	default:
@@ -235,6 +242,7 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
 	controller.updateRounds(max(backlog.getLogDelay(), backlog.PeerDelay), pressure)
+	controller.updateSlowLanes(backlog, pressure)
 	controller.usage.decayCosts()
 	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {
@@ -245,21 +253,4 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	if pressure > 1 {
 		controller.bottleneck = resource
 	}
-}
-
-// updateRounds adapts the round pool and the gate. The caller holds the mutex.
-//
-// A log's delay falls to zero whenever a large entry commits, although the disks, which every leader fills, are as
-// busy as before. So the pool follows the recent peak, or it would return to its idle limit between two entries.
-func (controller *Controller) updateRounds(logDelay time.Duration, pressure float64) {
-	pool := &controller.roundPool
-	logPressure := min(logDelay.Seconds()/targetLogDelay.Seconds(), maxLogPressure)
-	controller.peakLogPressure = max(controller.peakLogPressure*peakDecay, logPressure)
-	pool.minRunningCount = minRoundCallCount
-	if controller.peakLogPressure > singleCallPressure {
-		pool.minRunningCount = 1
-	}
-	pool.updateLimit(max(pressure, controller.peakLogPressure))
-	isBehindLog := controller.peakLogPressure > 1 && pool.runningCount+pool.waitingCount > 1
-	controller.rounds.finishSample(isBehindLog || pool.getLongestWait() >= backlogDelay)
 }

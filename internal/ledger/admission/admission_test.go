@@ -327,8 +327,8 @@ func TestPeerMeterCountsOnlyActiveVotersThatLead(t *testing.T) {
 		statuses[0].Followers = []replica.FollowerStatus{{NodeID: 2, MatchIndex: 8, IsActive: testCase.isActive}}
 		statuses[0].LeaderID, statuses[1].LeaderID = 1, testCase.otherLeaderID
 		var meter peerMeter
-		meter.measureDelay(statuses, time.Unix(0, 0))
-		if delay := meter.measureDelay(statuses, time.Unix(1, 0)); delay != testCase.expectedDelay {
+		meter.measureDelay(statuses, nil, time.Unix(0, 0))
+		if delay := meter.measureDelay(statuses, nil, time.Unix(1, 0)); delay != testCase.expectedDelay {
 			t.Errorf("%s: delay is %v, expected %v", name, delay, testCase.expectedDelay)
 		}
 	}

@@ -28,8 +28,10 @@ type Backlog struct {
 	// SchedulingDelay is the mean time for which a runnable goroutine waits for a core.
 	SchedulingDelay time.Duration
 	// CommitDelay and ApplyDelay are the longest that an entry has been uncommitted, and committed but not
-	// applied, in the groups that the node leads. CommitDelay leaves out a shard that only its followers delay.
+	// applied, in the groups that the node leads. CommitDelay leaves out a group that only its followers delay.
 	CommitDelay, ApplyDelay time.Duration
+	// DelaysBySlowGroup has the commit delay of each such decision group.
+	DelaysBySlowGroup map[sharding.GroupID]time.Duration
 	// PeerDelay is the longest that another leader, as a follower in those groups, has not acknowledged an entry.
 	PeerDelay time.Duration
 	// SyncDelay is the duration of a sync of the node's own disk.
@@ -70,7 +72,8 @@ func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHos
 		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency()}
 		statuses, now := host.ListStatuses(), time.Now()
 		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(statuses, now)
-		backlog.PeerDelay = peers.measureDelay(statuses, now)
+		backlog.DelaysBySlowGroup = logs.listSlowDecisionGroups(now)
+		backlog.PeerDelay = peers.measureDelay(statuses, backlog.DelaysBySlowGroup, now)
 		controller.UpdateLimit(backlog)
 	}
 }
@@ -141,23 +144,34 @@ func (meter *logMeter) measureDelays(statuses []replication.Status, now time.Tim
 	}
 	meter.lagsByGroup = lagsByGroup
 	for id, lag := range lagsByGroup {
-		if lag.commitDelay > commit && !meter.isSlowShard(sharding.GroupID(id), now) {
+		if lag.commitDelay > commit && !meter.isSlowGroup(sharding.GroupID(id), now) {
 			commit = lag.commitDelay
 		}
 	}
 	return commit, apply
 }
 
-// isSlowShard reports whether a shard waits for its own followers rather than for this node, which shows in another group
-// that commits promptly through other followers. Rounds continue without such a shard, so shedding them gains nothing.
-func (meter *logMeter) isSlowShard(id sharding.GroupID, now time.Time) bool {
-	shard := meter.lagsByGroup[uint32(id)]
-	if id.GetKind() != pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD || now.Sub(shard.lastDelayTime) >= promptWindow {
+// listSlowDecisionGroups returns commit delays of the latest sample.
+func (meter *logMeter) listSlowDecisionGroups(now time.Time) map[sharding.GroupID]time.Duration {
+	delaysByGroup := map[sharding.GroupID]time.Duration{}
+	for rawID, lag := range meter.lagsByGroup {
+		if id := sharding.GroupID(rawID); id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION && meter.isSlowGroup(id, now) {
+			delaysByGroup[id] = lag.commitDelay
+		}
+	}
+	return delaysByGroup
+}
+
+// isSlowGroup reports whether a group waits for its own followers rather than for this node, which shows in another group
+// that commits promptly through other followers. Shedding the rounds of other decision groups then gains nothing.
+func (meter *logMeter) isSlowGroup(id sharding.GroupID, now time.Time) bool {
+	lag := meter.lagsByGroup[uint32(id)]
+	if now.Sub(lag.lastDelayTime) >= promptWindow {
 		return false
 	}
 	for _, other := range meter.lagsByGroup {
 		if now.Sub(other.lastCommitTime) < promptWindow && now.Sub(other.lastDelayTime) >= promptWindow &&
-			slices.ContainsFunc(other.voters, func(voter uint64) bool { return !slices.Contains(shard.voters, voter) }) {
+			slices.ContainsFunc(other.voters, func(voter uint64) bool { return !slices.Contains(lag.voters, voter) }) {
 			return true
 		}
 	}
@@ -174,13 +188,19 @@ type followerKey struct {
 	nodeID  uint64
 }
 
-func (meter *peerMeter) measureDelay(statuses []replication.Status, now time.Time) (delay time.Duration) {
+// measureDelay ignores the groups of delaysBySlowGroup, whose own lanes limit them.
+func (meter *peerMeter) measureDelay(
+	statuses []replication.Status, delaysBySlowGroup map[sharding.GroupID]time.Duration, now time.Time,
+) (delay time.Duration) {
 	isLeaderByNode := map[uint64]bool{}
 	for _, status := range statuses {
 		isLeaderByNode[status.LeaderID] = true
 	}
 	lagsByFollower := map[followerKey]indexLag{}
 	for _, status := range statuses {
+		if _, isSlow := delaysBySlowGroup[sharding.GroupID(status.GroupID)]; isSlow {
+			continue
+		}
 		for _, follower := range status.Followers {
 			if follower.IsActive && isLeaderByNode[follower.NodeID] && slices.Contains(status.Voters, follower.NodeID) {
 				key := followerKey{status.GroupID, follower.NodeID}

@@ -21,7 +21,7 @@ func TestShardWithSlowFollowersIsNotTheNodesBacklog(t *testing.T) {
 		"same followers":             {shard, []uint64{1, 4, 5}, 1, 1, 4 * time.Second},
 		"other group is idle":        {shard, []uint64{1, 2, 3}, 0, 0, 4 * time.Second},
 		"other group is delayed":     {shard, []uint64{1, 2, 3}, 2, 1, 4 * time.Second},
-		"slow decision group":        {decisionGroup, []uint64{1, 2, 3}, 1, 1, 4 * time.Second},
+		"slow decision group":        {decisionGroup, []uint64{1, 2, 3}, 1, 1, 0},
 	} {
 		var meter logMeter
 		var delay time.Duration

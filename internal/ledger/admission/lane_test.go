@@ -40,8 +40,8 @@ func (group *simulatedGroup) runRound(t *testing.T, controller *Controller, roun
 }
 
 // countShedRounds runs 4 slots of 12 studies in each of two decision groups with different followers. The first
-// group's commits take slowLatency. It returns the number of the second group's rounds that were shed.
-func countShedRounds(t *testing.T, slowLatency time.Duration) int64 {
+// group's commits take slowLatency. It returns the number of each group's rounds that were shed.
+func countShedRounds(t *testing.T, slowLatency time.Duration) (slowCount, otherCount int64) {
 	const studyCount, slotCount, period = 24, 4, 20 * time.Second
 	groups := []*simulatedGroup{
 		{commitLatency: slowLatency, voters: []uint64{1, 4, 5}}, {commitLatency: 11 * time.Millisecond, voters: []uint64{1, 2, 3}},
@@ -55,7 +55,10 @@ func countShedRounds(t *testing.T, slowLatency time.Duration) int64 {
 				for slot := range uint64(slotCount) {
 					time.Sleep(time.Until(startTime.Add(time.Duration(index)*period/studyCount + time.Duration(slot)*period)))
 					groups[index%2].runRound(t, controller,
-						Round{Study: fmt.Sprint(index), Attempt: 1, Slot: slot + 1, Period: period, NextSlotDelay: period, EstimatedCost: 750})
+						Round{
+							Study: fmt.Sprint(index), Group: sharding.MakeDecisionGroupID(uint32(index % 2)),
+							Attempt: 1, Slot: slot + 1, Period: period, NextSlotDelay: period, EstimatedCost: 750,
+						})
 				}
 			})
 		}
@@ -72,20 +75,18 @@ func countShedRounds(t *testing.T, slowLatency time.Duration) int64 {
 			}
 			var backlog Backlog
 			backlog.CommitDelay, backlog.ApplyDelay = meter.measureDelays(statuses, time.Now())
+			backlog.DelaysBySlowGroup = meter.listSlowDecisionGroups(time.Now())
 			controller.UpdateLimit(backlog)
 		}
 	})
-	return groups[1].shedCount.Load()
+	return groups[0].shedCount.Load(), groups[1].shedCount.Load()
 }
 
-// This test shows an open bug, and is expected to fail: one decision group's commit delay counts as the whole node's.
 func TestSlowDecisionGroupShedsNoRoundOfAnother(t *testing.T) {
-	if shedCount := countShedRounds(t, 11*time.Millisecond); shedCount > 0 {
-		t.Fatalf("%d rounds were shed without a slow group, expected none", shedCount)
+	if slowCount, otherCount := countShedRounds(t, 11*time.Millisecond); slowCount+otherCount > 0 {
+		t.Fatalf("%d rounds were shed without a slow group, expected none", slowCount+otherCount)
 	}
-	shedCount := countShedRounds(t, 1501*time.Millisecond)
-	if shedCount == 0 {
-		t.Fatal("no round was shed: the bug is fixed, so make this the expected result and delete the known issue")
+	if slowCount, otherCount := countShedRounds(t, 1501*time.Millisecond); slowCount == 0 || slowCount == 48 || otherCount > 0 {
+		t.Errorf("%d of the slow group's 48 rounds and %d of the other's were shed, expected some and none", slowCount, otherCount)
 	}
-	t.Skipf("expected failure: %d of the 48 rounds of the other decision group were shed", shedCount)
 }

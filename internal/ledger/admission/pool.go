@@ -11,7 +11,7 @@ const (
 	maxStandingDelay = 250 * time.Millisecond
 	// protectedCost lets the other tenants start their calls at once while a dominant one fills the limit.
 	protectedCost = minCostLimit
-	// maxFlowLength bounds the waiting calls of one flow.
+	// maxFlowLength bounds the waiting calls of one sender in one flow.
 	maxFlowLength = 2048
 	// maxUnreadBytes keeps the unread bodies of a flow's waiting calls from filling the flow-control window of
 	// their HTTP/2 connection, which would block the bodies of the calls that have started.
@@ -155,7 +155,17 @@ func (flow *flow) isFull(added *ticket) bool {
 		}
 	}
 	isStanding := added.dueTime.Sub(flow.waiting[0].dueTime) > maxStandingDelay
-	return len(flow.waiting) == maxFlowLength || (isStanding && added.Priority < PriorityFinishing)
+	return (isStanding && added.Priority < PriorityFinishing) ||
+		(len(flow.waiting) >= maxFlowLength && flow.countTickets(added.Sender) >= maxFlowLength)
+}
+
+func (flow *flow) countTickets(sender string) (count int) {
+	for _, ticket := range flow.waiting {
+		if ticket.Sender == sender {
+			count++
+		}
+	}
+	return count
 }
 
 func (pool *pool) startTicket(ticket *ticket) {

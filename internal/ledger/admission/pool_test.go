@@ -27,3 +27,17 @@ func TestLongestWaitIncludesCallsBehindANewerOne(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingCallsOfOneSenderRefuseNoOther(t *testing.T) {
+	pool := newPool(costLimit{}, 1)
+	addTicket := func(sender string) bool {
+		return pool.addTicket(&ticket{Request: Request{Sender: sender, Priority: PriorityRound, Stage: StageCommit, Cost: 4000}})
+	}
+	// The first call starts, and the others wait.
+	for range 1 + maxFlowLength {
+		addTicket("first")
+	}
+	if isFirstAdded, isSecondAdded := addTicket("first"), addTicket("second"); isFirstAdded || !isSecondAdded {
+		t.Errorf("isFirstAdded is %t and isSecondAdded is %t, expected false and true", isFirstAdded, isSecondAdded)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 )
@@ -35,6 +36,8 @@ const (
 // Round describes a round that is open or about to open.
 type Round struct {
 	Study string
+	// Group is the study's decision group.
+	Group sharding.GroupID
 	// Attempt counts the round's attempts from 1, shed ones included.
 	Attempt uint32
 	// Slot and Period are zero for a study whose rounds run back to back.
@@ -115,7 +118,7 @@ func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if study := controller.rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
+	if study := controller.selectLane(round).rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
 		return controller.newRoundRefusal(round)
 	}
 	return nil
@@ -126,13 +129,14 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	study := controller.rounds.getStudy(round)
+	lane := controller.selectLane(round)
+	study := lane.rounds.getStudy(round)
 	isNewSlot := study.isNewSlot(round)
 	if isNewSlot {
 		// The slots that another node has shed, as an earlier leader, earn their credit here.
 		slotCount := max(float64(round.Attempt)-float64(study.attempt), 1)
 		study.slot, study.attempt, study.decisionTime = round.Slot, round.Attempt, time.Now()
-		study.credit += min(slotCount*controller.rounds.computeAdmittedFraction(study, controller.computeQueuedRate()), 1)
+		study.credit += min(slotCount*lane.rounds.computeAdmittedFraction(study, lane.computeQueuedRate()), 1)
 		if study.isShed = study.credit < 1; !study.isShed {
 			study.credit--
 		}
@@ -142,7 +146,7 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 		return nil
 	}
 	if isNewSlot {
-		controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
+		controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.getRoundBottleneck(round))
 	}
 	return controller.newRoundRefusal(round)
 }
@@ -151,15 +155,15 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 // trained yet. The study has lost its turn, so its next slot is admitted. The caller holds the mutex.
 func (controller *Controller) shedOpenRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
-	study := controller.rounds.getStudy(round)
+	study := controller.selectLane(round).rounds.getStudy(round)
 	study.slot, study.decisionTime, study.isShed, study.isOpen, study.credit = round.Slot, time.Now(), true, false, 1
-	controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.bottleneck)
+	controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.getRoundBottleneck(round))
 	return controller.newRoundRefusal(round)
 }
 
 // newRoundRefusal requires the mutex.
 func (controller *Controller) newRoundRefusal(round Round) *pomonav1.Error {
-	return apierror.NewOverloadDetail(controller.bottleneck, max(round.NextSlotDelay, RetryDelay),
+	return apierror.NewOverloadDetail(controller.getRoundBottleneck(round), max(round.NextSlotDelay, RetryDelay),
 		"the ledger is overloaded and sheds rounds in turn, now that of study %q", round.Study)
 }
 
@@ -167,7 +171,7 @@ func (controller *Controller) newRoundRefusal(round Round) *pomonav1.Error {
 func (controller *Controller) AddRoundCost(studyName string, cost float64, isLastCall bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	gate := &controller.rounds
+	gate := &controller.findStudyLane(studyName).rounds
 	gate.samples[gate.sampleIndex].finishedCost += cost
 	study := gate.studies[studyName]
 	if study == nil || !study.isOpen {
@@ -234,9 +238,9 @@ func (gate *roundGate) measureCapacity(windowDuration time.Duration) (capacity f
 	return finishedCost / delayedDuration.Seconds(), delayedDuration
 }
 
-// computeQueuedRate returns the rate that would finish each waiting reservation in one period. It requires the mutex.
-func (controller *Controller) computeQueuedRate() (rate float64) {
-	for ticket := range controller.roundPool.iterateReservations {
+// computeQueuedRate returns the rate that would finish each waiting reservation in one period.
+func (lane *roundLane) computeQueuedRate() (rate float64) {
+	for ticket := range lane.roundPool.iterateReservations {
 		rate += ticket.Cost / ticket.Round.applyDefaults().Period.Seconds()
 	}
 	return rate

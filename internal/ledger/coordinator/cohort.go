@@ -56,7 +56,7 @@ func (coordinator *Coordinator) SelectSet(ctx context.Context, hospital string, 
 
 // SelectTokens is like [Coordinator.SelectSet]. ctx bounds the wait for each shard.
 func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital string, tokens []patient.Token) (*Cohort, error) {
-	resolution, err := coordinator.ResolveTokens(ctx, hospital, tokens)
+	resolution, err := coordinator.resolveAvailableTokens(router.WithOverloadRetry(ctx), hospital, tokens)
 	if err != nil {
 		return nil, err
 	}
@@ -74,13 +74,17 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 			unresolved[tokens[position]] = struct{}{}
 		}
 	}
-	return &Cohort{
+	cohort := &Cohort{
 		PatientsByShard:   maps.Collect(patient.PackSet(resolved).SplitByShard()),
 		UnavailableShards: resolution.UnavailableShards,
 		NamedCount:        resolved.GetCardinality() + uint64(len(unresolved)),
 		Resolution:        resolution,
 		tokens:            tokens,
-	}, nil
+	}
+	if resolution.refusal != nil && cohort.CheckMajority(len(cohort.PatientsByShard)) != nil {
+		return nil, resolution.refusal
+	}
+	return cohort, nil
 }
 
 // EncodePatients returns the set of the confirmed patients.
@@ -129,6 +133,13 @@ func (coordinator *Coordinator) ListReachableShards(cohort *Cohort) []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(cohort.PatientsByShard)), func(shard uint32) bool {
 		return coordinator.router.IsDown(sharding.MakeShardID(shard))
 	})
+}
+
+// fetchEnrollment is for the cache, which takes a refusal to mean that the shard is down.
+func (coordinator *Coordinator) fetchEnrollment(
+	ctx context.Context, request *pomonav1.GetEnrollmentRequest,
+) (*pomonav1.GetEnrollmentResponse, error) {
+	return coordinator.GetEnrollment(router.WithOverloadRetry(ctx), request)
 }
 
 // GetEnrollment reads one shard's enrollment, linearizably.

@@ -4,6 +4,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -31,7 +32,7 @@ type Coordinator struct {
 func New(ctx context.Context, router *router.Router) *Coordinator {
 	coordinator := &Coordinator{router: router}
 	coordinator.Protocol = NewProtocol(nodeEnvironment{router}, router.GetLayout())
-	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.GetEnrollment)
+	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.fetchEnrollment)
 	return coordinator
 }
 
@@ -45,8 +46,8 @@ type Reservation struct {
 }
 
 // Reserve takes an opened transaction to its fixed admitted set. opened is the
-// decision group's latest description of it. A shard that is down, or that does
-// not answer within shardTimeout, is left out. If that is most of the cohort's
+// decision group's latest description of it. A shard that is down, or that is
+// overloaded or silent for shardTimeout, is left out. If that is most of the cohort's
 // shards, the cause is more likely load or this node, so the error is retryable.
 func (protocol *Protocol) Reserve(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration,
@@ -66,7 +67,7 @@ func (protocol *Protocol) Reserve(
 		CostUnits:         opened.Reservation.CostUnits,
 		TransactionDigest: hashTransactionID(opened.Outcome.GetTransaction()),
 	})
-	protocol.environment.RunCalls(ctx, calls)
+	protocol.environment.RunCalls(router.WithOverloadRetry(ctx), calls)
 	answers, err := collectAnswers(calls, cohort)
 	if err != nil {
 		return nil, err
@@ -101,6 +102,7 @@ func appendReserveCalls(
 // collectAnswers returns the admitted patients of each Reserve call that succeeded.
 func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatients, error) {
 	answers := make([]*statev1.ShardPatients, 0, len(calls))
+	var refusal error
 	for _, call := range calls {
 		switch {
 		case call.Err == nil:
@@ -112,17 +114,17 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 		case apierror.GetReason(call.Err) == apierror.Stale:
 			// The transaction is decided, and Admit will return its outcome.
 			return nil, nil
-		case !isShardUnavailable(call.Err):
+		case apierror.GetReason(call.Err) == apierror.Overloaded:
+			refusal = call.Err
+		case !apierror.IsRetryable(call.Err):
 			return nil, call.Err
 		}
 	}
-	return answers, cohort.CheckMajority(len(answers))
-}
-
-// isShardUnavailable reports whether err lets a call continue without the shard. A refusal for overload does not:
-// it reaches the caller with its resource and retry delay, and no patient is denied because of it.
-func isShardUnavailable(err error) bool {
-	return apierror.IsRetryable(err) && apierror.GetReason(err) != apierror.Overloaded
+	if err := cohort.CheckMajority(len(answers)); err != nil {
+		// A refusal tells the caller its resource and retry delay.
+		return answers, cmp.Or(refusal, err)
+	}
+	return answers, nil
 }
 
 // makeAdmitCommands returns the commands that record answers, each with one answer or

@@ -12,23 +12,25 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// This test shows an open bug, and is expected to fail: a round omits a shard that is down, but not one whose queue is full.
 func TestReservationOmitsOneOverloadedShard(t *testing.T) {
-	collectWithRefusal := func(reason pomonav1.ErrorReason) (answerCount int, err error) {
+	collectWithRefusals := func(reason pomonav1.ErrorReason, refusalCount int) (answerCount int, err error) {
 		named, calls := patient.NewSet(), make([]router.Call, 4)
 		for shard := range uint32(len(calls)) {
 			named.Add(patient.MakeIndex(shard, 0))
 			calls[shard] = router.Call{GroupID: sharding.MakeShardID(shard), Result: &statev1.ShardResult{}}
 		}
-		calls[3].Err = apierror.New(reason, "shard 3 refuses the command")
+		for index := range refusalCount {
+			calls[index].Err = apierror.New(reason, "the shard refuses the command")
+		}
 		answers, err := collectAnswers(calls, &Cohort{PatientsByShard: maps.Collect(patient.PackSet(named).SplitByShard())})
 		return len(answers), err
 	}
-	if answerCount, err := collectWithRefusal(apierror.Unavailable); answerCount != 3 || err != nil {
-		t.Fatalf("an unavailable shard left %d answers and the error %v, expected 3 and none", answerCount, err)
+	for _, reason := range []pomonav1.ErrorReason{apierror.Unavailable, apierror.Overloaded} {
+		if answerCount, err := collectWithRefusals(reason, 1); answerCount != 3 || err != nil {
+			t.Errorf("one refusal with %v left %d answers and the error %v, expected 3 and none", reason, answerCount, err)
+		}
+		if _, err := collectWithRefusals(reason, 3); apierror.GetReason(err) != reason {
+			t.Errorf("error after three refusals is %v, expected reason %v", err, reason)
+		}
 	}
-	if _, err := collectWithRefusal(apierror.Overloaded); apierror.GetReason(err) != apierror.Overloaded {
-		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
-	}
-	t.Skip("expected failure: the reservation failed although three of four shards admitted their patients")
 }

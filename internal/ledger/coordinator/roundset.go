@@ -46,6 +46,7 @@ func (protocol *Protocol) reserveAttempt(
 			calls = append(calls, makeCall(shard, protocol.bases.TakeSet(baseKey{study, shard})))
 		}
 	}
+	ctx = router.WithOverloadRetry(ctx)
 	if cohort.NamedCount > maxBatchedPatientCount*uint64(len(calls)) {
 		ctx = router.WithLargeResult(ctx)
 	}

@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
@@ -117,10 +118,21 @@ type Resolution struct {
 	// UnknownPositions and UnavailableShards are in ascending order.
 	UnknownPositions  []uint32
 	UnavailableShards []uint32
+	// refusal is set if one of UnavailableShards is overloaded.
+	refusal error
 }
 
-// ResolveTokens resolves the tokens of the shards that answer before ctx ends.
+// ResolveTokens resolves the tokens of the shards that answer before ctx ends. It fails if a shard is overloaded.
 func (coordinator *Coordinator) ResolveTokens(ctx context.Context, hospital string, tokens []patient.Token) (*Resolution, error) {
+	resolution, err := coordinator.resolveAvailableTokens(ctx, hospital, tokens)
+	if err != nil {
+		return nil, err
+	}
+	return resolution, resolution.refusal
+}
+
+// resolveAvailableTokens counts an overloaded shard as unavailable.
+func (coordinator *Coordinator) resolveAvailableTokens(ctx context.Context, hospital string, tokens []patient.Token) (*Resolution, error) {
 	resolution := &Resolution{Indexes: make([]patient.Index, len(tokens)), IsResolved: make([]bool, len(tokens))}
 	parts := coordinator.splitTokens(tokens)
 	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
@@ -147,8 +159,11 @@ func (coordinator *Coordinator) ResolveTokens(ctx context.Context, hospital stri
 		if err == nil {
 			continue
 		}
-		if !isShardUnavailable(err) {
+		if !apierror.IsRetryable(err) {
 			return nil, err
+		}
+		if apierror.GetReason(err) == apierror.Overloaded {
+			resolution.refusal = err
 		}
 		resolution.UnavailableShards = append(resolution.UnavailableShards, parts[index].shard)
 		for _, position := range parts[index].positions {

@@ -134,6 +134,11 @@ func sendBatch[Call any, Result batchResult](
 		// The error may not apply to each call, as when the caller's role may not send batches.
 		result = passResult{}
 	}
+	if first, isTransaction := any(calls[0]).(*pomonav1.TransactionCall); isTransaction && first.GetCommit() != nil &&
+		apierror.GetDetail(result.err).GetResource() == pomonav1.Resource_RESOURCE_MEMORY {
+		// A batch shares its memory with uploads and downloads, whereas single commits have their own.
+		result = passResult{}
+	}
 	for _, batched := range batch {
 		batched.results <- result
 	}

@@ -12,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // slowShardLedger takes a second for the keys that start with "slow".
@@ -62,4 +63,31 @@ func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 			t.Errorf("batch lengths are %v, expected [3 2]", ledger.batchLengths)
 		}
 	})
+}
+
+// fullMemoryLedger refuses every batch.
+type fullMemoryLedger struct {
+	pomonav1connect.UnimplementedLedgerServiceHandler
+}
+
+func (fullMemoryLedger) BatchTransactions(context.Context, *pomonav1.BatchTransactionsRequest) (*pomonav1.BatchTransactionsResponse, error) {
+	return nil, apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_MEMORY, time.Second, "the share is full"))
+}
+
+func (ledger fullMemoryLedger) RoundTrip(request *http.Request) (*http.Response, error) {
+	return serveRequest(ledger, request), nil
+}
+
+func TestCommitsOfABatchWithoutMemoryAreSentAlone(t *testing.T) {
+	client := &Client{httpClient: &http.Client{Transport: fullMemoryLedger{}}, nodes: newNodeSelector([]string{"a"})}
+	for isCommit, call := range map[bool]*pomonav1.TransactionCall{
+		true:  {Kind: &pomonav1.TransactionCall_Commit{Commit: &pomonav1.CommitBudgetRequest{Key: "key"}}},
+		false: {Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Key: "key"}}},
+	} {
+		results := make(chan passResult, 2)
+		client.sendTransactions(slices.Repeat([]batchedTransaction{{ctx: t.Context(), call: call, results: results}}, 2))
+		if result := <-results; (result.err == nil) != isCommit {
+			t.Errorf("isCommit %t: error is %v, expected one only for a reservation", isCommit, result.err)
+		}
+	}
 }

@@ -36,6 +36,13 @@ func WithLargeResult(ctx context.Context) context.Context {
 	return context.WithValue(ctx, largeResultKey{}, true)
 }
 
+type overloadRetryKey struct{}
+
+// WithOverloadRetry marks calls that wait out a full queue until the deadline of ctx, as they would a slow group.
+func WithOverloadRetry(ctx context.Context) context.Context {
+	return context.WithValue(ctx, overloadRetryKey{}, true)
+}
+
 // callSet wakes the goroutine that waits for several calls once, when all have their results.
 type callSet struct {
 	pendingCount atomic.Int32
@@ -138,6 +145,8 @@ func (pending *pendingCall) reportDelay() { pending.group.startProbe() }
 
 func (pending *pendingCall) finishAttempt(result *peerv1.CallResult) {
 	switch {
+	case result.Error.GetReason() == apierror.Overloaded && pending.canRetryOverload():
+		time.AfterFunc(fullQueueRetryDelay, pending.startAttempt)
 	case result.Error.GetReason() != apierror.Unavailable:
 		pending.setResult(result)
 	case pending.hasExpired():
@@ -146,6 +155,12 @@ func (pending *pendingCall) finishAttempt(result *peerv1.CallResult) {
 	default:
 		go pending.followLeader(result)
 	}
+}
+
+// canRetryOverload leaves time for the answer, so that a caller gets the last refusal instead of a timeout.
+func (pending *pendingCall) canRetryOverload() bool {
+	deadline, hasDeadline := pending.ctx.Deadline()
+	return hasDeadline && pending.ctx.Value(overloadRetryKey{}) != nil && time.Until(deadline) > fullQueueRetryDelay+probeDelay
 }
 
 // followLeader starts the next attempt after the failure in result.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,8 @@ type admissionState struct {
 	bodyBytes int64
 	// age is the time since the first attempt of the call, as its caller states it. It orders only that tenant's own calls.
 	age time.Duration
+	// isJSON is set if the response will be in JSON.
+	isJSON bool
 	// finishCall is nil unless the call is admitted.
 	finishCall atomic.Pointer[func()]
 }
@@ -134,6 +137,7 @@ func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, method := request.Context(), path.Base(request.URL.Path)
 		state := &admissionState{bodyBytes: request.ContentLength, age: ledgerclient.ReadCallAge(request.Header)}
+		state.isJSON = strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json")
 		class := findMethodClass(ctx, method)
 		if state.bodyBytes > maxSmallBodyBytes && class.priority != admission.PriorityRound {
 			call := class.newRequest(ctx, method, state)
@@ -191,9 +195,17 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 			return 0, err
 		}
 		call.Round = study.describeRound(study.getCurrentSlot())
-		call.Round.Attempt = attempt.GetAttempt()
+		call.Round.Attempt, call.Sender = attempt.GetAttempt(), transport.GetPrincipal(ctx).Name
 	}
 	return call.Cost, state.admitCall(ctx, service.admission, call)
+}
+
+// endRoundAdmission precedes the response to a round's call. All aggregators are one tenant, so the calls of a paused one
+// would otherwise each occupy the pool for stallDelay.
+func endRoundAdmission(ctx context.Context, method string) {
+	if classesByMethod[method].priority == admission.PriorityRound {
+		ctx.Value(admissionStateKey{}).(*admissionState).endAdmission()
+	}
 }
 
 // computeSetCost returns zero for an invalid set, which the call's handler rejects.

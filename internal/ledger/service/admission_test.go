@@ -9,10 +9,15 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 
+	"connectrpc.com/connect"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 func TestCostCountsThePatientsOfAShortSet(t *testing.T) {
@@ -50,4 +55,26 @@ func TestLargeCallIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 			t.Errorf("status is %d, expected %d", code, http.StatusTooManyRequests)
 		}
 	})
+}
+
+func TestRoundCallLeavesItsPoolBeforeItsResponseIsWritten(t *testing.T) {
+	service := &Service{admission: admission.NewController(), layout: sharding.Layout{ShardCount: 1, DecisionGroupCount: 1}}
+	service.definitionsByStudy.Store("study", &studyDefinition{Spec: &studyspec.Spec{}})
+	state := &admissionState{}
+	var wasAdmitted bool
+	intercepted := service.interceptCall(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+		wasAdmitted = state.finishCall.Load() != nil
+		return nil, apierror.New(apierror.Stale, "the attempt has ended")
+	})
+	request := reserveAttemptRequest{connect.NewRequest(&pomonav1.ReserveAttemptRequest{Attempt: &pomonav1.AttemptID{Study: "study"}})}
+	_, err := intercepted(context.WithValue(t.Context(), admissionStateKey{}, state), request)
+	if isAdmitted := state.finishCall.Load() != nil; !wasAdmitted || isAdmitted {
+		t.Errorf("wasAdmitted is %t and isAdmitted is %t with error %v, expected true and false", wasAdmitted, isAdmitted, err)
+	}
+}
+
+type reserveAttemptRequest struct{ connect.AnyRequest }
+
+func (reserveAttemptRequest) Spec() connect.Spec {
+	return connect.Spec{Procedure: pomonav1connect.LedgerServiceReserveAttemptProcedure}
 }

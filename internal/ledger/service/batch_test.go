@@ -9,17 +9,23 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
+
+func newRangeReserveCall(patientCount uint64) *pomonav1.TransactionCall {
+	set := patient.NewSet()
+	set.AddRange(0, patientCount)
+	selection := &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(set)}}
+	return &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Patients: selection}}}
+}
 
 func TestBatchRunsLargeReservationsInTurn(t *testing.T) {
 	const callCount = 8
 	for patientCount, expectedCount := range map[uint64]int32{100: callCount, 1 << 19: 2, 3 << 20: 1} {
 		synctest.Test(t, func(t *testing.T) {
-			set := patient.NewSet()
-			set.AddRange(0, patientCount)
-			selection := &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_PatientSet{PatientSet: patient.EncodeSet(set)}}
-			call := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Patients: selection}}}
+			call := newRangeReserveCall(patientCount)
 			setCosts, finished := semaphore.NewWeighted(maxRunningSetCost), make(chan struct{})
 			var startedCount atomic.Int32
 			run := func(context.Context, *pomonav1.TransactionCall) (*pomonav1.TransactionResult, error) {
@@ -39,5 +45,18 @@ func TestBatchRunsLargeReservationsInTurn(t *testing.T) {
 					patientCount, concurrentCount, startedCount.Load(), expectedCount, callCount)
 			}
 		})
+	}
+}
+
+// After its batch has ended, a large set fails where it waits for its turn. A small one reaches its handler, which refuses its key.
+func TestBatchTransactionsMakesLargeSetsWait(t *testing.T) {
+	pool := &memoryPool{limitBytes: otherMemoryBytes}
+	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), memoryAccountKey{}, pool.openAccount("north")))
+	cancel()
+	for patientCount, expectedReason := range map[uint64]pomonav1.ErrorReason{100: apierror.InvalidArgument, 1 << 20: apierror.Unavailable} {
+		request := &pomonav1.BatchTransactionsRequest{Calls: []*pomonav1.TransactionCall{newRangeReserveCall(patientCount)}}
+		if detail := testutil.Must(new(Service).BatchTransactions(ctx, request)).Results[0].GetError(); detail.GetReason() != expectedReason {
+			t.Errorf("a set of %d patients got %v, expected reason %v", patientCount, detail, expectedReason)
+		}
 	}
 }

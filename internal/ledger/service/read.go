@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -19,7 +20,7 @@ var rolesByProcedure = GetPermissions()
 // batchResponseBytesKey holds the *atomic.Int64 that counts the large results of one BatchReads.
 type batchResponseBytesKey struct{}
 
-// maxBatchResponseBytes leaves room in a message for the metadata and errors of a full batch.
+// maxBatchResponseBytes leaves room in a message for the errors of a full batch.
 const maxBatchResponseBytes = transport.MaxMessageBytes - 1<<20
 
 // acquireBatchResponseBytes refuses a result that would not fit the response of its batch, if it has one.
@@ -52,7 +53,28 @@ func (service *Service) BatchReads(ctx context.Context, request *pomonav1.BatchR
 		})
 	}
 	running.Wait()
+	dropExcessResults(results, ctx.Value(admissionStateKey{}).(*admissionState).isJSON)
 	return &pomonav1.BatchReadsResponse{Results: results}, nil
+}
+
+// dropExcessResults replaces each result that does not fit the response in its encoding with an error.
+// acquireBatchResponseBytes bounds only the memory: it omits metadata, and JSON is up to several times as long.
+func dropExcessResults(results []*pomonav1.ReadResult, isJSON bool) {
+	freeBytes := maxBatchResponseBytes
+	for index, result := range results {
+		sizeBytes := proto.Size(result)
+		if isJSON {
+			// The codec reports any error.
+			encoded, _ := protojson.Marshal(result)
+			sizeBytes = len(encoded)
+		}
+		if sizeBytes <= freeBytes {
+			freeBytes -= sizeBytes
+		} else if result.GetError() == nil {
+			results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: apierror.NewDetail(apierror.Unavailable,
+				"the encoded result has %d bytes, and the batch's response has %d left; send the call alone", sizeBytes, freeBytes)}}
+		}
+	}
 }
 
 func (service *Service) runReadCall(ctx context.Context, call *pomonav1.ReadCall) (*pomonav1.ReadResult, error) {

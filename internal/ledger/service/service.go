@@ -101,9 +101,11 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		ctx, cancel := context.WithTimeout(ctx, getCallTimeout(request.Spec().Procedure))
 		defer cancel()
 		var response connect.AnyResponse
-		cost, err := service.admitDecodedCall(ctx, path.Base(request.Spec().Procedure), request.Any())
+		method := path.Base(request.Spec().Procedure)
+		cost, err := service.admitDecodedCall(ctx, method, request.Any())
 		if err == nil {
 			response, err = next(ctx, request)
+			endRoundAdmission(ctx, method)
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			return nil, apierror.New(apierror.Unavailable, "%s did not finish in time", request.Spec().Procedure)

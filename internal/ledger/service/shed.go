@@ -16,6 +16,7 @@ func (definition *studyDefinition) describeRound(slot uint64) admission.Round {
 	period := definition.GetPeriod().AsDuration()
 	return admission.Round{
 		Study:         definition.GetName(),
+		Group:         definition.group,
 		Slot:          slot,
 		Period:        period,
 		NextSlotDelay: min(time.Until(definition.GetStartTime().AsTime().Add(time.Duration(slot)*period)), period),

@@ -9,8 +9,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// checkKeyHasNoToken refuses a transaction key that contains the token of one of the caller's patients, because every
-// hospital can read the key in the audit log. A hash has the form of a token and is a valid key, so each candidate is
+// checkKeyHasNoToken refuses a transaction key that contains the token of one of the caller's patients, because before
+// cluster version 3 every hospital can read the key in the audit log. A hash has the form of a token and is a valid key, so each candidate is
 // looked up. One whose shard does not answer is accepted, so that a shard never blocks the transactions of the others.
 func (service *Service) checkKeyHasNoToken(ctx context.Context, key string) error {
 	candidates := patient.FindTokens(key)
@@ -20,6 +20,9 @@ func (service *Service) checkKeyHasNoToken(ctx context.Context, key string) erro
 	ctx, cancel := context.WithTimeout(ctx, coordinator.TransactionShardTimeout)
 	defer cancel()
 	resolution, err := service.coordinator.ResolveTokens(ctx, getHospital(ctx), candidates)
+	if apierror.GetReason(err) == apierror.Overloaded {
+		return nil
+	}
 	if err == nil && slices.Contains(resolution.IsResolved, true) {
 		return apierror.New(apierror.InvalidArgument, "key contains a patient's token, which every hospital could read in the audit log")
 	}

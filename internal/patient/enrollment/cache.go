@@ -24,10 +24,12 @@ import (
 )
 
 const (
-	// fetchTimeout bounds a fetch that a caller waits for, and probeTimeout one
-	// for a shard that is marked down.
-	fetchTimeout = time.Second
+	// fetchTimeout bounds a fetch that a caller waits for, and covers an election.
+	// probeTimeout bounds one for a shard that is marked down.
+	fetchTimeout = 3 * time.Second
 	probeTimeout = 5 * time.Second
+	// roundWaitTimeout bounds the wait of VerifyIndexes, whose omitted patients only sit one round out.
+	roundWaitTimeout = time.Second
 	// minFetchInterval separates the starts of two fetches of one set.
 	minFetchInterval      = 20 * time.Millisecond
 	parallelPrefetchCount = 32
@@ -69,6 +71,20 @@ type refresh struct {
 	done chan struct{}
 	// err is written before done is closed.
 	err error
+}
+
+// waitForResult prefers the result to the end of ctx.
+func (refresh *refresh) waitForResult(ctx context.Context) error {
+	select {
+	case <-refresh.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-refresh.done:
+		return refresh.err
+	default:
+		return apierror.New(apierror.Unavailable, "the shard did not answer in time")
+	}
 }
 
 // NewCache returns an empty cache, whose fetches end with ctx.
@@ -141,7 +157,7 @@ func (cache *Cache) VerifyIndexes(ctx context.Context, hospital string, indexes 
 	if len(misses) == 0 {
 		return indexes, nil
 	}
-	unavailableShards, err := cache.resolveMisses(ctx, hospital, entries, misses)
+	unavailableShards, err := cache.resolveMisses(ctx, hospital, entries, misses, roundWaitTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +187,7 @@ func (cache *Cache) VerifySet(ctx context.Context, hospital string, set *patient
 	if len(misses) == 0 {
 		return nil, nil
 	}
-	if unavailableShards, err = cache.resolveMisses(ctx, hospital, entries, misses); err != nil {
+	if unavailableShards, err = cache.resolveMisses(ctx, hospital, entries, misses, 2*fetchTimeout); err != nil {
 		return nil, err
 	}
 	// Each miss stood for its whole shard.
@@ -221,9 +237,10 @@ func findMisses(entries []entry, indexes []patient.Index) (misses []patient.Inde
 }
 
 // resolveMisses refreshes the shards of misses in parallel, and fails if a
-// refreshed shard still lacks one of them.
+// refreshed shard still lacks one of them. A refresh may first wait for the
+// previous one. A shard that is not refreshed within timeout is unavailable.
 func (cache *Cache) resolveMisses(
-	ctx context.Context, hospital string, entries []entry, misses []patient.Index,
+	ctx context.Context, hospital string, entries []entry, misses []patient.Index, timeout time.Duration,
 ) (unavailableShards []uint32, err error) {
 	refreshes := make([]*refresh, len(entries))
 	var isUnavailable [patient.MaxShardCount]bool
@@ -238,15 +255,16 @@ func (cache *Cache) resolveMisses(
 			refreshes[shard] = cache.requestRefresh(hospital, shard, &entries[shard])
 		}
 	}
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for shard, refresh := range refreshes {
 		if refresh != nil {
-			select {
-			case <-refresh.done:
-			case <-ctx.Done():
+			err := refresh.waitForResult(waitCtx)
+			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
-			if isUnavailable[shard] = apierror.IsRetryable(refresh.err); refresh.err != nil && !isUnavailable[shard] {
-				return nil, refresh.err
+			if isUnavailable[shard] = apierror.IsRetryable(err); err != nil && !isUnavailable[shard] {
+				return nil, err
 			}
 		}
 		if isUnavailable[shard] {

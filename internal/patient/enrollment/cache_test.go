@@ -124,7 +124,7 @@ func TestUnreachableShardIsAwaitedOnce(t *testing.T) {
 				t.Errorf("verified %v with error %v in %v, expected %v in %v", verified, err, duration, expected, expectedDuration)
 			}
 		}
-		checkVerification(indexes[:1], fetchTimeout)
+		checkVerification(indexes[:1], roundWaitTimeout)
 		time.Sleep(time.Minute)
 		checkVerification(indexes[:1], 0)
 		if shards, err := cache.VerifySet(t.Context(), "north", patient.NewSet(indexes...)); err != nil ||

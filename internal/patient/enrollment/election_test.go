@@ -11,7 +11,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// This test shows an open bug, and is expected to fail: fetchTimeout is shorter than an election.
 func TestUncachedSetIsVerifiedAcrossAnElection(t *testing.T) {
 	listUnavailableShards := func(electionDuration time.Duration) (shards []uint32) {
 		synctest.Test(t, func(t *testing.T) {
@@ -34,11 +33,9 @@ func TestUncachedSetIsVerifiedAcrossAnElection(t *testing.T) {
 		})
 		return shards
 	}
-	if shards := listUnavailableShards(500 * time.Millisecond); len(shards) > 0 {
-		t.Fatalf("shards %v are unavailable after a delay of 0.5 s, expected none", shards)
+	for _, delay := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond, 2900 * time.Millisecond} {
+		if shards := listUnavailableShards(delay); len(shards) > 0 {
+			t.Errorf("shards %v are unavailable after a delay of %v, expected none", shards, delay)
+		}
 	}
-	if len(listUnavailableShards(1500*time.Millisecond)) == 0 {
-		t.Fatal("the set was verified: the bug is fixed, so make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: an election of 1.5 s made the shard unavailable, which denies its patients")
 }

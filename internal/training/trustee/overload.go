@@ -21,6 +21,35 @@ const (
 	retryDelay    = 500 * time.Millisecond
 )
 
+// callLimit divides maxConcurrentPrepares among the aggregators. Its zero value is ready, and it is safe for concurrent use.
+type callLimit struct {
+	mutex          sync.Mutex // guards the fields below
+	totalCount     int64
+	countsByCaller map[string]int64
+}
+
+// tryStartCall reports whether caller is within its share. If so, finishCall must follow.
+func (limit *callLimit) tryStartCall(caller string) bool {
+	limit.mutex.Lock()
+	defer limit.mutex.Unlock()
+	if !transport.IsWithinShare(limit.countsByCaller[caller]+1, maxConcurrentPrepares-limit.totalCount-1) {
+		return false
+	}
+	if limit.countsByCaller == nil {
+		limit.countsByCaller = map[string]int64{}
+	}
+	limit.totalCount++
+	limit.countsByCaller[caller]++
+	return true
+}
+
+func (limit *callLimit) finishCall(caller string) {
+	limit.mutex.Lock()
+	defer limit.mutex.Unlock()
+	limit.totalCount--
+	limit.countsByCaller[caller]--
+}
+
 // cpuQueue runs one computation on each core, in order of arrival. It is safe for concurrent use.
 type cpuQueue struct {
 	cores *semaphore.Weighted

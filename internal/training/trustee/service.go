@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -20,9 +19,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
-// maxConcurrentPrepares is above the number of studies that one process serves
-// at once when all their rounds coincide.
-const maxConcurrentPrepares = 2048
+// One aggregator's share of maxConcurrentPrepares, 2,048, is above the number of studies that one
+// process serves at once when all their rounds coincide.
+const maxConcurrentPrepares = 2560
 
 // service implements pomonav1connect.TrusteeServiceHandler. The checks on a
 // survivor set and on a commit are in secagg.Trustee; service supplies it with
@@ -34,7 +33,7 @@ type service struct {
 	cpu        *cpuQueue
 	refusals   shedding.Log
 	// keyAdditions is separate from prepares, so that optional calls cannot displace required ones.
-	prepares, keyAdditions *semaphore.Weighted
+	prepares, keyAdditions callLimit
 	// keyMutex serializes batches of new keys. At the start of an epoch every
 	// study brings the same keys at once, and only the first should verify them.
 	keyMutex sync.Mutex
@@ -94,10 +93,11 @@ func (service *service) GetNonce(
 func (service *service) AddClientKeys(
 	ctx context.Context, request *pomonav1.AddClientKeysRequest,
 ) (*pomonav1.AddClientKeysResponse, error) {
-	if !service.keyAdditions.TryAcquire(1) {
+	caller := transport.GetPrincipal(ctx).Name
+	if !service.keyAdditions.tryStartCall(caller) {
 		return nil, service.refuseCall(ctx, "AddClientKeys", pomonav1.Resource_RESOURCE_CPU)
 	}
-	defer service.keyAdditions.Release(1)
+	defer service.keyAdditions.finishCall(caller)
 
 	if keyCount := len(request.GetSignedKeys()); keyCount > secagg.MaxClientCount {
 		return nil, reportRefusal(ctx, fmt.Errorf("signed_keys has %d keys, expected at most %d", keyCount, secagg.MaxClientCount))
@@ -117,10 +117,11 @@ func (service *service) AddClientKeys(
 }
 
 func (service *service) PrepareRound(ctx context.Context, request *pomonav1.PrepareRoundRequest) (*pomonav1.PrepareRoundResponse, error) {
-	if !service.prepares.TryAcquire(1) {
+	caller := transport.GetPrincipal(ctx).Name
+	if !service.prepares.tryStartCall(caller) {
 		return nil, service.refuseCall(ctx, "PrepareRound", pomonav1.Resource_RESOURCE_CPU)
 	}
-	defer service.prepares.Release(1)
+	defer service.prepares.finishCall(caller)
 
 	record, err := secagg.ParseRecord(request.GetRecord())
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -60,11 +59,9 @@ func NewServerOptions(
 		return transport.ServerOptions{}, err
 	}
 	service := &service{
-		manifests:    local.ManifestStore,
-		ledger:       ledgerReader{client: ledger},
-		cpu:          newCPUQueue(),
-		prepares:     semaphore.NewWeighted(maxConcurrentPrepares),
-		keyAdditions: semaphore.NewWeighted(maxConcurrentPrepares),
+		manifests: local.ManifestStore,
+		ledger:    ledgerReader{client: ledger},
+		cpu:       newCPUQueue(),
 	}
 	service.membership.Store(&membership{trustee, manifest})
 	_, handler := pomonav1connect.NewTrusteeServiceHandler(service, transport.NewHandlerOptions(),

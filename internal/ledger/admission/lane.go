@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+// roundLane admits the rounds of some decision groups. A group that waits for its own followers has a lane of its own,
+// so that its delay sheds only its own rounds. The controller's mutex guards every lane.
+type roundLane struct {
+	roundPool pool
+	rounds    roundGate
+	// peakLogPressure is the decaying peak of the ratio of the log delay to targetLogDelay.
+	peakLogPressure float64
+}
+
+func newRoundLane(coreCount int) *roundLane {
+	return &roundLane{roundPool: newPool(newCostLimit(coreCount, 4), minRoundCallCount)}
+}
+
+// selectLane requires the mutex.
+func (controller *Controller) selectLane(round Round) *roundLane {
+	if _, isSlow := controller.backlog.DelaysBySlowGroup[round.Group]; isSlow {
+		return controller.slowLanes[round.Group]
+	}
+	return &controller.roundLane
+}
+
+// getRoundBottleneck requires the mutex.
+func (controller *Controller) getRoundBottleneck(round Round) pomonav1.Resource {
+	if controller.selectLane(round) != &controller.roundLane {
+		return pomonav1.Resource_RESOURCE_NETWORK
+	}
+	return controller.bottleneck
+}
+
+// findStudyLane returns the lane that has decided the study's latest round. It requires the mutex.
+func (controller *Controller) findStudyLane(studyName string) *roundLane {
+	latest := &controller.roundLane
+	for _, lane := range controller.slowLanes {
+		study, other := lane.rounds.studies[studyName], latest.rounds.studies[studyName]
+		if study != nil && (other == nil || study.decisionTime.After(other.decisionTime)) {
+			latest = lane
+		}
+	}
+	return latest
+}
+
+// updateSlowLanes keeps the lane of a group that has recovered until its calls have ended. The caller holds the mutex.
+func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64) {
+	for id := range backlog.DelaysBySlowGroup {
+		if controller.slowLanes[id] == nil {
+			controller.slowLanes[id] = newRoundLane(controller.coreCount)
+		}
+	}
+	for id, lane := range controller.slowLanes {
+		delay, isSlow := backlog.DelaysBySlowGroup[id]
+		if lane.updateRounds(delay+backlog.ApplyDelay, pressure); !isSlow && lane.roundPool.runningCount+lane.roundPool.waitingCount == 0 {
+			delete(controller.slowLanes, id)
+		}
+	}
+}
+
+// updateRounds adapts the round pool and the gate.
+//
+// A log's delay falls to zero whenever a large entry commits, although the disks, which every leader fills, are as
+// busy as before. So the pool follows the recent peak, or it would return to its idle limit between two entries.
+func (lane *roundLane) updateRounds(logDelay time.Duration, pressure float64) {
+	pool := &lane.roundPool
+	logPressure := min(logDelay.Seconds()/targetLogDelay.Seconds(), maxLogPressure)
+	lane.peakLogPressure = max(lane.peakLogPressure*peakDecay, logPressure)
+	pool.minRunningCount = minRoundCallCount
+	if lane.peakLogPressure > singleCallPressure {
+		pool.minRunningCount = 1
+	}
+	pool.updateLimit(max(pressure, lane.peakLogPressure))
+	isBehindLog := lane.peakLogPressure > 1 && pool.runningCount+pool.waitingCount > 1
+	lane.rounds.finishSample(isBehindLog || pool.getLongestWait() >= backlogDelay)
+}

@@ -79,7 +79,7 @@ func (ledger fullMemoryLedger) RoundTrip(request *http.Request) (*http.Response,
 }
 
 func TestCommitsOfABatchWithoutMemoryAreSentAlone(t *testing.T) {
-	client := &Client{httpClient: &http.Client{Transport: fullMemoryLedger{}}, nodes: newNodeSelector([]string{"a"})}
+	client := &Client{httpClient: &http.Client{Transport: fullMemoryLedger{}}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
 	for isCommit, call := range map[bool]*pomonav1.TransactionCall{
 		true:  {Kind: &pomonav1.TransactionCall_Commit{Commit: &pomonav1.CommitBudgetRequest{Key: "key"}}},
 		false: {Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Key: "key"}}},

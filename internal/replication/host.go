@@ -18,9 +18,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// syncProbeInterval is the time between two measurements of the disk.
-const syncProbeInterval = 200 * time.Millisecond
-
 var errClosed = errors.New("host is closed")
 
 // Host runs a node's replicas. Its methods are safe for concurrent use.
@@ -32,6 +29,7 @@ type Host struct {
 	leaderWorkers, followerWorkers workerPool
 	pacer                          pacer
 	syncLatency                    *latency.Estimator
+	probes                         probeSchedule
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
 	// excusedPeers is a set of node IDs.
@@ -102,12 +100,6 @@ func (host *Host) repeatUntilClosed(interval time.Duration, function func()) {
 			}
 		}
 	})
-}
-
-func (host *Host) probeDisk() {
-	startTime := time.Now()
-	host.directory.engine.WriteLog()
-	host.syncLatency.AddSample(time.Now(), time.Since(startTime))
 }
 
 func (host *Host) deliverMessage(message *wire.Message) {

@@ -200,7 +200,7 @@ func (loop *loop) flushRunners() {
 
 func (loop *loop) writeLog() {
 	for batch := range loop.logRequests {
-		loop.host.directory.engine.WriteLog(batch.records...)
+		loop.host.writeMeasuredBatch(batch)
 		for _, event := range batch.events {
 			event.runner.scheduledQueues.Done()
 		}

@@ -13,6 +13,8 @@ const (
 	// With pipelineEntryCount entries uncommitted, commands wait and share the
 	// next entry, unless they already fill one.
 	pipelineEntryCount = 4
+	// They wait for at most pipelineTicks after the last entry. On a slow disk, waiting for a commit would double their latency.
+	pipelineTicks = ticksPerSecond / 2
 	// outcomeTicks is how long a former leader waits to apply its own entries.
 	// After a transfer it does so within milliseconds, and no request fails.
 	outcomeTicks = ticksPerSecond / 2
@@ -60,6 +62,8 @@ type proposalQueue struct {
 	proposed []proposedEntry
 	// pendingBytes is the size of both, and queuedBytes of the first.
 	pendingBytes, queuedBytes uint64
+	// lastEntryTick is when the last entry of proposed was appended.
+	lastEntryTick int64
 }
 
 // Propose replicates command, and calls done exactly once, on the replica's
@@ -106,7 +110,8 @@ func (replica *Replica) flushProposals() {
 	queue := &replica.proposals
 	for len(queue.queued) > 0 && !replica.isHandingOver() {
 		uncommittedCount := replica.log.getLast().Index - replica.hardState.CommitIndex
-		if uncommittedCount >= pipelineEntryCount && queue.queuedBytes < replica.limits.MessageBytes {
+		if uncommittedCount >= pipelineEntryCount && queue.queuedBytes < replica.limits.MessageBytes &&
+			replica.tickCount < queue.lastEntryTick+pipelineTicks {
 			return
 		}
 		var payload wire.Payload
@@ -127,7 +132,7 @@ func (replica *Replica) flushProposals() {
 			position:  replica.proposePayload(payload),
 			proposals: removePrefix(&queue.queued, count),
 		})
-		queue.queuedBytes -= size
+		queue.queuedBytes, queue.lastEntryTick = queue.queuedBytes-size, replica.tickCount
 	}
 }
 

@@ -126,22 +126,28 @@ func (workload *slowSyncWorkload) CheckCommand(groupID uint32, _, _ []byte, mach
 
 func (workload *slowSyncWorkload) IsFinished() bool { return workload.refundTime != 0 }
 
-// This test shows an open bug, and is expected to fail: the expiry and the settlement are commits in sequence.
+func measureHoldDuration(t *testing.T, syncLatency time.Duration) time.Duration {
+	workload := &slowSyncWorkload{t: t, syncLatency: syncLatency}
+	testutil.Must(Run(Config{Seed: 1, Workload: workload, Groups: []statestore.OpenFunc{
+		func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(0, store) },
+		func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(0, store) },
+	}}))
+	return workload.refundTime - workload.crashTime
+}
+
 func TestHoldOfACrashedAggregatorEndsInTimeWithSlowSyncs(t *testing.T) {
-	measureHoldDuration := func(syncLatency time.Duration) time.Duration {
-		workload := &slowSyncWorkload{t: t, syncLatency: syncLatency}
-		testutil.Must(Run(Config{Seed: 1, Workload: workload, Groups: []statestore.OpenFunc{
-			func(store statestore.Store) (statestore.StateMachine, error) { return budget.Open(0, store) },
-			func(store statestore.Store) (statestore.StateMachine, error) { return decision.Open(0, store) },
-		}}))
-		return workload.refundTime - workload.crashTime
+	for _, syncLatency := range []time.Duration{time.Second, 8 * time.Second} {
+		if duration := measureHoldDuration(t, syncLatency); duration < 4*time.Second || duration > time.Minute {
+			t.Errorf("the hold lasted %s with syncs of %s, expected from about a lease to 60 s", duration, syncLatency)
+		}
 	}
-	if duration := measureHoldDuration(time.Second); duration < 4*time.Second || duration > time.Minute {
-		t.Fatalf("the hold lasted %s with syncs of 1 s, expected from about a lease to 60 s", duration)
-	}
-	duration := measureHoldDuration(8 * time.Second)
+}
+
+// This test shows an open bug, and is expected to fail: the expiry and the settlement are commits in sequence.
+func TestHoldOfACrashedAggregatorEndsInTimeWithAnySyncLatency(t *testing.T) {
+	duration := measureHoldDuration(t, 15*time.Second)
 	if duration <= time.Minute {
 		t.Fatalf("the hold lasted %s: the bug is fixed, so make this the expected result and delete the known issue", duration)
 	}
-	t.Skipf("expected failure: the hold lasted %s of simulated time with syncs of 8 s", duration)
+	t.Skipf("expected failure: the hold lasted %s of simulated time with syncs of 15 s", duration)
 }

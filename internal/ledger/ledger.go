@@ -208,6 +208,7 @@ func runNode(
 		Logger: logger, Refusals: &controller.Log,
 	})
 	if err != nil {
+		announceStop(host, placements)
 		return err
 	}
 	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory)
@@ -227,9 +228,7 @@ func runNode(
 	select {
 	case err := <-serveResult:
 		host.ResignLeaderships(handoverTimeout)
-		if placements.GetClusterVersion() >= clusterversion.Third {
-			host.AnnounceStop(announcementTimeout)
-		}
+		announceStop(host, placements)
 		return err
 	case err := <-guard.GetFatalErrors():
 		server.Close()
@@ -239,6 +238,12 @@ func runNode(
 		server.Close()
 		<-serveResult
 		return describeStorageFailure(configuration, err)
+	}
+}
+
+func announceStop(host *replication.Host, placements *placementcache.Cache) {
+	if placements.GetClusterVersion() >= clusterversion.Third {
+		host.AnnounceStop(announcementTimeout)
 	}
 }
 

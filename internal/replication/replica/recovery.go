@@ -138,7 +138,7 @@ func (replica *Replica) sendRecoveryRequests() {
 
 func (replica *Replica) handleRecoveryResponse(from uint64, response *wire.RecoveryResponse) {
 	recovery := replica.recovery
-	if recovery == nil || replica.receiver != nil || recovery.round == 0 ||
+	if recovery == nil || replica.receiver != nil || replica.announcement != nil || recovery.round == 0 ||
 		response.Request != (wire.RecoveryRequest{Nonce: replica.nonce, Round: recovery.round}) {
 		return
 	}
@@ -216,7 +216,7 @@ func (replica *Replica) handleRecoveryRequest(sender *peer, request wire.Recover
 		}
 	}
 	sender.recoveryRequest = request
-	sender.noteIncarnation(request.Nonce)
+	sender.noteIncarnation(request.Nonce, false)
 	sender.needsBarrier = replica.isLeader() && !replica.hasBarrier(sender)
 	replica.sendRecoveryResponse(sender)
 }

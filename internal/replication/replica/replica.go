@@ -61,7 +61,7 @@ type Replica struct {
 	recovery *recovery
 	receiver *receiver
 	node     *raft.RawNode
-	// announcement is set, and none of the above, once the replica has begun a clean stop.
+	// announcement is set, and neither receiver nor node, once the replica has begun a clean stop.
 	announcement *stopAnnouncement
 	// abortedTransferCount counts the timeouts since the last complete transfer.
 	abortedTransferCount int
@@ -232,6 +232,8 @@ func (replica *Replica) Step(message *wire.Message) {
 		replica.handleStateHash(sender, *body)
 	case *wire.StopNotice:
 		replica.handleStopNotice(sender, *body)
+	case *wire.UnrecoveredStop:
+		sender.noteIncarnation(body.Nonce, true)
 	case *wire.StopReceipt:
 		replica.handleStopReceipt(sender.nodeID, *body)
 	}

@@ -16,11 +16,20 @@ import (
 //     an append from a leader that is no witness.
 //   - In a later membership: the quorum of that change includes a witness.
 //
+// An incarnation that stops cleanly before it has recovered says so, and the witnesses then disregard its requests. It has
+// cast no vote and acknowledged nothing, and never will, so the order of those messages does not matter.
+//
 // A witness keeps the notice only in memory. It must have been watching since before the next incarnation started, which
 // the stopping one proves by echoing a challenge. journal/bug-known-majority-waits-for-dead-node.md has the limits.
 
-// leaderReceiptTicks bounds a stopping replica's wait for a leader that may be down.
-const leaderReceiptTicks = ticksPerSecond / 4
+const (
+	// leaderReceiptTicks bounds a stopping replica's wait for a leader that may be down.
+	leaderReceiptTicks = ticksPerSecond / 4
+	// unrecoveredStopTicks is how long an unrecovered replica repeats that it stops. It may be unable to receive a receipt.
+	unrecoveredStopTicks = ticksPerSecond / 4
+	// maxSuccessorCount bounds the later incarnations that a witness remembers. At one more, it drops the notice.
+	maxSuccessorCount = 1024
+)
 
 // stopAnnouncement is the state of a replica that has left Raft for good.
 type stopAnnouncement struct {
@@ -31,6 +40,8 @@ type stopAnnouncement struct {
 	leaderID      uint64
 	leaderEndTick int64
 	receiptsByID  map[uint64]wire.StopReceipt
+	// unrecoveredEndTick is when the announcement of a replica that has not recovered ends.
+	unrecoveredEndTick int64
 	// done is nil once it has been called.
 	done func()
 }
@@ -41,13 +52,20 @@ type witnessedStop struct {
 	challenge uint64
 	// appenderIDs has the leaders whose appends this replica has received since it drew challenge.
 	appenderIDs []uint64
-	// successorNonce is zero, or that of the only later incarnation that has asked to recover.
-	successorNonce uint64
+	// isUnrecoveredByNonce has the later incarnations, and is true for those that have stopped without recovering.
+	isUnrecoveredByNonce map[uint64]bool
 }
 
 // AnnounceStop makes the replica leave Raft for good. It calls done once its witnesses have confirmed its notice and
 // its log is durable, which may be never, or at once if it can leave no notice. Every voter must know these messages.
 func (replica *Replica) AnnounceStop(done func()) {
+	// An installation cannot be canceled, and ends the recovery.
+	if replica.recovery != nil && (replica.receiver == nil || !replica.receiver.isInstalling) {
+		replica.receiver = nil
+		replica.announcement = &stopAnnouncement{done: done, unrecoveredEndTick: replica.tickCount + unrecoveredStopTicks}
+		replica.sendStopNotices()
+		return
+	}
 	membership := replica.log.getLatestMembership()
 	if replica.node == nil || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
 		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) {
@@ -73,6 +91,12 @@ func (replica *Replica) isSettledAt(index uint64) bool {
 }
 
 func (replica *Replica) sendStopNotices() {
+	if replica.recovery != nil {
+		for _, peer := range replica.peers {
+			replica.send(peer.nodeID, &wire.UnrecoveredStop{Nonce: replica.nonce})
+		}
+		return
+	}
 	announcement := replica.announcement
 	recipientIDs := announcement.notice.Witnesses
 	if recipientIDs == nil {
@@ -91,7 +115,7 @@ func (replica *Replica) sendStopNotices() {
 
 func (replica *Replica) handleStopReceipt(from uint64, receipt wire.StopReceipt) {
 	announcement := replica.announcement
-	if announcement == nil || receipt.Nonce != replica.nonce || announcement.receiptsByID[from].IsConfirmed {
+	if announcement == nil || replica.recovery != nil || receipt.Nonce != replica.nonce || announcement.receiptsByID[from].IsConfirmed {
 		return
 	}
 	announcement.receiptsByID[from] = receipt
@@ -111,15 +135,19 @@ func (replica *Replica) handleStopReceipt(from uint64, receipt wire.StopReceipt)
 }
 
 func (replica *Replica) flushAnnouncement() {
-	announcement := replica.announcement
-	if announcement == nil || announcement.done == nil || announcement.notice.Witnesses == nil ||
-		replica.taskCounts[QueueLog] > 0 || replica.pendingWrite.isNeeded {
-		return
-	}
-	if !slices.ContainsFunc(announcement.notice.Witnesses, func(nodeID uint64) bool { return !announcement.receiptsByID[nodeID].IsConfirmed }) {
+	if announcement := replica.announcement; announcement != nil && announcement.done != nil && replica.isStopAnnounced() {
 		announcement.done()
 		announcement.done = nil
 	}
+}
+
+func (replica *Replica) isStopAnnounced() bool {
+	announcement := replica.announcement
+	if replica.recovery != nil {
+		return replica.tickCount >= announcement.unrecoveredEndTick
+	}
+	return announcement.notice.Witnesses != nil && replica.taskCounts[QueueLog] == 0 && !replica.pendingWrite.isNeeded &&
+		!slices.ContainsFunc(announcement.notice.Witnesses, func(nodeID uint64) bool { return !announcement.receiptsByID[nodeID].IsConfirmed })
 }
 
 // handleStopNotice answers only while this replica runs Raft, so its log has every entry that it has acknowledged.
@@ -128,7 +156,9 @@ func (replica *Replica) handleStopNotice(sender *peer, notice wire.StopNotice) {
 		return
 	}
 	if sender.stop == nil || sender.stop.notice.Nonce != notice.Nonce {
-		sender.stop = &witnessedStop{notice: wire.StopNotice{Nonce: notice.Nonce}, challenge: replica.environment.DrawRandom() | 1}
+		sender.stop = &witnessedStop{
+			notice: wire.StopNotice{Nonce: notice.Nonce}, challenge: replica.environment.DrawRandom() | 1, isUnrecoveredByNonce: map[uint64]bool{},
+		}
 	}
 	if notice.Challenge == sender.stop.challenge {
 		sender.stop.notice = notice
@@ -145,21 +175,29 @@ func (replica *Replica) noteAppender(leaderID uint64) {
 	}
 }
 
-// noteIncarnation reserves the peer's notice for the first later incarnation, and drops it at the second.
-func (peer *peer) noteIncarnation(nonce uint64) {
-	switch stop := peer.stop; {
-	case stop == nil || nonce == stop.notice.Nonce:
-	case stop.successorNonce == 0:
-		stop.successorNonce = nonce
-	case stop.successorNonce != nonce:
-		peer.stop = nil
+// noteIncarnation records a later incarnation than that of the peer's notice. isUnrecovered is true if it has stopped without
+// recovering, which none of its delayed requests undoes.
+func (peer *peer) noteIncarnation(nonce uint64, isUnrecovered bool) {
+	if stop := peer.stop; stop != nil && nonce != stop.notice.Nonce {
+		stop.isUnrecoveredByNonce[nonce] = stop.isUnrecoveredByNonce[nonce] || isUnrecovered
+		if len(stop.isUnrecoveredByNonce) > maxSuccessorCount {
+			peer.stop = nil
+		}
 	}
+}
+
+// isOnlySuccessor reports whether nonce is that of a later incarnation, and no other one can have recovered.
+func (stop *witnessedStop) isOnlySuccessor(nonce uint64) bool {
+	candidates := maps.Clone(stop.isUnrecoveredByNonce)
+	maps.DeleteFunc(candidates, func(_ uint64, isUnrecovered bool) bool { return isUnrecovered })
+	_, found := candidates[nonce]
+	return found && len(candidates) == 1
 }
 
 // findValidNotice returns nil unless this replica is a witness for the incarnation of peer's last recovery request.
 func (replica *Replica) findValidNotice(peer *peer) *wire.StopNotice {
 	stop := peer.stop
-	if stop == nil || stop.notice.Challenge == 0 || stop.successorNonce != peer.recoveryRequest.Nonce ||
+	if stop == nil || stop.notice.Challenge == 0 || !stop.isOnlySuccessor(peer.recoveryRequest.Nonce) ||
 		!replica.isSettledAt(stop.notice.MembershipIndex) ||
 		slices.ContainsFunc(stop.appenderIDs, func(nodeID uint64) bool { return !slices.Contains(stop.notice.Witnesses, nodeID) }) {
 		return nil

@@ -119,8 +119,7 @@ func TestStoppingReplicaLeavesRaftAndChoosesItsLeaderAsWitness(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: an incarnation that stops before it has recovered tells no
-// witness, which must then assume that it has recovered. Node 1 restarts twice, node 2 is its witness, and node 3 is down.
+// Node 1 restarts twice, node 2 is its witness, and node 3 is down.
 func TestCleanStopBeforeRecoveryKeepsNotice(t *testing.T) {
 	// Both scripted replicas have the ID 1, and know each other as node 2.
 	witness := newScriptedGroup(t)
@@ -145,8 +144,30 @@ func TestCleanStopBeforeRecoveryKeepsNotice(t *testing.T) {
 			witness.deliver(2, message.Body)
 		}
 	}
-	if requestNotice(unrecovered.nonce+1) != nil {
-		t.Fatal("the witness returned the notice: if the bug is fixed, make this the expected result and delete the known issue")
+	if requestNotice(unrecovered.nonce) != nil {
+		t.Error("the witness returned the notice for a delayed request of the stopped incarnation")
 	}
-	t.Skip("expected failure: the witness has dropped the notice, although no incarnation has recovered since the clean stop")
+	if requestNotice(unrecovered.nonce+1) == nil {
+		t.Error("the witness has dropped the notice, although no incarnation has recovered since the clean stop")
+	}
+	if requestNotice(unrecovered.nonce+2) != nil {
+		t.Error("the witness returned the notice, although the previous incarnation may have recovered with it")
+	}
+}
+
+func TestReplicaThatStopsBeforeRecoveryNeverRecovers(t *testing.T) {
+	for name, responderIDs := range map[string][]uint64{"awaiting peers": nil, "about to copy a log": {2, 3, 2, 3}} {
+		group, isDone := newScriptedGroup(t), false
+		group.respond(func(response *wire.RecoveryResponse) { response.Last.Index++ }, responderIDs...)
+		group.AnnounceStop(func() { isDone = true })
+		group.respond(nil, 2, 3, 2, 3)
+		for range unrecoveredStopTicks {
+			group.Tick()
+			group.runTasks()
+		}
+		if group.HasRecovered() || group.receiver != nil || !isDone {
+			t.Errorf("%s: HasRecovered is %t, receiver is %v and isDone is %t, expected false, nil and true",
+				name, group.HasRecovered(), group.receiver, isDone)
+		}
+	}
 }

@@ -22,7 +22,7 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt or Datagram, or nil
+	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop or Datagram, or nil
 	// to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
@@ -106,6 +106,7 @@ const (
 	kindStopReceipt
 	// kindWitnessResponse is a RecoveryResponse that ends with a StopNotice.
 	kindWitnessResponse
+	kindUnrecoveredStop
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -153,6 +154,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		return appendRecoveryResponse(AppendIntegers(buffer, kindRecoveryResponse), body)
 	case *StopNotice:
 		return appendStopNotice(AppendIntegers(buffer, kindStopNotice), body)
+	case *UnrecoveredStop:
+		return AppendIntegers(buffer, kindUnrecoveredStop, body.Nonce)
 	case *StopReceipt:
 		return AppendIntegers(buffer, kindStopReceipt, body.Nonce, body.Challenge, encodeBool(body.IsConfirmed))
 	case *TransferRequest:
@@ -188,7 +191,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindWitnessResponse) {
+	switch decoder.ReadBounded("message kind", kindUnrecoveredStop) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -200,6 +203,8 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		message.Body, response.StopNotice = response, decoder.readStopNotice()
 	case kindStopNotice:
 		message.Body = decoder.readStopNotice()
+	case kindUnrecoveredStop:
+		message.Body = &UnrecoveredStop{Nonce: decoder.ReadInteger()}
 	case kindStopReceipt:
 		message.Body = &StopReceipt{Nonce: decoder.ReadInteger(), Challenge: decoder.ReadInteger(), IsConfirmed: decoder.readBool()}
 	case kindTransferRequest:

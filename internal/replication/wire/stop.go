@@ -25,6 +25,9 @@ type StopReceipt struct {
 	IsConfirmed bool
 }
 
+// UnrecoveredStop says that an incarnation has not recovered, and never will.
+type UnrecoveredStop struct{ Nonce uint64 }
+
 func appendStopNotice(buffer []byte, notice *StopNotice) []byte {
 	buffer = AppendPosition(AppendIntegers(buffer, notice.Nonce, notice.Challenge, notice.Term), notice.Last)
 	return appendList(AppendIntegers(buffer, notice.MembershipIndex), notice.Witnesses)

@@ -32,6 +32,7 @@ func listSampleMessages(t testing.TB) []*Message {
 		&StateHash{Index: 3, Digest: [32]byte{1, 31: 2}},
 		Datagram("call"),
 		&StopNotice{Nonce: 1, Challenge: 2, Term: 3, Last: Position{Index: 4, Term: 5}, MembershipIndex: 6, Witnesses: []uint64{7, 8}},
+		&UnrecoveredStop{Nonce: 1},
 		&StopReceipt{Nonce: 1, Challenge: 2, IsConfirmed: true},
 		&RecoveryResponse{Nonce: 3, Latest: membership, StopNotice: &StopNotice{Nonce: 1, Witnesses: []uint64{2}}},
 		&RecoveryRequest{Nonce: 1 << 63, Round: 2},

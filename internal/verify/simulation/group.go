@@ -127,6 +127,9 @@ func (group *group) checkRecovery(recovered *simulatedReplica) {
 		group.simulation.Fail(fmt.Errorf("group %d: node %d recovered by a stop notice that its last recovered incarnation did not leave",
 			group.id, nodeID))
 	}
+	if status.Counters.WitnessedRecoveries > 0 && group.lastRecovered[nodeID].hasUnrecoveredSuccessor {
+		group.simulation.IncrementCounter("recovery/witnessed_after_unrecovered_stop")
+	}
 	group.lastRecovered[nodeID] = recovered
 	for _, leader := range group.listLeaders() {
 		leaderStatus := leader.core.GetStatus()

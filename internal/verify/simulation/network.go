@@ -81,7 +81,7 @@ func classifyMessage(message *wire.Message) string {
 	switch body := message.Body.(type) {
 	case *wire.RecoveryResponse:
 		return "recovery"
-	case *wire.StopReceipt:
+	case *wire.StopReceipt, *wire.UnrecoveredStop:
 		return "stop"
 	case *wire.TransferChunk:
 		if len(body.Pairs) > 0 {

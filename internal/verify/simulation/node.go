@@ -49,6 +49,8 @@ type simulatedReplica struct {
 	// minimumLast is what the group had reached when this incarnation started.
 	minimumLast                    wire.Position
 	hasRecovered, hasAnnouncedStop bool
+	// hasUnrecoveredSuccessor is true if a later incarnation has stopped cleanly before it recovered.
+	hasUnrecoveredSuccessor bool
 }
 
 func (simulation *Simulation) createNodes() {

@@ -134,7 +134,8 @@ func TestReplicationIsSafeAndLiveUnderCleanStops(t *testing.T) {
 		config := makeConfig(seed)
 		config.HasCleanStops = true
 		return config
-	}, "fault/clean_stop fault/empty_disk fault/old_disk fault_during/stop recovery/witnessed membership/member_removed")
+	}, "fault/clean_stop fault/empty_disk fault/old_disk fault_during/stop recovery/witnessed membership/member_removed "+
+		"recovery/witnessed_after_unrecovered_stop")
 }
 
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {

@@ -131,7 +131,7 @@ func (account *account) addHold(shard uint32, opened *transaction, named []patie
 		switch costUnits := opened.reservedUnits[enrolled.policyID]; {
 		case enrolled.isWithdrawn:
 			account.run.IncrementCounter("patient/denied_withdrawn")
-		case costUnits == 0:
+		case costUnits == 0 || slices.ContainsFunc(enrolled.duplicatePolicyIDs, func(id uint32) bool { return opened.reservedUnits[id] == 0 }):
 			account.run.IncrementCounter("patient/denied_policy")
 		case costUnits > enrolled.getUnheldUnits():
 			account.run.IncrementCounter("patient/denied_exhausted")

@@ -115,6 +115,8 @@ type mergeAccount struct {
 	isFinished, hasAcknowledgedWithdrawal bool
 	// The overlap is the coordinator's bound, and the other amounts are the account's own.
 	duplicateUnits, withheldUnits, overlapUnits uint64
+	// duplicatePolicyIDs are the policies whose ceilings also bind a kept token.
+	duplicatePolicyIDs []uint32
 }
 
 func (merged *mergeAccount) getMergedUnits() uint64 {
@@ -168,6 +170,12 @@ func (account *account) applyMergeUpdate(command *statev1.UpdateMerge) error {
 		account.run.IncrementCounter("merge/withdrawal_copied")
 		named.isWithdrawn = true
 	}
+	for _, policyID := range command.DuplicatePolicyIds {
+		if !slices.ContainsFunc(account.listTokens(named.findKept()), func(token *patientAccount) bool { return token.policyID == policyID }) {
+			return fmt.Errorf("{%v} names policy %d, which no token of the person has", command, policyID)
+		}
+		named.duplicatePolicyIDs = append(named.duplicatePolicyIDs, policyID)
+	}
 	if state.TokenCount > named.tokenCount {
 		if named.tokenCount, named.isFinished = state.TokenCount, false; state.KeptDigest != nil {
 			named.kept = findPatient(state.KeptDigest)
@@ -181,6 +189,7 @@ func (account *account) applyMergeUpdate(command *statev1.UpdateMerge) error {
 		for _, token := range account.listTokens(named) {
 			if token != named {
 				named.duplicateUnits += token.spentUnits
+				named.duplicatePolicyIDs = append(named.duplicatePolicyIDs, token.policyID)
 			}
 		}
 	}

@@ -949,7 +949,9 @@ type ExchangeManifestResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The node's manifest file, if it is newer than the caller's.
-	Manifest      []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The node has only its configuration's file, which may precede the manifest in force.
+	IsUnverified  bool `protobuf:"varint,3,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (x *ExchangeManifestResponse) GetManifest() []byte {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *ExchangeManifestResponse) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 var File_pomona_peer_v1_peer_proto protoreflect.FileDescriptor
@@ -1060,10 +1069,11 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x12ExcusePeerResponse\"Q\n" +
 	"\x17ExchangeManifestRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"R\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"w\n" +
 	"\x18ExchangeManifestResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest*f\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12#\n" +
+	"\ris_unverified\x18\x03 \x01(\bR\fisUnverified*f\n" +
 	"\bCallKind\x12\x19\n" +
 	"\x15CALL_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CALL_KIND_PROPOSE\x10\x01\x12\x13\n" +

@@ -952,6 +952,16 @@ func (m *ExchangeManifestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnverified {
+		i--
+		if m.IsUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Manifest) > 0 {
 		i -= len(m.Manifest)
 		copy(dAtA[i:], m.Manifest)
@@ -1326,6 +1336,9 @@ func (m *ExchangeManifestResponse) SizeVT() (n int) {
 	l = len(m.Manifest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnverified {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3302,6 +3315,26 @@ func (m *ExchangeManifestResponse) UnmarshalVT(dAtA []byte) error {
 				m.Manifest = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

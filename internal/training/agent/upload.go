@@ -69,6 +69,12 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 		return nil, errors.New("the upload is closed")
 	}
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		if server.isRelay {
+			// A paused relay may be detected only after the deadline, so half of the time is kept for a direct upload.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Until(attempt.GetUploadDeadline())/2)
+			defer cancel()
+		}
 		receipt, err = upload.sendRequest(ctx, server)
 		return err
 	})

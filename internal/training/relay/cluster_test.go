@@ -45,6 +45,7 @@ func TestRelayDeadlinesOnCluster(t *testing.T) {
 	cluster := startCluster(t)
 	t.Run("dropout and late client", cluster.testDropoutAndLateClient)
 	t.Run("sum is held past the fallback time", cluster.testHeldSum)
+	t.Run("relay does not take an upload", cluster.testHeldUpload)
 	t.Run("slow relay", cluster.testSlowRelay)
 }
 
@@ -162,6 +163,17 @@ func (cluster *testCluster) testHeldSum(t *testing.T) {
 	study.runClients(study.clients[:clientCount-1], (*testClient).sendUpload)
 	releaseTraffic()
 	study.checkRelease(study.clients[:clientCount-1])
+	study.checkRoutes(true)
+}
+
+func (cluster *testCluster) testHeldUpload(t *testing.T) {
+	study := cluster.createStudy(t, shortUploadTimeout, cluster.Relays[0])
+	study.runClients(study.clients, (*testClient).sealUpdate)
+	study.runClients(study.clients, func(client *testClient, ctx context.Context) error {
+		client.holdsRelayUpload.Store(true)
+		return client.sendUpload(ctx)
+	})
+	study.checkRelease(study.clients)
 	study.checkRoutes(true)
 }
 

@@ -123,6 +123,8 @@ type testClient struct {
 	lookupCount atomic.Int32
 	// losesReceipt makes an upload to a relay fail after the relay has answered it.
 	losesReceipt atomic.Bool
+	// holdsRelayUpload keeps an upload from reaching a relay until it is canceled.
+	holdsRelayUpload atomic.Bool
 	// probeDelay is added to each probe of a relay, and delayedProbeCount counts those.
 	probeDelay, delayedProbeCount atomic.Int64
 }
@@ -206,6 +208,9 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 				request.URL.Path == pomonav1connect.RelayServiceProbeRelayProcedure {
 				added.delayedProbeCount.Add(1)
 				time.Sleep(delay)
+			}
+			if !isDirect && added.holdsRelayUpload.Load() && strings.HasSuffix(roundwire.UploadPattern, request.URL.Path) {
+				<-request.Context().Done()
 			}
 			response, err := next.RoundTrip(request)
 			isLookup := request.URL.Path == pomonav1connect.RelayServiceLocateStudiesProcedure

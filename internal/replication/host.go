@@ -14,6 +14,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -30,6 +31,7 @@ type Host struct {
 	pacer                          pacer
 	syncLatency                    *latency.Estimator
 	probes                         probeSchedule
+	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
 	// excusedPeers is a set of node IDs.

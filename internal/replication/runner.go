@@ -57,6 +57,7 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 		Logger:      host.config.Logger,
 
 		CheckpointJitterPercent: rand.Uint64N(100),
+		RetentionTotal:          &host.retentionTotal,
 	})
 	runner.core.AddSeedPeers(seedPeers)
 	added := make(chan struct{})

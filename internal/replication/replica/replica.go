@@ -77,6 +77,10 @@ type Replica struct {
 	reads         readQueue
 	deferredApply deferredApply
 	changes       []*membershipChange
+
+	// retainedBytes is this replica's part of retentionTotal.
+	retainedBytes  uint64
+	retentionTotal *RetentionTotal
 }
 
 // peer is what a replica knows of another one in its group.
@@ -137,6 +141,8 @@ func New(config Config) *Replica {
 		logger:        config.Logger.With("group", config.GroupID),
 		nonce:         config.Environment.DrawRandom(),
 		recovery:      &recovery{},
+
+		retentionTotal: cmp.Or(config.RetentionTotal, &RetentionTotal{}),
 	}
 	checkpoint := replica.group.ReadCheckpoint(replica.disk)
 	replica.resetToCheckpoint(checkpoint)
@@ -259,6 +265,7 @@ func (replica *Replica) Close() {
 	replica.stopRaft()
 	replica.abandonProposals(len(replica.proposals.proposed))
 	replica.applier.close()
+	replica.setRetainedBytes(0)
 	for _, peer := range replica.peers {
 		replica.closeSource(peer)
 	}

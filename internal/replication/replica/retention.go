@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -15,6 +17,8 @@ const (
 	// up to these multiples of CheckpointBytes.
 	memoryRetentionFactor = 2
 	diskRetentionFactor   = 16
+	// nodeRetentionFactor, also a multiple of CheckpointBytes, bounds the sum of those entries on a node's disk.
+	nodeRetentionFactor = 64
 	// The disk also keeps snapshotRetentionFactor times the size of a snapshot. If the link is faster than the log
 	// grows, less than that size is logged during the snapshot, and less again while those entries are copied.
 	snapshotRetentionFactor = 2
@@ -29,6 +33,22 @@ type logMark struct {
 	offset uint64
 	// segmentNumber is the segment that the node's log had reached.
 	segmentNumber uint64
+}
+
+// RetentionTotal sums what a node's replicas keep on disk for peers that are catching up. It is safe for concurrent use.
+type RetentionTotal struct{ bytes atomic.Uint64 }
+
+// setRetainedBytes replaces this replica's part of the node's total.
+func (replica *Replica) setRetainedBytes(retainedBytes uint64) {
+	// The difference wraps around if it is negative.
+	replica.retentionTotal.bytes.Add(retainedBytes - replica.retainedBytes)
+	replica.retainedBytes = retainedBytes
+}
+
+// computeRetentionLimit returns how far before the checkpoint the log may start, apart from the allowance for a snapshot.
+func (replica *Replica) computeRetentionLimit() uint64 {
+	nodeLimit, otherBytes := nodeRetentionFactor*replica.limits.CheckpointBytes, replica.retentionTotal.bytes.Load()-replica.retainedBytes
+	return min(diskRetentionFactor*replica.limits.CheckpointBytes, nodeLimit-min(nodeLimit, otherBytes))
 }
 
 // retention decides how much of the log is kept. A follower that needs entries
@@ -99,6 +119,7 @@ func (replica *Replica) measureDistance(start, end logMark) uint64 {
 func (replica *Replica) trimDiskLog() {
 	// The installation of a transfer must be the only write to the log.
 	if replica.receiver != nil {
+		replica.setRetainedBytes(0)
 		return
 	}
 	retention, applied := &replica.retention, replica.makeMark(replica.applied)
@@ -114,7 +135,7 @@ func (replica *Replica) trimDiskLog() {
 	for _, peer := range replica.peers {
 		snapshotBytes = max(snapshotBytes, peer.snapshotBytes)
 	}
-	maxRetainedBytes := diskRetentionFactor*replica.limits.CheckpointBytes + snapshotRetentionFactor*snapshotBytes
+	windowStart, maxRetainedBytes := marks[droppedCount], replica.computeRetentionLimit()+snapshotRetentionFactor*snapshotBytes
 	retainAfter := func(index uint64) {
 		for position, start := range marks[:droppedCount] {
 			if index >= start.Index && index < marks[position+1].Index &&
@@ -129,6 +150,7 @@ func (replica *Replica) trimDiskLog() {
 			retainAfter(peer.source.startIndex)
 		}
 	}
+	replica.setRetainedBytes(windowStart.offset - marks[droppedCount].offset)
 	if droppedCount > 0 {
 		retention.marks, replica.pendingWrite.isNeeded = marks[droppedCount:], true
 	}

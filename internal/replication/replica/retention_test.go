@@ -57,3 +57,38 @@ func TestLogKeptForSnapshotReceiverGrowsWithSnapshot(t *testing.T) {
 		writeValues(keyCount / 2)
 	}
 }
+
+func TestReplicasOfANodeShareOneRetentionLimit(t *testing.T) {
+	const valueBytes, checkpointEntryCount, groupCount = 1000, 2, 8
+	const checkpointBytes = checkpointEntryCount * (valueBytes + entryOverheadBytes)
+	var total RetentionTotal
+	var keptCount int
+	for range groupCount {
+		group := newScriptedGroup(t)
+		group.limits.CheckpointBytes, group.retentionTotal = checkpointBytes, &total
+		group.electReplica()
+		group.acknowledgeLog(3)
+		followerIndex := group.log.getLast().Index
+		// Node 3 stays active, and lags by less than one group's limit.
+		for range (diskRetentionFactor - 2) * checkpointEntryCount {
+			group.Propose([]byte("key="+strings.Repeat("v", valueBytes-4)), func(Outcome) {})
+			group.runTasks()
+			group.acknowledgeLog(2)
+			group.trimDiskLog()
+			group.runTasks()
+		}
+		if group.retention.getDiskStart().Index <= followerIndex {
+			keptCount++
+		}
+		defer func() {
+			retainedBytes, totalBytes := group.retainedBytes, total.bytes.Load()
+			if group.Close(); total.bytes.Load() != totalBytes-retainedBytes {
+				t.Error("a closed replica still counts in the node's total")
+			}
+		}()
+	}
+	if totalBytes := total.bytes.Load(); keptCount < 4 || keptCount == groupCount || totalBytes > nodeRetentionFactor*checkpointBytes {
+		t.Errorf("%d of %d groups keep their follower's entries, in %d bytes; expected at least 4 but not all, in at most %d bytes",
+			keptCount, groupCount, totalBytes, nodeRetentionFactor*checkpointBytes)
+	}
+}

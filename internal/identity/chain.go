@@ -26,6 +26,9 @@ const (
 	// maxPropagationDelay is how long after a publication a party may still act on the predecessor.
 	maxPropagationDelay   = 24 * time.Hour
 	manifestFormatVersion = 1
+	// compactFormatVersion repeats no revocation. It is written only for a chain that would otherwise exceed
+	// MaxManifestBytes, so earlier releases read every chain that they could before.
+	compactFormatVersion = 2
 )
 
 // ErrForkedChain means that neither of two manifests descends from the other.
@@ -120,7 +123,9 @@ func (manifest *Manifest) VerifyInPeriod(start, end time.Time, verify func(*Mani
 type manifestObject struct {
 	FormatVersion int `json:"format_version"`
 	ManifestContent
-	Signatures []ManifestSignature `json:"signatures"`
+	// InheritedRevocationCount is the number of the previous object's first revocations that precede Revocations.
+	InheritedRevocationCount int                 `json:"inherited_revocation_count,omitempty"`
+	Signatures               []ManifestSignature `json:"signatures"`
 }
 
 // ToDraft returns the manifest as a draft that has all the signatures that it needs.
@@ -133,22 +138,51 @@ func (manifest *Manifest) EncodeJSON() []byte { return manifest.ToDraft().Encode
 
 // EncodeJSON returns the draft's file, which has the format of a manifest's.
 func (draft *Draft) EncodeJSON() []byte {
-	var chain []byte
-	if draft.Previous != nil {
-		chain = draft.Previous.EncodeJSON()
+	if chain := draft.encodeChain(manifestFormatVersion); chain != nil {
+		return chain
 	}
-	object := manifestObject{manifestFormatVersion, draft.ManifestContent, draft.Signatures}
+	return draft.encodeChain(compactFormatVersion)
+}
+
+// NeedsCompactFormat reports whether the manifest's file has a format that releases below cluster version 3 refuse.
+func (manifest *Manifest) NeedsCompactFormat() bool {
+	return manifest.ToDraft().encodeChain(manifestFormatVersion) == nil
+}
+
+// encodeChain returns nil if the file exceeds MaxManifestBytes in manifestFormatVersion.
+func (draft *Draft) encodeChain(formatVersion int) (chain []byte) {
+	if draft.Previous != nil {
+		if chain = draft.Previous.ToDraft().encodeChain(formatVersion); chain == nil {
+			return nil
+		}
+	}
+	object := manifestObject{FormatVersion: formatVersion, ManifestContent: draft.ManifestContent, Signatures: draft.Signatures}
 	object.Hospitals = slices.Clone(object.Hospitals)
 	for index, hospital := range object.Hospitals {
 		if previous := draft.Previous.findAuthority(hospital.Name); previous != nil && bytes.Equal(previous.Raw, hospital.CA) {
 			object.Hospitals[index].CA = nil
 		}
 	}
+	if formatVersion == compactFormatVersion {
+		object.InheritedRevocationCount = draft.Previous.countCommonRevocations(object.Revocations)
+		object.Revocations = object.Revocations[object.InheritedRevocationCount:]
+	}
 	data, err := json.MarshalIndent(object, "", "  ")
 	if err != nil {
 		panic(fmt.Sprintf("encode manifest: %v", err))
 	}
-	return append(append(chain, data...), '\n')
+	if chain = append(append(chain, data...), '\n'); formatVersion == manifestFormatVersion && len(chain) > MaxManifestBytes {
+		return nil
+	}
+	return chain
+}
+
+// countCommonRevocations returns the length of the common prefix of revocations and those of manifest, which may be nil.
+func (manifest *Manifest) countCommonRevocations(revocations []Revocation) (count int) {
+	for manifest != nil && count < min(len(manifest.Revocations), len(revocations)) && manifest.Revocations[count] == revocations[count] {
+		count++
+	}
+	return count
 }
 
 // ParseManifest is the inverse of Manifest.EncodeJSON. It verifies every link of the chain.
@@ -167,8 +201,10 @@ func ParseDraft(data []byte) (*Draft, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
+	// revocations has those of previous, and spare capacity, so that the links of a compact chain share one array.
+	var revocations []Revocation
 	for previous := (*Manifest)(nil); ; {
-		draft, err := decodeDraft(decoder, previous)
+		draft, err := decodeDraft(decoder, previous, &revocations)
 		if err != nil {
 			return nil, fmt.Errorf("manifest: %w", err)
 		}
@@ -184,16 +220,28 @@ func ParseDraft(data []byte) (*Draft, error) {
 	}
 }
 
-func decodeDraft(decoder *json.Decoder, previous *Manifest) (*Draft, error) {
+func decodeDraft(decoder *json.Decoder, previous *Manifest, revocations *[]Revocation) (*Draft, error) {
 	var object manifestObject
 	err := decoder.Decode(&object)
 	// A later format probably has unknown fields too, and its version is the more useful error.
-	if object.FormatVersion != manifestFormatVersion && (err == nil || object.FormatVersion != 0) {
-		return nil, fmt.Errorf("format_version is %d, expected %d", object.FormatVersion, manifestFormatVersion)
+	if version := object.FormatVersion; version != manifestFormatVersion && version != compactFormatVersion && (err == nil || version != 0) {
+		return nil, fmt.Errorf("format_version is %d, expected %d or %d", version, manifestFormatVersion, compactFormatVersion)
 	}
 	if err != nil {
 		return nil, err
 	}
+	switch count := object.InheritedRevocationCount; {
+	case count == 0:
+		*revocations = object.Revocations
+	case count < 0 || count > len(*revocations) || object.FormatVersion != compactFormatVersion:
+		return nil, fmt.Errorf("inherited_revocation_count is %d in format_version %d, expected 0 to %d in format_version %d",
+			count, object.FormatVersion, len(*revocations), compactFormatVersion)
+	case count == len(*revocations):
+		*revocations = append(*revocations, object.Revocations...)
+	default:
+		*revocations = slices.Concat((*revocations)[:count], object.Revocations)
+	}
+	object.Revocations = slices.Clip(*revocations)
 	for index, hospital := range object.Hospitals {
 		if inherited := previous.findAuthority(hospital.Name); inherited != nil && len(hospital.CA) == 0 {
 			object.Hospitals[index].CA = inherited.Raw

@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -181,7 +182,8 @@ type Manifest struct {
 	// authorities maps Principal.Hospital to the issuer's certificate; "" is the operator's.
 	authorities     map[string]*x509.Certificate
 	hospitalIndexes map[string]int
-	isRevoked       map[Revocation]bool
+	// getRevocationSet builds its result at the first call, since most links of a long chain are never asked.
+	getRevocationSet func() map[Revocation]bool
 }
 
 // NewManifest validates the content of a deployment's first manifest, and verifies that a quorum
@@ -266,18 +268,23 @@ func (manifest *Manifest) findAuthority(hospital string) *x509.Certificate {
 }
 
 func (manifest *Manifest) indexRevocations() error {
-	manifest.isRevoked = make(map[Revocation]bool, len(manifest.Revocations))
-	for index, revocation := range manifest.Revocations {
-		if _, err := ParsePrincipal(revocation.Principal); err != nil {
+	for index := manifest.previous.countCommonRevocations(manifest.Revocations); index < len(manifest.Revocations); index++ {
+		if _, err := ParsePrincipal(manifest.Revocations[index].Principal); err != nil {
 			return fmt.Errorf("revocations[%d]: %w", index, err)
 		}
-		manifest.isRevoked[revocation] = true
 	}
+	manifest.getRevocationSet = sync.OnceValue(func() map[Revocation]bool {
+		isRevoked := make(map[Revocation]bool, len(manifest.Revocations))
+		for _, revocation := range manifest.Revocations {
+			isRevoked[revocation] = true
+		}
+		return isRevoked
+	})
 	return nil
 }
 
 func (manifest *Manifest) checkRevocation(principal Principal, key SigningPublicKey) error {
-	if text := principal.String(); manifest.isRevoked[Revocation{Principal: text}] || manifest.isRevoked[Revocation{text, key}] {
+	if text, isRevoked := principal.String(), manifest.getRevocationSet(); isRevoked[Revocation{Principal: text}] || isRevoked[Revocation{text, key}] {
 		return fmt.Errorf("certificate of %s is revoked in manifest %d", principal, manifest.Sequence)
 	}
 	return nil

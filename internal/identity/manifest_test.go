@@ -92,7 +92,9 @@ func TestParseManifest(t *testing.T) {
 	original := newTestDeployment(t).GetManifest()
 	for _, testCase := range []struct{ oldText, newText, expectedError string }{
 		{"\n", "\r\n", ""},
-		{`"format_version": 1,`, `"format_version": 2, "new_field": 1,`, "format_version is 2, expected 1"},
+		{`"format_version": 1,`, `"format_version": 3, "new_field": 1,`, "format_version is 3, expected 1 or 2"},
+		{`"format_version": 1,`, `"format_version": 2, "inherited_revocation_count": 1,`, "inherited_revocation_count is 1"},
+		{`"format_version": 1,`, `"format_version": 2, "inherited_revocation_count": -1,`, "inherited_revocation_count is -1"},
 		{`"format_version": 1,`, "", "format_version is 0, expected 1"},
 		{`"sequence"`, `"serial"`, `unknown field "serial"`},
 		{`"deployment_id": "`, `"deployment_id": "00`, "deployment_id has 34 characters"},

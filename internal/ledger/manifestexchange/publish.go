@@ -142,6 +142,9 @@ func (exchange *Exchange) verifyPublication(current, offered *identity.Manifest)
 	if err := cmp.Or(forkErr, committeeErr); err != nil || offered.Sequence <= current.Sequence {
 		return err
 	}
+	if !exchange.StoresManifests() && offered.NeedsCompactFormat() {
+		return fmt.Errorf("the chain of manifest %d needs a format that earlier releases refuse: upgrade every ledger node first", offered.Sequence)
+	}
 	for link := range offered.IterateChain() {
 		if link.Sequence <= current.Sequence {
 			break

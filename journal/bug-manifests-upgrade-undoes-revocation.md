@@ -8,6 +8,11 @@ to the ledger.
 **Fix.** A node asks its peers as it starts. If the catalog has a digest whose file the ledger lacks, the node logs an error, and takes the
 file from the next operator, aggregator or trustee that has it.
 
-**Cost.** The last digest may be of a failed publication, so a manifest that removes a trustee must be pinned by hand.
+If all nodes were upgraded at once, they still served until that call. So a node whose directory has no manifest now serves only once a peer that ran throughout, or the
+catalog, confirms its own. Otherwise it answers only the calls that supply a manifest.
 
-**Test.** `TestCallerSuppliesAManifestOfWhichTheCatalogHasOnlyTheDigest`.
+**Cost.** The last digest may be of a failed publication, so a manifest that removes a trustee must be pinned by hand. After such a failure, an upgrade of all nodes at
+once needs another publication before it serves. A rolling upgrade does not.
+
+**Tests.** `TestCallerSuppliesAManifestOfWhichTheCatalogHasOnlyTheDigest`, `TestUpgradeWithAnEarlierManifestFileKeepsTheRevocation` and
+`TestUpgradedNodeServesOnceAPeerOrTheCatalogVerifiesItsManifest`.

@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 	"github.com/pomona-consortium/pomona/internal/ledger"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
@@ -85,6 +86,10 @@ func serveRole(ctx context.Context, loaded *config.Config, run func(context.Cont
 		// this copy, which follows the same files.
 		go rotation.NewFollower(loaded, slog.New(slog.DiscardHandler)).Run(ctx, func(context.Context) error { return nil })
 	default:
+		// With an earlier manifest file, the server would accept revoked callers until its first poll is answered.
+		ledger := ledgerclient.New(loaded.NewDialer(), loaded.LedgerAddresses)
+		updateManifest(ctx, loaded, ledger)
+		ledger.Close()
 		follower := rotation.NewFollower(loaded, nil)
 		follower.PollsAtStart = true
 		go follower.FollowLedger(ctx, loaded.NewDialer(), loaded.LedgerAddresses)

@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/rotation"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 // session is a user's connection to the ledger, for the duration of one command.
@@ -23,8 +24,8 @@ type session struct {
 	manifest  *identity.Manifest
 }
 
-// manifestFetchTimeout is short, because the command's own call reports an unreachable ledger.
-const manifestFetchTimeout = 2 * time.Second
+// manifestFetchTimeout is short, because the command's own call reports an unreachable ledger. A test raises it.
+var manifestFetchTimeout = 2 * time.Second
 
 // openSession also brings the pinned manifest up to date.
 func (app *application) openSession(ctx context.Context) (*session, error) {
@@ -40,12 +41,17 @@ func (app *application) openSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	updateManifest(ctx, loaded, ledger)
+	return &session{ledger, loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest()}, nil
+}
+
+// updateManifest adopts the ledger's manifest, if the ledger answers within manifestFetchTimeout.
+func updateManifest(ctx context.Context, loaded *config.Config, ledger rotation.Ledger) {
 	ctx, cancel := context.WithTimeout(ctx, manifestFetchTimeout)
 	defer cancel()
 	if err := rotation.NewFollower(loaded, nil).FetchManifest(ctx, ledger); err != nil && !errors.Is(err, rotation.ErrUnreachable) {
 		slog.Warn("cannot adopt the ledger's manifest", "error", err)
 	}
-	return &session{ledger, loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest()}, nil
 }
 
 // runWithSession adapts a command that calls the ledger to cobra's RunE.

@@ -75,7 +75,7 @@ func writeInitialFiles(configuration *config.Config, initial *statev1.Placement)
 	if err := pinLayout(configuration); err != nil {
 		return err
 	}
-	if err := manifestexchange.AdoptCopy(configuration, slog.Default()); err != nil {
+	if err := manifestexchange.AdoptCopy(configuration, false, slog.Default()); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(filepath.Join(configuration.Server.DataDirectory, placementFileName)); err != nil {

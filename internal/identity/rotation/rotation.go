@@ -87,8 +87,8 @@ func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error
 	return nil
 }
 
-// FollowLedger is Run with the ledger as the source. It changes to another random node every 30 s,
-// because a node that is cut off from its peers still answers, with an old manifest.
+// FollowLedger is Run with the ledger as the source. A node that is cut off from its peers still answers, with an old
+// manifest. It says so, and the next poll goes to another node. So that none need be trusted, a random one is chosen every 30 s.
 func (follower Follower) FollowLedger(ctx context.Context, dialer *transport.Dialer, addresses []string) {
 	ledger, pollCount := ledgerclient.New(dialer, addresses), 0
 	defer func() { ledger.Close() }()

@@ -97,7 +97,10 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 		case result := <-results:
 			runningCount--
 			if !apierror.IsRetryable(result.err) {
-				if result.responseHeader != nil {
+				if result.responseHeader.Get(isolatedHeader) != "" {
+					client.nodes.announcement.readHeader(result.responseHeader)
+					client.nodes.leaveNode(result.node)
+				} else if result.responseHeader != nil {
 					client.nodes.announcement.readHeader(result.responseHeader)
 					hint, _ := readHint(result.responseHeader)
 					client.nodes.recordAnswer(call.request, result.earlierNodes, result.node, hint)

@@ -51,3 +51,9 @@ func MarkGroupDown(err error) error {
 
 // isGroupDown reports whether header is of a response with an error from [MarkGroupDown].
 func isGroupDown(header http.Header) bool { return header.Get(groupDownHeader) != "" }
+
+const isolatedHeader = "Pomona-Isolated"
+
+// MarkIsolated adds to a response's header that the node reaches no group's leader, so its answer may be out of date. The
+// client's next call then starts at another node.
+func MarkIsolated(header http.Header) { header.Set(isolatedHeader, "true") }

@@ -147,3 +147,11 @@ func (selector *nodeSelector) recordFailure(node int) {
 	}
 	maps.DeleteFunc(selector.leadersByGroup, func(_ sharding.GroupID, leader int) bool { return leader == node })
 }
+
+// leaveNode is recordFailure for a node that answers, and so would otherwise remain the default.
+func (selector *nodeSelector) leaveNode(node int) {
+	selector.recordFailure(node)
+	selector.mutex.Lock()
+	defer selector.mutex.Unlock()
+	selector.defaultNode = (node + 1) % len(selector.addresses)
+}

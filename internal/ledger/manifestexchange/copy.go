@@ -20,7 +20,8 @@ func getCopyPath(configuration *config.Config) string {
 }
 
 // AdoptCopy adopts the manifest in a node's data directory if that is the newer, and otherwise updates the copy.
-func AdoptCopy(configuration *config.Config, logger *slog.Logger) error {
+// If hasServed, a directory without a copy is from an earlier release, and gets one only after the verification.
+func AdoptCopy(configuration *config.Config, hasServed bool, logger *slog.Logger) error {
 	path := getCopyPath(configuration)
 	copied, err := config.ReadManifest(path)
 	if err == nil {
@@ -32,6 +33,8 @@ func AdoptCopy(configuration *config.Config, logger *slog.Logger) error {
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("replacing the copy of the manifest", "error", err)
+	} else if hasServed {
+		return nil
 	}
 	return writeCopy(configuration, configuration.Identity.GetManifest())
 }
@@ -40,12 +43,12 @@ func writeCopy(configuration *config.Config, manifest *identity.Manifest) error 
 	return config.WriteSyncedFile(getCopyPath(configuration), manifest.EncodeJSON(), 0o600)
 }
 
-// saveCopy writes the node's manifest to its data directory, unless it has done so.
+// saveCopy writes the node's manifest to its data directory, unless it has done so or the manifest is unverified.
 func (exchange *Exchange) saveCopy() error {
 	exchange.copyMutex.Lock()
 	defer exchange.copyMutex.Unlock()
 	manifest := exchange.getManifest()
-	if manifest == exchange.copiedManifest {
+	if manifest == exchange.copiedManifest || !exchange.isVerified() {
 		return nil
 	}
 	if err := writeCopy(exchange.follower.Files, manifest); err != nil {

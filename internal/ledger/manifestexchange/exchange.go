@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -34,6 +35,10 @@ type Exchange struct {
 	nodeID     uint64
 	// synchronized is closed once the node has asked each peer for its manifest.
 	synchronized chan struct{}
+	// refusal is nil once the manifest is verified, and until then says why the node does not serve.
+	refusal    atomic.Pointer[string]
+	quorum     router.QuorumChecker
+	isIsolated atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
 	// encoded is the file of encodedManifest, which every process asks for at about the same time.
@@ -47,7 +52,7 @@ type Exchange struct {
 
 // New returns the exchange of the node that has configuration, for which AdoptCopy must have succeeded.
 func New(configuration *config.Config, router *router.Router, placements *placementcache.Cache, logger *slog.Logger) *Exchange {
-	return &Exchange{
+	exchange := &Exchange{
 		follower:   rotation.NewFollower(configuration, logger),
 		router:     router,
 		placements: placements,
@@ -56,12 +61,21 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 		synchronized:   make(chan struct{}),
 		copiedManifest: configuration.Identity.GetManifest(),
 	}
+	exchange.quorum.Router = router
+	if config.IsMissingFile(getCopyPath(configuration)) {
+		exchange.copiedManifest = nil
+		exchange.refusal.Store(new("neither a peer nor the catalog has verified its manifest since the upgrade"))
+	}
+	return exchange
 }
 
 // Run follows the node's files, its replica of the catalog and its peers until ctx ends. Each has its own goroutine, so that a
 // source that hangs delays no other.
 func (exchange *Exchange) Run(ctx context.Context) {
 	exchange.synchronizeManifest(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { exchange.verifyWithCatalog(ctx) })
 	// A revoked or disconnected voter still answers, with an old manifest, so each poll asks the next one.
 	turn := exchange.nodeID
 	pollVoter := func(ctx context.Context) error {
@@ -74,7 +88,8 @@ func (exchange *Exchange) Run(ctx context.Context) {
 		}
 		return nil
 	}
-	exchange.follower.Run(ctx, pollVoter, exchange.adoptCatalogManifest, exchange.recordPinnedManifest, exchange.checkRecordedDigests)
+	exchange.follower.Run(ctx, pollVoter, exchange.adoptCatalogManifest, exchange.recordPinnedManifest, exchange.checkRecordedDigests,
+		exchange.checkIsolation)
 }
 
 // StoresManifests reports whether the cluster version lets commands carry manifests and their sequences.
@@ -143,8 +158,12 @@ func (exchange *Exchange) exchangeWithPeer(ctx context.Context, peer *router.Pee
 	response, err := peer.ExchangeManifest(ctx,
 		&peerv1.ExchangeManifestRequest{Sequence: exchange.getManifest().Sequence})
 	if err == nil {
-		if len(response.Manifest) > 0 {
-			return exchange.adoptManifest(response.Manifest, identity.ParseManifest)
+		adoptionErr := exchange.adoptManifest(response.Manifest, identity.ParseManifest)
+		if !response.IsUnverified && exchange.getManifest().Sequence >= response.Sequence && !exchange.isVerified() {
+			adoptionErr = cmp.Or(adoptionErr, exchange.markVerified())
+		}
+		if len(response.Manifest) > 0 || adoptionErr != nil {
+			return adoptionErr
 		}
 		if sequence, encoded := exchange.GetNewerManifest(response.Sequence); encoded != nil {
 			_, err = peer.ExchangeManifest(ctx, &peerv1.ExchangeManifestRequest{Sequence: sequence, Manifest: encoded})
@@ -163,6 +182,8 @@ func (exchange *Exchange) ExchangeManifest(
 	if err := exchange.adoptManifest(request.Manifest, identity.ParseManifest); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "node %d: %v", exchange.nodeID, err)
 	}
+	// In this order, a verified answer has the verified manifest.
+	isUnverified := !exchange.isVerified()
 	sequence, encoded := exchange.GetNewerManifest(request.Sequence)
-	return &peerv1.ExchangeManifestResponse{Sequence: sequence, Manifest: encoded}, nil
+	return &peerv1.ExchangeManifestResponse{Sequence: sequence, Manifest: encoded, IsUnverified: isUnverified}, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
@@ -16,7 +18,7 @@ func (exchange *Exchange) synchronizeManifest(ctx context.Context) {
 }
 
 // WrapHandler delays the public API until Run has asked each peer once, for at most pushTimeout, so that a node
-// that missed a publication serves no revoked principal.
+// that missed a publication serves no revoked principal. With an unverified manifest, it serves only the calls that supply one.
 func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 	initial := exchange.getManifest()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -32,6 +34,15 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 				transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d is updating its manifest", exchange.nodeID))
 				return
 			}
+		}
+		switch path, refusal := request.URL.Path, exchange.refusal.Load(); {
+		case path == pomonav1connect.LedgerServiceGetManifestProcedure:
+			if exchange.isIsolated.Load() {
+				ledgerclient.MarkIsolated(writer.Header())
+			}
+		case refusal != nil && path != pomonav1connect.LedgerServicePublishManifestProcedure:
+			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %s", exchange.nodeID, *refusal))
+			return
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -1,0 +1,131 @@
+package ledger_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/identity/rotation"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// recordRevocationDigest proposes the command with which version 2 published a manifest. The nodes' files remain the first manifest.
+func recordRevocationDigest(t *testing.T, cluster *ledgertest.Cluster) *identity.Manifest {
+	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
+	firstDigest, secondDigest := cluster.Deployment.GetManifest().GetDigest(), second.GetDigest()
+	command := statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordManifest{
+		RecordManifest: &statev1.RecordManifest{Digests: [][]byte{firstDigest[:], secondDigest[:]}},
+	}})
+	testutil.WaitUntil(t, "the digest is recorded", func() bool {
+		return callLeader(t, cluster, sharding.Catalog, peerv1.CallKind_CALL_KIND_PROPOSE, command, &statev1.CatalogResult{}) != nil
+	})
+	return second
+}
+
+// restartWithoutCopies restarts nodes together, without the copy of the manifest that version 2 did not write.
+func restartWithoutCopies(t *testing.T, cluster *ledgertest.Cluster, nodeIDs ...uint64) {
+	cluster.StopNodes(nodeIDs...)
+	for _, nodeID := range nodeIDs {
+		testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.Configs[nodeID-1].Server.DataDirectory, "manifest.cache")))
+	}
+	cluster.StartNodes(nodeIDs...)
+}
+
+func listPoliciesBriefly(t *testing.T, cluster *ledgertest.Cluster, principal string, nodeID uint64) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	client := cluster.NewClient(principal, nodeID)
+	defer client.Close()
+	return getError(client.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{}))
+}
+
+func TestUpgradeWithAnEarlierManifestFileKeepsTheRevocation(t *testing.T) {
+	t.Parallel()
+	for name, supplyManifest := range map[string]func(*testing.T, *ledgertest.Cluster, *identity.Manifest) error{
+		"poll": func(t *testing.T, cluster *ledgertest.Cluster, manifest *identity.Manifest) error {
+			return rotation.Follower{Manifests: identity.NewManifestStore(manifest)}.FetchManifest(t.Context(), cluster.NewClient("operator/admin"))
+		},
+		"publication": func(t *testing.T, cluster *ledgertest.Cluster, manifest *identity.Manifest) error {
+			return publishManifest(t, cluster, manifest)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+			second := recordRevocationDigest(t, cluster)
+			checkRefusals := func() {
+				for _, nodeID := range cluster.ListNodeIDs() {
+					testutil.WaitUntil(t, "the node reports the missing manifest", func() bool {
+						err := listPoliciesBriefly(t, cluster, "researcher/ada", nodeID)
+						if err == nil {
+							t.Fatalf("node %d served a principal that the catalog's latest manifest revokes", nodeID)
+						}
+						return strings.Contains(err.Error(), "the catalog records manifest 2")
+					})
+				}
+			}
+			restartWithoutCopies(t, cluster, 1, 2, 3)
+			checkRefusals()
+			cluster.StopNodes(1)
+			cluster.StartNodes(1)
+			checkRefusals()
+
+			testutil.WaitUntil(t, "the ledger has manifest 2", func() bool {
+				return supplyManifest(t, cluster, second) == nil && getManifestSequence(t, cluster, 1) == 2
+			})
+			cluster.WaitForLeaders()
+			if listPoliciesBriefly(t, cluster, "researcher/ada", 1) == nil {
+				t.Error("node 1 served the revoked principal with manifest 2")
+			}
+		})
+	}
+}
+
+func TestUpgradedNodeServesOnceAPeerOrTheCatalogVerifiesItsManifest(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+	waitForService := func(nodeID uint64) {
+		testutil.WaitUntil(t, "the node serves", func() bool { return listPoliciesBriefly(t, cluster, "researcher/ada", nodeID) == nil })
+	}
+	restartWithoutCopies(t, cluster, 1, 2, 3)
+	for _, nodeID := range cluster.ListNodeIDs() {
+		waitForService(nodeID)
+	}
+	// The running peers lack this manifest, so its publication failed.
+	recordRevocationDigest(t, cluster)
+	restartWithoutCopies(t, cluster, 1)
+	waitForService(1)
+}
+
+func TestPollLeavesANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	// Node 2 has a wrong address for node 1, which does not know it.
+	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1, StandbyNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
+	isolated := cluster.Configs[1].Ledger
+	isolated.Nodes[0].Address = cluster.Addresses[1]
+	cluster.Configs[0].Ledger.Nodes = cluster.Configs[0].Ledger.Nodes[:1]
+	resetManifest(t, cluster, 2)
+	cluster.StartNodes(1, 2)
+	testutil.RequireNoError(t,
+		publishManifest(t, cluster, identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada")), 1))
+	// Each client starts at a random node.
+	for range 16 {
+		client := cluster.NewClient("operator/admin", 1, 2)
+		testutil.WaitUntil(t, "a poll returns manifest 2", func() bool {
+			return testutil.Must(client.GetManifest(t.Context(), &pomonav1.GetManifestRequest{})).Sequence == 2
+		})
+	}
+	checkEqual(t, "sequence at the isolated node", getManifestSequence(t, cluster, 2), 1)
+}

@@ -718,8 +718,13 @@ type Study struct {
 	// From cluster version 3, this changes whenever the study gains or loses a
 	// lease holder, even if the same one gets it back.
 	AssignmentNumber uint64 `protobuf:"varint,32,opt,name=assignment_number,json=assignmentNumber,proto3" json:"assignment_number,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The evaluation rounds that ended without a charge or a version.
+	SkippedEvaluationCount uint64 `protobuf:"varint,40,opt,name=skipped_evaluation_count,json=skippedEvaluationCount,proto3" json:"skipped_evaluation_count,omitempty"`
+	// For aggregators only. The largest roster of a charged round since cluster
+	// version 3 and the last skipped evaluation, or 0.
+	PeakRosterClientCount uint32 `protobuf:"varint,41,opt,name=peak_roster_client_count,json=peakRosterClientCount,proto3" json:"peak_roster_client_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -874,6 +879,20 @@ func (x *Study) GetCeilingShares() []float64 {
 func (x *Study) GetAssignmentNumber() uint64 {
 	if x != nil {
 		return x.AssignmentNumber
+	}
+	return 0
+}
+
+func (x *Study) GetSkippedEvaluationCount() uint64 {
+	if x != nil {
+		return x.SkippedEvaluationCount
+	}
+	return 0
+}
+
+func (x *Study) GetPeakRosterClientCount() uint32 {
+	if x != nil {
+		return x.PeakRosterClientCount
 	}
 	return 0
 }
@@ -2054,7 +2073,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\xc9\x05\n" +
+	"\x06_beta2\"\xbc\x06\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -2076,7 +2095,9 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\vnoise_check\x18\x1f \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12%\n" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12+\n" +
-	"\x11assignment_number\x18  \x01(\x04R\x10assignmentNumber\"\x94\x01\n" +
+	"\x11assignment_number\x18  \x01(\x04R\x10assignmentNumber\x128\n" +
+	"\x18skipped_evaluation_count\x18( \x01(\x04R\x16skippedEvaluationCount\x127\n" +
+	"\x18peak_roster_client_count\x18) \x01(\rR\x15peakRosterClientCount\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +

@@ -102,7 +102,7 @@ func redactStudy(ctx context.Context, study *pomonav1.Study) *pomonav1.Study {
 		study.SpentUnits = nil
 	}
 	if study != nil && !hasRole(ctx, aggregator) {
-		study.NoiseCheck, study.AssignmentNumber = nil, 0
+		study.NoiseCheck, study.AssignmentNumber, study.PeakRosterClientCount = nil, 0, 0
 	}
 	return study
 }

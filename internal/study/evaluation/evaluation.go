@@ -107,9 +107,9 @@ func IsEvaluationRound(spec *pomonav1.StudySpec, round uint64) bool {
 	return interval != 0 && round%interval == 0
 }
 
-// IsSkippableRound reports whether round is an evaluation round that a training round follows.
+// IsSkippableRound reports whether round is an evaluation round of a study that also trains.
 func IsSkippableRound(spec *pomonav1.StudySpec, round uint64) bool {
-	return IsEvaluationRound(spec, round) && round < spec.GetRoundCount() && !IsEvaluationRound(spec, round+1)
+	return IsEvaluationRound(spec, round) && spec.GetEvaluation().GetInterval() > 1
 }
 
 // Row is a model's result on one record.

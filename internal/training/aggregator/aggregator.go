@@ -8,6 +8,7 @@
 //	schedule.go   wait for a slot, and for a client
 //	shed.go       shed the slot if memory is short, or the uploads of all studies do not fit (overload.go)
 //	stages.go     open, join, reserve, upload, prepare, commit
+//	skip.go       end an evaluation round that cannot have enough hospitals
 //	release.go    reveal, unmask, apply the optimizer, release
 //
 // Clients' requests (service.go, join.go, upload.go) never call a stage. They add to the current attempt
@@ -54,6 +55,7 @@ type aggregator struct {
 	incarnation uint64
 	ledger      pomonav1connect.LedgerServiceClient
 	trustees    *trusteeDirectory
+	shardCount  uint32
 	enrollment  *enrollment.Cache
 	identity    *identity.Identity
 	clientKeys  *identity.ClientKeyCache
@@ -146,6 +148,7 @@ func (aggregator *aggregator) runAggregator(ctx context.Context) error {
 func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1.GetLayoutResponse) error {
 	workCtx, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
+	aggregator.shardCount = layout.GetShardCount()
 	aggregator.enrollment = enrollment.NewCache(workCtx, int(layout.GetShardCount()), aggregator.ledger.GetEnrollment)
 
 	drainCtx, startDraining := context.WithCancel(ctx)

@@ -38,7 +38,7 @@ type attempt struct {
 	log             *stageLog
 	// admittedPatientSet is the ledger's answer to the reservation. Only the study's runner uses it.
 	admittedPatientSet []byte
-	// lacksHospitals is true if canMeetHospitalCount was false of the roster. Only the study's runner uses it.
+	// lacksHospitals is true if the attempt counts toward skipping its evaluation round. Only the study's runner uses it.
 	lacksHospitals bool
 	// lacksClients is true if the attempt failed for clients that did not join or upload. Only the study's runner uses it.
 	lacksClients bool
@@ -55,7 +55,9 @@ type attempt struct {
 	mutex             sync.Mutex // guards the fields below
 	membersByClient   map[identity.Principal]*member
 	namedPatientCount int
-	isJoinClosed      bool
+	// decodingPatientCount counts the patients of the joins that are being checked.
+	decodingPatientCount int
+	isJoinClosed         bool
 	// lastSignedKeyTime is when the latest member with hasSignedKey was added.
 	lastSignedKeyTime time.Time
 }
@@ -136,6 +138,37 @@ func (attempt *attempt) findMemberLocked(client identity.Principal, join joinFin
 	return nil, nil
 }
 
+func (attempt *attempt) getNamedPatientLimit() int {
+	return max(minNamedPatientLimit, namedPatientFactor*int(attempt.definition.spec.GetMaxCohortSize()))
+}
+
+func (attempt *attempt) checkNamedCountLocked(namedCount int) error {
+	if limit := attempt.getNamedPatientLimit(); attempt.namedPatientCount+namedCount > limit {
+		return apierror.New(apierror.InvalidArgument,
+			"patient_list has %d patients, but the clients of one attempt may name only %d in all when max_cohort_size is %d",
+			namedCount, limit, attempt.definition.spec.GetMaxCohortSize())
+	}
+	return nil
+}
+
+// reserveDecoding bounds the lists that are decoded at once, which take several times the bytes of their requests.
+func (attempt *attempt) reserveDecoding(namedCount int) (releaseDecoding func(), err error) {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	if err := attempt.checkNamedCountLocked(namedCount); err != nil {
+		return nil, err
+	}
+	if limit := attempt.getNamedPatientLimit(); attempt.decodingPatientCount+namedCount > limit {
+		return nil, apierror.New(apierror.Overloaded, "the joins in progress would name more than %d patients", limit)
+	}
+	attempt.decodingPatientCount += namedCount
+	return func() {
+		attempt.mutex.Lock()
+		defer attempt.mutex.Unlock()
+		attempt.decodingPatientCount -= namedCount
+	}, nil
+}
+
 // addMember adds joining to the roster, unless an identical Join already has.
 func (attempt *attempt) addMember(joining *member) error {
 	attempt.mutex.Lock()
@@ -144,10 +177,8 @@ func (attempt *attempt) addMember(joining *member) error {
 		return err
 	}
 	spec, namedCount := attempt.definition.spec, len(joining.patients.indexes)
-	if limit := max(minNamedPatientLimit, namedPatientFactor*int(spec.GetMaxCohortSize())); attempt.namedPatientCount+namedCount > limit {
-		return apierror.New(apierror.InvalidArgument,
-			"patient_list has %d patients, but the clients of one attempt may name only %d in all when max_cohort_size is %d",
-			namedCount, limit, spec.GetMaxCohortSize())
+	if err := attempt.checkNamedCountLocked(namedCount); err != nil {
+		return err
 	}
 	attempt.namedPatientCount += namedCount
 	if joining.hasSignedKey {

@@ -9,6 +9,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -117,6 +118,11 @@ func (aggregator *aggregator) addJoin(
 	if key == nil {
 		return err == nil, err
 	}
+	releaseDecoding, err := attempt.reserveDecoding(patient.CountList(request.GetPatientList()))
+	if err != nil {
+		return false, err
+	}
+	defer releaseDecoding()
 	patients, err := aggregator.verifyPatientList(ctx, client.Hospital, request.GetPatientList())
 	if err != nil {
 		return false, err

@@ -6,6 +6,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -26,6 +27,17 @@ func TestNamedPatientLimitRefusesOnlyTheExcessClient(t *testing.T) {
 			t.Errorf("%+v: error is %v", join, err)
 		}
 	}
+}
+
+func TestListsAreCountedBeforeTheyAreDecoded(t *testing.T) {
+	current := &attempt{definition: &studyDefinition{spec: &studyspec.Spec{StudySpec: &pomonav1.StudySpec{MaxCohortSize: 1}}}}
+	_, err := current.reserveDecoding(minNamedPatientLimit + 1)
+	checkError(t, err, apierror.InvalidArgument, "only 4194304 in all")
+	releaseDecoding := requireValue(current.reserveDecoding(minNamedPatientLimit))(t)
+	_, err = current.reserveDecoding(1)
+	checkError(t, err, apierror.Overloaded, "joins in progress")
+	releaseDecoding()
+	requireValue(current.reserveDecoding(1))(t)
 }
 
 func TestKeyIDLimit(t *testing.T) {

@@ -1,39 +1,77 @@
 package aggregator
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
-// makeMembers returns a member for each letter of hospitals. The first namingCount name a patient who is not eligible,
-// as on an unavailable shard.
-func makeMembers(hospitals string, namingCount int) (members []*member) {
+// makeMembers returns a member for each letter of hospitals. The first assignedCount have a patient.
+func makeMembers(hospitals string, assignedCount int) (members []*member) {
 	for index, hospital := range hospitals {
-		list := &patientList{}
-		if index < namingCount {
-			list.indexes = []patient.Index{patient.Index(index)}
+		list := &patientList{mask: roundwire.NewPositionMask(1)}
+		if index < assignedCount {
+			list.mask.AddPosition(0)
 		}
 		members = append(members, &member{key: &identity.ClientKey{Principal: identity.Principal{Hospital: string(hospital)}}, patients: list})
 	}
 	return members
 }
 
+// refusedEvaluation describes an attempt of an evaluation round, in a study with client_count 7 and two shards.
+type refusedEvaluation struct {
+	pomonav1connect.LedgerServiceClient
+	hospitals                   string
+	assignedCount               int
+	peakCount, attemptNumber    uint32
+	isShardDown, isShardLeftOut bool
+}
+
+func (refused refusedEvaluation) GetEnrollment(
+	_ context.Context, request *pomonav1.GetEnrollmentRequest,
+) (*pomonav1.GetEnrollmentResponse, error) {
+	if refused.isShardDown && request.GetShard() == 1 {
+		return nil, apierror.New(apierror.Unavailable, "the shard has no leader")
+	}
+	return &pomonav1.GetEnrollmentResponse{}, nil
+}
+
+func (refused refusedEvaluation) countsTowardSkip(t *testing.T) bool {
+	runner := &studyRunner{
+		aggregator: &aggregator{ledger: refused, shardCount: 2}, record: &pomonav1.Study{PeakRosterClientCount: refused.peakCount},
+	}
+	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{ClientCount: 7, Evaluation: &pomonav1.EvaluationSpec{Interval: 2}}}
+	failed := &attempt{id: &pomonav1.AttemptID{Round: 2, Attempt: refused.attemptNumber}, definition: &studyDefinition{spec: spec}}
+	runner.recordMissingHospitals(t.Context(), failed, makeMembers(refused.hospitals, refused.assignedCount), refused.isShardLeftOut)
+	return failed.lacksHospitals
+}
+
 func TestAbsentClientsAndIneligiblePatientsCountAsHospitals(t *testing.T) {
-	for _, testCase := range []struct {
-		hospitals   string
-		namingCount int
-		expected    bool
-	}{{"abcd", 3, true}, {"abcd", 2, false}, {"aabc", 3, false}, {"abc", 2, true}, {"abc", 1, false}} {
-		if actual := canMeetHospitalCount(makeMembers(testCase.hospitals, testCase.namingCount), 4); actual != testCase.expected {
-			t.Errorf("%+v: result is %t with client_count 4", testCase, actual)
+	for refused, expected := range map[refusedEvaluation]bool{
+		{hospitals: "abcd", assignedCount: 2, peakCount: 4}:                       true,
+		{hospitals: "abcd", assignedCount: 2, peakCount: 4, isShardLeftOut: true}: false,
+		{hospitals: "abcd", assignedCount: 2, peakCount: 4, isShardDown: true}:    false,
+		{hospitals: "abcd", assignedCount: 2}:                                     false,
+		{hospitals: "aabc", assignedCount: 3, peakCount: 4}:                       true,
+		{hospitals: "abc", assignedCount: 1, peakCount: 4}:                        true,
+		{hospitals: "abc", assignedCount: 2, peakCount: 4}:                        false,
+		{hospitals: "abc", assignedCount: 2, peakCount: 4, attemptNumber: 2880}:   false,
+		{hospitals: "abc", assignedCount: 2, peakCount: 4, attemptNumber: 2881}:   true,
+	} {
+		if actual := refused.countsTowardSkip(t); actual != expected {
+			t.Errorf("%+v: result is %t, expected %t", refused, actual, expected)
 		}
 	}
 }
@@ -51,13 +89,13 @@ func findSkipMinute(interval, round uint64, lacksHospitalsByMinute ...bool) int 
 	return -1
 }
 
-func TestSkipRequiresConsecutiveRefusalsAndALaterTrainingRound(t *testing.T) {
+func TestSkipRequiresConsecutiveRefusalsAndATrainingRound(t *testing.T) {
 	refusals := slices.Repeat([]bool{true}, 8)
 	for name, minutes := range map[string]struct{ actual, expected int }{
 		"evaluation round":     {findSkipMinute(2, 2, refusals...), 3},
 		"interrupted refusals": {findSkipMinute(2, 2, true, true, false, true, true, true, true), 6},
 		"training round":       {findSkipMinute(2, 3, refusals...), -1},
-		"last round":           {findSkipMinute(2, 4, refusals...), -1},
+		"last round":           {findSkipMinute(2, 4, refusals...), 3},
 		"no training rounds":   {findSkipMinute(1, 2, refusals...), -1},
 	} {
 		if minutes.actual != minutes.expected {
@@ -66,13 +104,14 @@ func TestSkipRequiresConsecutiveRefusalsAndALaterTrainingRound(t *testing.T) {
 	}
 }
 
-// isDeniedEvaluationSkipped fails attempts of an evaluation round in which the ledger denies one of three hospitals'
-// patients for lack of allowance. The aggregator gets the same answer for a hold and for a pending merge.
-func isDeniedEvaluationSkipped(t *testing.T) bool {
+// The evaluation is the last round, the study has an unused client, and the ledger denies one of three hospitals' patients.
+func TestPermanentlyDeniedEvaluationIsSkipped(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	cluster.startAggregator(t, "only", func(started *aggregator) { started.evaluationSkipDelay = 0 })
 	study := cluster.createStudy(t, "denied", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
-		spec.RoundCount, spec.Evaluation = 3, &pomonav1.EvaluationSpec{Interval: 2}
+		spec.RoundCount, spec.Evaluation = 2, &pomonav1.EvaluationSpec{}
+		spec.ClientCount, spec.JoinTimeout = 4, durationpb.New(3*time.Second)
 	})
 	study.clients[2].patients = study.clients[2].patients[:1]
 	exhausted := study.enrollPatient(study.clients[2], "exhausted", cluster.policy.GetCapacityUnits())
@@ -84,32 +123,24 @@ func isDeniedEvaluationSkipped(t *testing.T) bool {
 		_, err := study.tryJoins(announced, study.clients)
 		checkError(t, err, apierror.Stale, reasonTooFewHospitals)
 	}
-	return study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED).GetReason() == evaluation.SkipReason
-}
-
-// This test shows an open bug, and is expected to fail: a reservation does not say which denials are permanent.
-func TestPermanentlyDeniedEvaluationIsSkipped(t *testing.T) {
-	t.Parallel()
-	if isDeniedEvaluationSkipped(t) {
-		t.Fatal("the round was skipped: if a hold or a pending merge cannot cause that, make this the expected result and delete the known issue")
+	outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+	record := requireValue(cluster.admin.GetStudy(t.Context(), &pomonav1.GetStudyRequest{Study: "denied"}))(t).GetStudy()
+	if outcome.GetReason() != evaluation.SkipReason || record.GetState() != pomonav1.StudyState_STUDY_STATE_COMPLETE ||
+		record.GetSkippedEvaluationCount() != 1 {
+		t.Errorf("outcome is %v and study is %v, expected a skip that completes the study", outcome, record)
 	}
-	t.Skip("expected failure: the evaluation round blocks the training round after it")
 }
 
-// This test shows an open bug, and is expected to fail: the aggregator does not know which clients a study has.
 func TestUnusedClientCountDoesNotPreventASkip(t *testing.T) {
-	if !canMeetHospitalCount(makeMembers("abcd", 0), 7) {
-		t.Fatal("the round can be skipped: if the bug is fixed, make this the expected result and delete the known issue")
+	if !(refusedEvaluation{hospitals: "abcd", peakCount: 4}).countsTowardSkip(t) {
+		t.Error("three clients that have never joined keep an evaluation round without patients from being skipped")
 	}
-	t.Skip("expected failure: three clients that never join keep an evaluation round without patients from being skipped")
 }
 
-// This test shows an open bug, and is expected to fail: an agent of cluster version 2 joins without patients while its
-// lookup of their policies fails.
+// An agent of cluster version 2 joins without patients while its lookup of their policies fails.
 func TestLongOutageWithOldAgentsSkipsNoEvaluation(t *testing.T) {
-	lacksHospitals := !canMeetHospitalCount(makeMembers("abcd", 0), 4)
-	if findSkipMinute(2, 2, slices.Repeat([]bool{lacksHospitals}, 8)...) < 0 {
-		t.Fatal("the round was not skipped: if the bug is fixed, make this the expected result and delete the known issue")
+	lacksHospitals := refusedEvaluation{hospitals: "abcd", peakCount: 4, isShardDown: true}.countsTowardSkip(t)
+	if minute := findSkipMinute(2, 2, slices.Repeat([]bool{lacksHospitals}, 8)...); minute >= 0 {
+		t.Errorf("the round was skipped in minute %d of the outage", minute)
 	}
-	t.Skip("expected failure: the round was skipped during the outage")
 }

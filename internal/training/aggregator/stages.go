@@ -188,9 +188,9 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		lists[index] = member.patients
 	}
 	defer releaseIndexes(lists)
-	attempt.lacksHospitals = !canMeetHospitalCount(members, int(attempt.definition.spec.GetClientCount()))
 	named := collectPatients(lists)
 	if named.IsEmpty() {
+		runner.recordMissingHospitals(ctx, attempt, members, false)
 		return refusal{reasonNoneNamed, errors.New("the clients named no patient on a reachable shard")}
 	}
 
@@ -205,9 +205,11 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	if err != nil {
 		return fmt.Errorf("admitted_patient_set: %w", err)
 	}
+	isShardMissing := len(reserved.GetUnavailableShards()) > 0
 	if admitted.IsEmpty() {
+		runner.recordMissingHospitals(ctx, attempt, members, isShardMissing)
 		reason := reasonAllDenied
-		if len(reserved.GetUnavailableShards()) > 0 {
+		if isShardMissing {
 			reason = reasonNoAdmission
 		}
 		return refusal{reason, fmt.Errorf("all %d named patients were denied, with shards %v unavailable",
@@ -219,7 +221,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
 	assignPatients(lists, roaring.AndNot(named, admitted))
 	if err := checkHospitalCount(members); err != nil {
-		attempt.lacksClients = !attempt.lacksHospitals && len(members) < int(attempt.definition.spec.GetClientCount())
+		runner.recordMissingHospitals(ctx, attempt, members, isShardMissing)
 		return refusal{reasonTooFewHospitals, err}
 	}
 	attempt.log.logStage("reserve", "named_count", named.GetCardinality(), "admitted_count", admitted.GetCardinality(),

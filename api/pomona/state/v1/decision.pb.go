@@ -4193,8 +4193,11 @@ type StudyRecord struct {
 	NoiseCheckReset bool `protobuf:"varint,41,opt,name=noise_check_reset,json=noiseCheckReset,proto3" json:"noise_check_reset,omitempty"`
 	// definition.allow_noisy_rounds has had both values.
 	NoiseSettingChanged bool `protobuf:"varint,42,opt,name=noise_setting_changed,json=noiseSettingChanged,proto3" json:"noise_setting_changed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in pomona.v1.Study.
+	SkippedEvaluationCount uint64 `protobuf:"varint,50,opt,name=skipped_evaluation_count,json=skippedEvaluationCount,proto3" json:"skipped_evaluation_count,omitempty"`
+	PeakRosterClientCount  uint32 `protobuf:"varint,51,opt,name=peak_roster_client_count,json=peakRosterClientCount,proto3" json:"peak_roster_client_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -4365,6 +4368,20 @@ func (x *StudyRecord) GetNoiseSettingChanged() bool {
 		return x.NoiseSettingChanged
 	}
 	return false
+}
+
+func (x *StudyRecord) GetSkippedEvaluationCount() uint64 {
+	if x != nil {
+		return x.SkippedEvaluationCount
+	}
+	return 0
+}
+
+func (x *StudyRecord) GetPeakRosterClientCount() uint32 {
+	if x != nil {
+		return x.PeakRosterClientCount
+	}
+	return 0
 }
 
 type ModelRecord struct {
@@ -4988,7 +5005,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
 	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x95\a\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x88\b\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -5014,7 +5031,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"noiseCheck\x12+\n" +
 	"\x11assignment_number\x18( \x01(\x04R\x10assignmentNumber\x12*\n" +
 	"\x11noise_check_reset\x18) \x01(\bR\x0fnoiseCheckReset\x122\n" +
-	"\x15noise_setting_changed\x18* \x01(\bR\x13noiseSettingChanged\"\xa8\x01\n" +
+	"\x15noise_setting_changed\x18* \x01(\bR\x13noiseSettingChanged\x128\n" +
+	"\x18skipped_evaluation_count\x182 \x01(\x04R\x16skippedEvaluationCount\x127\n" +
+	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\"\xa8\x01\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +

@@ -4686,6 +4686,20 @@ func (m *StudyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeakRosterClientCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakRosterClientCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.SkippedEvaluationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedEvaluationCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.NoiseSettingChanged {
 		i--
 		if m.NoiseSettingChanged {
@@ -7179,6 +7193,12 @@ func (m *StudyRecord) SizeVT() (n int) {
 	}
 	if m.NoiseSettingChanged {
 		n += 3
+	}
+	if m.SkippedEvaluationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedEvaluationCount))
+	}
+	if m.PeakRosterClientCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakRosterClientCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18452,6 +18472,44 @@ func (m *StudyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoiseSettingChanged = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedEvaluationCount", wireType)
+			}
+			m.SkippedEvaluationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedEvaluationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakRosterClientCount", wireType)
+			}
+			m.PeakRosterClientCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakRosterClientCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -130,7 +130,10 @@ func (restorer *Restorer) replayAttempt(record *pomonav1.AuditRecord) {
 		return
 	case state == stateCommitted:
 		study.SpentUnits = accounting.AddUnitLists(study.SpentUnits, record.Outcome.CostUnits)
-	case IsCharged(state) || record.Outcome.Reason == evaluation.SkipReason:
+	case IsCharged(state):
+		group.advanceToRound(study, attempt.Round+1)
+	case record.Outcome.Reason == evaluation.SkipReason:
+		recordSkippedEvaluation(study)
 		group.advanceToRound(study, attempt.Round+1)
 	default:
 		study.LatestAttempt = attempt.Attempt

@@ -21,6 +21,9 @@ func (group *Group) recordRoundCommit(study *statev1.StudyRecord, round *statev1
 		spentUnits[policyID] = spent + min(getUnits(costUnits, policyID), math.MaxUint64-spent)
 	}
 	study.CommittedRound, study.SpentUnits, study.ChargedSlot = round, spentUnits, study.Slot
+	if group.hasThirdVersion() {
+		study.PeakRosterClientCount = max(study.PeakRosterClientCount, round.GetRosterClientCount())
+	}
 	group.saveStudy(study)
 }
 
@@ -166,9 +169,16 @@ func (group *Group) skipRound(command *statev1.Abort) *statev1.DecisionResult {
 	isUndecided := group.findUndecidedAttempt(study) != nil && proto.Equal(command.Subject.GetAttempt(), getLatestAttemptID(study))
 	result := group.abortTransaction(command)
 	if isUndecided {
+		recordSkippedEvaluation(study)
 		group.startNextRound(study)
 	}
 	return result
+}
+
+// recordSkippedEvaluation also forgets the peak roster, so that later evaluations do not wait for clients that have left.
+func recordSkippedEvaluation(study *statev1.StudyRecord) {
+	study.SkippedEvaluationCount++
+	study.PeakRosterClientCount = 0
 }
 
 func (group *Group) startNextRound(study *statev1.StudyRecord) {

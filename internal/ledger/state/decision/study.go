@@ -200,6 +200,9 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			AssignmentNumber:  study.AssignmentNumber,
 			LatestAttempt:     study.LatestAttempt,
 			UndecidedState:    group.findUndecidedAttempt(study).GetOutcome().GetState(),
+
+			SkippedEvaluationCount: study.SkippedEvaluationCount,
+			PeakRosterClientCount:  study.PeakRosterClientCount,
 		})
 	}
 	return result

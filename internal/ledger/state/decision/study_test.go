@@ -115,8 +115,9 @@ func TestRepeatedSkipEndsOneRound(t *testing.T) {
 	group.mustApply(skip)
 	group.mustApply(next)
 	group.expectRejection(&statev1.Abort{Subject: next.Subject, SkipsRound: true}, apierror.Stale, "")
-	if study := group.getTestStudy(); study.CurrentRound != 2 || study.LatestVersion != 0 || !study.ReleasePending {
-		t.Errorf("study is %v, expected round 2 to be charged", study)
+	if study := group.getTestStudy(); study.CurrentRound != 2 || study.LatestVersion != 0 || !study.ReleasePending ||
+		study.SkippedEvaluationCount != 1 {
+		t.Errorf("study is %v, expected round 2 to be charged after one skip", study)
 	}
 }
 
@@ -139,7 +140,7 @@ func TestRestoreReplaysASkippedRound(t *testing.T) {
 		Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Study: testStudy, Round: 1, Attempt: 3}},
 		State:   stateAborted, Reason: evaluation.SkipReason,
 	}})
-	if study := group.getTestStudy(); study.CurrentRound != 2 || study.LatestAttempt != 0 {
-		t.Errorf("study is %v, expected round 2 without an attempt", study)
+	if study := group.getTestStudy(); study.CurrentRound != 2 || study.LatestAttempt != 0 || study.SkippedEvaluationCount != 1 {
+		t.Errorf("study is %v, expected round 2 without an attempt, after one skip", study)
 	}
 }

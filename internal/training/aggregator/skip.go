@@ -1,0 +1,75 @@
+package aggregator
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+)
+
+// An evaluation round is skipped once its attempts keep lacking hospitals although the study's clients have joined and the
+// shards answer.
+const (
+	// maxEvaluationRefusalCount is how many attempts of an evaluation round may lack patients before it is skipped.
+	maxEvaluationRefusalCount = 3
+	// defaultEvaluationSkipDelay is the minimum time from the first of those attempts to the last. It outlasts the hold of
+	// any direct transaction.
+	defaultEvaluationSkipDelay = 2 * time.Minute
+	// absentClientTimeout is about how long an evaluation round waits for the clients of earlier rounds.
+	absentClientTimeout = 24 * time.Hour
+	shardProbeTimeout   = 4 * time.Second
+)
+
+// countAbsentClients returns how many of the study's clients may yet join the round of attempt, which joinedCount have.
+// It measures time in attempts, because their number survives a change of aggregator.
+func (runner *studyRunner) countAbsentClients(attempt *attempt, joinedCount int) int {
+	retryInterval := min(max(cmp.Or(attempt.definition.schedule.period, maxRetryDelay), minRetryPeriod), maxRetryDelay)
+	if int64(attempt.id.GetAttempt()) > int64(absentClientTimeout/retryInterval) {
+		return 0
+	}
+	return max(0, int(cmp.Or(runner.record.GetPeakRosterClientCount(), attempt.definition.spec.GetClientCount()))-joinedCount)
+}
+
+// recordMissingHospitals notes why members have too few assigned patients. isShardMissing is true if the reservation left a
+// shard out.
+func (runner *studyRunner) recordMissingHospitals(ctx context.Context, attempt *attempt, members []*member, isShardMissing bool) {
+	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, len(members)) >= secagg.MinHospitalCount
+	attempt.lacksHospitals = !attempt.lacksClients && !isShardMissing &&
+		evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound()) &&
+		runner.aggregator.probeShards(ctx, members[0].key.Principal.Hospital) == nil
+}
+
+// probeShards fails unless every shard answers a read of hospital's patients. A reservation reaches only the shards of the
+// named patients, and an agent of cluster version 2 names none while its lookup of their policies fails.
+func (aggregator *aggregator) probeShards(ctx context.Context, hospital string) error {
+	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
+	defer cancel()
+	var probes errgroup.Group
+	for shard := range aggregator.shardCount {
+		probes.Go(func() error {
+			_, err := aggregator.ledger.GetEnrollment(ctx, &pomonav1.GetEnrollmentRequest{Shard: shard, Hospital: hospital})
+			return err
+		})
+	}
+	return probes.Wait()
+}
+
+// shouldSkipRound counts a failed attempt, and reports whether its round must end without a version.
+func (runner *studyRunner) shouldSkipRound(attempt *attempt, now time.Time) bool {
+	round := attempt.id.GetRound()
+	if !attempt.lacksHospitals || !evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, round) {
+		runner.refusedEvaluationRound = 0
+		return false
+	}
+	if round != runner.refusedEvaluationRound {
+		runner.refusedEvaluationRound, runner.evaluationRefusalCount, runner.firstRefusalTime = round, 0, now
+	}
+	runner.evaluationRefusalCount++
+	return runner.evaluationRefusalCount >= maxEvaluationRefusalCount &&
+		now.Sub(runner.firstRefusalTime) >= runner.aggregator.evaluationSkipDelay
+}

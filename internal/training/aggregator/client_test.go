@@ -39,7 +39,7 @@ func newTestClient(study *testStudy, hospitalIndex, index int) *testClient {
 	t, deployment := study.t, study.cluster.Deployment
 	t.Helper()
 	local := identitytest.IssueIdentity(t, deployment,
-		fmt.Sprintf("client/%s/%s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index))
+		fmt.Sprintf("client/%s/%.61s-%d", identity.FormatHospitalName(hospitalIndex), study.spec.GetName(), index))
 	dialer, peer := transport.NewDialer(local, nil), transport.Peer{Role: identity.RoleAggregator}
 	client := &testClient{
 		study:   study,

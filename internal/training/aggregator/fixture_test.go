@@ -140,7 +140,14 @@ func (cluster *testCluster) createStudy(
 	t *testing.T, name string, hospitalIndexes []int, parameterCount int, modify func(*pomonav1.StudySpec),
 ) *testStudy {
 	t.Helper()
-	weights := requireValue(model.New([]model.Tensor{{Name: "weights", Shape: []int{parameterCount}}}))(t)
+	return cluster.createStudyOfTensors(t, name, hospitalIndexes, []model.Tensor{{Name: "weights", Shape: []int{parameterCount}}}, modify)
+}
+
+func (cluster *testCluster) createStudyOfTensors(
+	t *testing.T, name string, hospitalIndexes []int, tensors []model.Tensor, modify func(*pomonav1.StudySpec),
+) *testStudy {
+	t.Helper()
+	weights := requireValue(model.New(tensors))(t)
 	file := weights.EncodeSafetensors()
 	hash := sha256.Sum256(file)
 	spec := &pomonav1.StudySpec{

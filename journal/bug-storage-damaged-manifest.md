@@ -13,8 +13,13 @@ after a rollback. It leaves the chain valid. That release's own writes have no l
 A directory without Pebble's marker file or the owner record is refused too; Pebble used to create a new store there, and delete the tables.
 Pebble's panic for a damaged blob file becomes the storage error when a read meets it.
 
-**Cost.** Two small operations in each write, and one flush at each start. Damage that precedes the first start of this release is found only
-by the comparison of replicas, which now follows every start.
+A start also refuses a manifest in which a valid record follows an invalid one, which covers the earlier release's writes.
+
+**Cost.** Two small operations in each write, and one flush and one read of the manifest at each start.
+
+**What remains.** Only the comparison of replicas, which now follows every start, finds two kinds of damage to an earlier release's store. Damage to the manifest's last
+record has the same bytes as a write that a power loss tore. And once that release has opened a damaged store, Pebble has rewritten the manifest and deleted the tables.
 
 **Tests.** `TestDamagedFileStopsNodeOrIsHarmless` deletes, truncates and inverts every kind of file at four offsets, and truncates the manifest every 128 bytes.
-`TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestChainStaysValidUnderEarlierRelease` covers a rollback.
+`TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestOpenRefusesDamageBeforeTheManifestsLastRecord` inverts a bit of each byte, and tears the file at each.
+`TestChainStaysValidUnderEarlierRelease` covers a rollback.

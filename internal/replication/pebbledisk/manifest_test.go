@@ -1,0 +1,52 @@
+package pebbledisk
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestOpenRefusesDamageBeforeTheManifestsLastRecord(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	openDisk := func() (*Disk, error) {
+		return Open(fileSystem, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	}
+	disk := testutil.Must(openDisk())
+	path := testutil.Must(pebble.Peek("data", fileSystem)).ManifestFilename
+	var lastRecordOffset int
+	for _, key := range []string{"first", "second"} {
+		lastRecordOffset = len(testutil.Must(readFile(fileSystem, path)))
+		disk.Write(storage.Batch{{Kind: storage.OperationSet, Key: []byte(key), Value: []byte("value")}}, true)
+		disk.FlushMemtable()
+	}
+	testutil.RequireNoError(t, disk.Close())
+	intact := testutil.Must(readFile(fileSystem, path))
+	writeManifest := func(data []byte) {
+		file := testutil.Must(fileSystem.Create(path, vfs.WriteCategoryUnspecified))
+		testutil.Must(file.Write(bytes.Clone(data)))
+		testutil.RequireNoError(t, file.Close())
+	}
+	for offset := range len(intact) + 1 {
+		for _, tail := range [][]byte{nil, make([]byte, 100)} {
+			writeManifest(append(intact[:offset:offset], tail...))
+			if err := checkManifest(fileSystem, "data"); err != nil {
+				t.Fatalf("error is %v for a tail that is torn at byte %d, expected nil", err, offset)
+			}
+		}
+	}
+	for offset := range lastRecordOffset {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1
+		writeManifest(damaged)
+		if _, err := openDisk(); !errors.Is(err, storage.ErrCorrupt) {
+			t.Fatalf("error is %v with a bit of byte %d inverted, expected %v", err, offset, storage.ErrCorrupt)
+		}
+	}
+}

@@ -34,7 +34,8 @@ func (app *application) newStatusCommand() *cobra.Command {
 in log entries.
 
 The exit code is 1 unless rounds can run: every group has a leader, every decision group has an
-aggregator, and every aggregator answers and reaches a quorum of trustees.
+aggregator, and every aggregator answers and reaches a quorum of trustees. It is also 1 if a replica
+has diverged, or a shard has settled no decision for 30 s.
 
 With --wait, every replica must also have recovered and every trustee must be available, so that
 one more server may stop: use it between the steps of a rolling restart. Add --skip-trustees before

@@ -1,9 +1,9 @@
-# A researcher's ± was too low for an uneven roster
+# A researcher's ± is too low for an uneven roster
 
 Found by a model that read the documents.
 
 - **How it showed:** It was 15% low if one hospital had a quarter of the clients, and several times too low if one had most.
 - **Cause:** To hide the roster, it assumed one client at each hospital.
-- **Fix:** The estimate is multiplied by the nearest power of √2, so it is always within 19%. An exact value would reveal the roster.
-- **Cost:** A researcher learns the noise's variance within a factor of 2, as from the weights.
-- **Test:** `TestResearchersNoiseFollowsAnUnevenRosterInCoarseSteps`.
+- **Still open:** The real value is a function of the roster, so a figure that follows it reveals the roster. Rounding up in steps of √2 was
+  tried: it told 3 clients from 4, which `TestTrainingResults/evaluator` refuses. A bound from the specification alone must allow for all but
+  two clients at one hospital, and is about 40 times too high for 2,000 clients. The operator and auditors see the real value.

@@ -22,17 +22,7 @@ func (definition *studyDefinition) redactEvaluation(ctx context.Context, metrics
 			*fraction = roundFraction(*fraction)
 		}
 	}
-	actualDeviation := metrics.Noise * metrics.PatientCount
 	metrics.PatientCount = max(math.Round(metrics.PatientCount), 1)
 	deviation := definition.GetEncodingSettings().EstimateCoordinateDeviation(int(definition.GetClientCount()))
-	metrics.Noise = scaleEstimate(deviation, actualDeviation) / metrics.PatientCount
-}
-
-// scaleEstimate returns estimate times the power of √2 that is nearest to actual. That reveals the noise's variance within
-// a factor of 2, as the weights of a training round do.
-func scaleEstimate(estimate, actual float64) float64 {
-	if !(actual > 0) {
-		return estimate
-	}
-	return estimate * math.Exp2(math.Round(2*math.Log2(actual/estimate))/2)
+	metrics.Noise = deviation / metrics.PatientCount
 }

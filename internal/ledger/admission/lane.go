@@ -47,7 +47,8 @@ func (controller *Controller) findStudyLane(studyName string) *roundLane {
 	return latest
 }
 
-// updateSlowLanes keeps the lane of a group that has recovered until its calls have ended. The caller holds the mutex.
+// updateSlowLanes keeps the lane of a group that has recovered until its calls have ended and its studies are forgotten,
+// so that a group that is slow again keeps its measurements. The caller holds the mutex.
 func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64) {
 	for id := range backlog.DelaysBySlowGroup {
 		if controller.slowLanes[id] == nil {
@@ -56,7 +57,8 @@ func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64)
 	}
 	for id, lane := range controller.slowLanes {
 		delay, isSlow := backlog.DelaysBySlowGroup[id]
-		if lane.updateRounds(delay+backlog.ApplyDelay, pressure); !isSlow && lane.roundPool.runningCount+lane.roundPool.waitingCount == 0 {
+		lane.updateRounds(delay+backlog.ApplyDelay, pressure)
+		if !isSlow && lane.roundPool.runningCount+lane.roundPool.waitingCount+len(lane.rounds.studies) == 0 {
 			delete(controller.slowLanes, id)
 		}
 	}

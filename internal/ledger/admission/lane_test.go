@@ -90,3 +90,20 @@ func TestSlowDecisionGroupShedsNoRoundOfAnother(t *testing.T) {
 		t.Errorf("%d of the slow group's 48 rounds and %d of the other's were shed, expected some and none", slowCount, otherCount)
 	}
 }
+
+func TestLaneOfARecoveredGroupIsRemovedWithItsStudies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, round := newControllerForCores(8), Round{Study: "study", Group: sharding.MakeDecisionGroupID(0), Attempt: 1}
+		controller.UpdateLimit(Backlog{DelaysBySlowGroup: map[sharding.GroupID]time.Duration{round.Group: time.Second}})
+		if refusal := controller.AdmitRound(round); refusal != nil {
+			t.Fatal(refusal)
+		}
+		for _, expectedCount := range []int{1, 0} {
+			controller.UpdateLimit(Backlog{})
+			if len(controller.slowLanes) != expectedCount || controller.selectLane(round) != &controller.roundLane {
+				t.Errorf("%d slow lanes remain, expected %d that get no new round", len(controller.slowLanes), expectedCount)
+			}
+			time.Sleep(2 * studyRetention)
+		}
+	})
+}

@@ -2420,8 +2420,11 @@ type TokenPriorSpend struct {
 	// Only an equal value replaces unattributed_units, and no higher one: version 2
 	// added it to a declaration, or a presumed owner has declared less.
 	RequiresEqualValue bool `protobuf:"varint,5,opt,name=requires_equal_value,json=requiresEqualValue,proto3" json:"requires_equal_value,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A lower bound of the token's total: the sum of the values that a restore of
+	// version 2 kept without their hospitals.
+	MinTotalUnits uint64 `protobuf:"varint,6,opt,name=min_total_units,json=minTotalUnits,proto3" json:"min_total_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenPriorSpend) Reset() {
@@ -2487,6 +2490,13 @@ func (x *TokenPriorSpend) GetRequiresEqualValue() bool {
 		return x.RequiresEqualValue
 	}
 	return false
+}
+
+func (x *TokenPriorSpend) GetMinTotalUnits() uint64 {
+	if x != nil {
+		return x.MinTotalUnits
+	}
+	return 0
 }
 
 type PriorSpendValue struct {
@@ -3390,13 +3400,14 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eoverlap_search\x18\x04 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x125\n" +
 	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x12N\n" +
 	"\x12values_after_merge\x18\x06 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x10valuesAfterMerge\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\xed\x01\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\x95\x02\n" +
 	"\x0fTokenPriorSpend\x128\n" +
 	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
 	"\x12unattributed_units\x18\x03 \x01(\x04R\x11unattributedUnits\x12)\n" +
 	"\x10source_hospitals\x18\x04 \x03(\tR\x0fsourceHospitals\x120\n" +
-	"\x14requires_equal_value\x18\x05 \x01(\bR\x12requiresEqualValue\"\x9a\x01\n" +
+	"\x14requires_equal_value\x18\x05 \x01(\bR\x12requiresEqualValue\x12&\n" +
+	"\x0fmin_total_units\x18\x06 \x01(\x04R\rminTotalUnits\"\x9a\x01\n" +
 	"\x0fPriorSpendValue\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x14\n" +

@@ -2741,6 +2741,11 @@ func (m *TokenPriorSpend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTotalUnits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTotalUnits))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RequiresEqualValue {
 		i--
 		if m.RequiresEqualValue {
@@ -4596,6 +4601,9 @@ func (m *TokenPriorSpend) SizeVT() (n int) {
 	}
 	if m.RequiresEqualValue {
 		n += 2
+	}
+	if m.MinTotalUnits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTotalUnits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11143,6 +11151,25 @@ func (m *TokenPriorSpend) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresEqualValue = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTotalUnits", wireType)
+			}
+			m.MinTotalUnits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTotalUnits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
@@ -20,6 +22,7 @@ import (
 //     bound. The hospital's spend is unbounded until it declares at least as much at the person's order or above.
 //   - A shared value that equals another hospital's is not counted.
 //   - A value of cluster version 1 has no hospital. [attributePriorValue] assigns it to one.
+//   - A total that a restore of version 2 kept is a lower bound of its token's values.
 
 // unknownHospital owns an unattributed value. It is no valid name.
 const unknownHospital = "?"
@@ -129,7 +132,21 @@ func sumPersonPriorSpend(tokens []*statev1.TokenPriorSpend, order uint32) priorS
 			total.units = accounting.AddUnits(total.units, value.Units)
 		}
 	}
+	if slices.ContainsFunc(tokens, func(token *statev1.TokenPriorSpend) bool { return token.MinTotalUnits > 0 }) {
+		total.units = max(total.units, sumMinTotals(tokens))
+	}
 	return total
+}
+
+// sumMinTotals adds, for each token, the higher of its MinTotalUnits and its values from before any merge.
+func sumMinTotals(tokens []*statev1.TokenPriorSpend) (units uint64) {
+	for _, token := range tokens {
+		unmerged := proto.CloneOf(token)
+		unmerged.MinTotalUnits = 0
+		unmerged.Values = slices.DeleteFunc(unmerged.Values, func(value *statev1.PriorSpendValue) bool { return value.DuplicateCount > 0 })
+		units = accounting.AddUnits(units, max(token.MinTotalUnits, sumPersonPriorSpend([]*statev1.TokenPriorSpend{unmerged}, 0).units))
+	}
+	return units
 }
 
 // listPresumedOwners returns the source hospitals of the token's unattributed value, or the operator if it has none.

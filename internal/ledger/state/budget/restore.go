@@ -204,6 +204,12 @@ func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits
 		}
 	}
 	undeclaredUnits := lost.PriorSpendUnits - min(lost.PriorSpendUnits, shard.priorSpendUnits[slot])
+	if undeclaredUnits > 0 && shard.hasThirdVersion() {
+		// The values' hospitals will declare them again, which must not add to a charge of the gap.
+		record := shard.readConvertedPriorSpend(index)
+		record.PriorSpend.MinTotalUnits, undeclaredUnits = lost.PriorSpendUnits, 0
+		shard.writePriorSpend(index, record)
+	}
 	shard.chargeGap(slot, accounting.AddUnits(gapUnits, undeclaredUnits))
 	if lost.Merge != nil && shard.hasThirdVersion() {
 		record := shard.readConvertedPriorSpend(index)

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -8,6 +9,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -62,4 +64,26 @@ func TestRestatedPriorSpendDoesNotReturnTheGapCharge(t *testing.T) {
 	restatement.GetEnroll().MergesPriorSpend = true
 	shard.mustApply(restatement)
 	shard.expectRemaining(100-30-5, 0, 0, 100-40-7)
+}
+
+func TestLostTotalOfSecondVersionIsALowerBound(t *testing.T) {
+	for seed := range uint64(20) {
+		shard, random := newTestShard(t, 0), rand.New(rand.NewPCG(seed, 0))
+		shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(&statev1.GapHistoryRecord{Gaps: []*statev1.GapRecord{{}}}))
+		shard.store.Set(makeLostPatientKey(patient.Digest(makeDigests([]int{0}))), statestore.Marshal(&statev1.LostPatientRecord{PriorSpendUnits: 30}))
+		versioned.WriteVersion(shard.store, clusterversion.Third)
+		if units := shard.applyShuffled(random, []testValue{{"west", 0, 8, false}, {"south", 10, 8, false}}); units != 30 {
+			t.Fatalf("seed %d: prior spend is %d before north's import, expected 30", seed, units)
+		}
+		if units := shard.applyShuffled(random, []testValue{{"north", 20, 8, false}, {"west", 5, 8, false}}); units != 35 {
+			t.Fatalf("seed %d: prior spend is %d, expected 35", seed, units)
+		}
+	}
+}
+
+func TestMergeAddsALostTotalToTheOtherTokensValues(t *testing.T) {
+	tokens := []*statev1.TokenPriorSpend{{Values: []*statev1.PriorSpendValue{{Hospital: "north", Units: 7}}}, {MinTotalUnits: 30}}
+	if units := sumPersonPriorSpend(tokens, 0).units; units != 37 {
+		t.Errorf("prior spend is %d, expected 37", units)
+	}
 }

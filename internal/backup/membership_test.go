@@ -1,9 +1,12 @@
 package backup_test
 
 import (
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -102,4 +105,36 @@ func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
 	if !slices.Equal(report.NodesWithoutReceipts, []uint64{2}) || report.PrecedesNodeReceipts {
 		t.Errorf("report is %+v, expected a warning about node 2 alone", report)
 	}
+}
+
+func TestPrepareRefusesAPausedNode(t *testing.T) {
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.createBackup()
+	cluster.destroyLedger()
+	// The kernel completes connections to a socket whose process accepts none.
+	listener := testutil.Must(net.Listen("tcp", cluster.LedgerNodes[0].Address))
+	defer listener.Close()
+	_, err := cluster.prepareRestore("--unrecorded-share=0")
+	testutil.RequireErrorText(t, err, "accepts connections but does not answer")
+}
+
+func TestApplyAsRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change the owner of a file")
+	}
+	const ownerID = 65534
+	cluster := startFixture(t, singleNodeTopology)
+	node := cluster.LedgerNodes[0]
+	cluster.createBackup()
+	cluster.destroyLedger()
+	cluster.setRestoreID(node, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)
+	directory := cluster.getDataDirectory(node)
+	testutil.RequireNoError(t, errors.Join(os.Mkdir(directory, 0o700), os.Chown(directory, ownerID, ownerID)))
+	testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
+	testutil.RequireNoError(t, filepath.Walk(directory, func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != ownerID {
+			t.Errorf("%s does not belong to user ID %d", path, ownerID)
+		}
+		return err
+	}))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -216,9 +217,13 @@ func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes 
 	dialer := configuration.NewDialer()
 	for _, address := range addresses {
 		probes.Go(func() error {
-			if connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger}); err == nil {
+			switch connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger}); {
+			case err == nil:
 				_ = connection.Close()
 				return fmt.Errorf("a ledger node is running at %s: stop every node before a restore", address)
+			case errors.Is(err, transport.ErrHandshake) && errors.Is(err, context.DeadlineExceeded):
+				return fmt.Errorf("%s accepts connections but does not answer, as a paused or slow ledger node does: "+
+					"end its process, or disconnect its machine, before a restore", address)
 			}
 			return nil
 		})

@@ -32,7 +32,7 @@ func Init(configuration *config.Config) error {
 
 // ImportReplicas is like [Init], but each replica starts with the key space that importGroup, if it is not nil, passes
 // to writePairs. configuration must be that of a ledger node.
-func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) error {
+func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (err error) {
 	nodeID := configuration.Ledger.NodeID
 	if node, _ := configuration.Ledger.FindNode(nodeID); node.IsStandby {
 		return fmt.Errorf(
@@ -47,6 +47,7 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) e
 	if err := config.RestrictDirectory(configuration.Server.DataDirectory); err != nil {
 		return fmt.Errorf("data_directory: %w", err)
 	}
+	defer func() { err = errors.Join(err, config.InheritDirectoryOwner(configuration.Server.DataDirectory)) }()
 	initial := newInitialPlacement(configuration.Ledger)
 	votersByGroup := map[uint32][]uint64{}
 	for _, group := range initial.Groups {

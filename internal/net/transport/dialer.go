@@ -72,6 +72,9 @@ func (dialer *Dialer) DialTLS(ctx context.Context, address string, expected Peer
 	return dialer.dialProtocol(ctx, address, expected, protocolHTTP1, dialTimeout)
 }
 
+// ErrHandshake marks a failure that followed an accepted TCP connection.
+var ErrHandshake = errors.New("TLS handshake")
+
 func (dialer *Dialer) dialProtocol(
 	ctx context.Context, address string, expected Peer, protocol string, timeout time.Duration,
 ) (net.Conn, error) {
@@ -96,7 +99,7 @@ func (dialer *Dialer) dialProtocol(
 	tlsConn := tls.Client(conn, tlsConfig)
 	if err := tlsConn.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+		return nil, fmt.Errorf("%w with %s: %w", ErrHandshake, address, err)
 	}
 	return tlsConn, nil
 }

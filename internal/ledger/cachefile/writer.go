@@ -10,8 +10,8 @@ import (
 type Writer struct {
 	path   string
 	logger *slog.Logger
-	// write is [Write], except in tests.
-	write func(path string, record Record) error
+	// WriteFile is [Write], except in tests.
+	WriteFile func(path string, record Record) error
 
 	mutex sync.Mutex // guards the fields below
 	// pending is the newest record whose write has not begun, or nil.
@@ -24,7 +24,7 @@ type Writer struct {
 
 // NewWriter returns a writer that logs its failures.
 func NewWriter(path string, logger *slog.Logger) *Writer {
-	return &Writer{path: path, logger: logger, write: Write}
+	return &Writer{path: path, logger: logger, WriteFile: Write}
 }
 
 // SaveRecord returns at once. record must not be modified afterwards.
@@ -44,7 +44,7 @@ func (writer *Writer) writePending() {
 		record := writer.pending
 		writer.pending = nil
 		writer.mutex.Unlock()
-		err := writer.write(writer.path, record)
+		err := writer.WriteFile(writer.path, record)
 		if err != nil {
 			writer.logger.Error("cannot save a cache", "path", writer.path, "error", err)
 		}

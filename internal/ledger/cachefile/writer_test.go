@@ -13,7 +13,7 @@ func TestStalledWriteBlocksNoSaveAndIsFollowedByNewestRecord(t *testing.T) {
 	writer, errFull := NewWriter("unused", slog.New(slog.DiscardHandler)), errors.New("disk is full")
 	started, resumed := make(chan struct{}, 3), make(chan struct{})
 	var writtenVersions []uint32
-	writer.write = func(_ string, record Record) error {
+	writer.WriteFile = func(_ string, record Record) error {
 		started <- struct{}{}
 		<-resumed
 		writtenVersions = append(writtenVersions, record.GetFormatVersion())

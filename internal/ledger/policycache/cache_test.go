@@ -4,8 +4,10 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -32,4 +34,31 @@ func TestMergePoliciesKeepsTheLatestCeiling(t *testing.T) {
 	if share := Open(path, nil, slog.Default()).GetPolicies()[0].MaxAllowanceShare; share != 0.1 {
 		t.Errorf("max_allowance_share is %v, expected 0.1", share)
 	}
+}
+
+// synctest reports a deadlock if a call waits for the write.
+func TestStalledWriteBlocksNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, resumed := filepath.Join(t.TempDir(), "policies"), make(chan struct{})
+		cache := Open(path, nil, slog.Default())
+		cache.writer.WriteFile = func(path string, record cachefile.Record) error {
+			<-resumed
+			return cachefile.Write(path, record)
+		}
+		cache.MergePolicies([]*pomonav1.Policy{{MaxAllowanceShare: 0.5}})
+		synctest.Wait()
+		_, changed := cache.WatchPolicies()
+		cache.MergePolicies([]*pomonav1.Policy{{MaxAllowanceShare: 0.1, UpdateCount: 1}})
+		<-changed
+		if share := cache.GetPolicies()[0].MaxAllowanceShare; share != 0.1 {
+			t.Errorf("max_allowance_share is %v during the write, expected 0.1", share)
+		}
+		close(resumed)
+		if err := cache.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		if share := Open(path, nil, slog.Default()).GetPolicies()[0].MaxAllowanceShare; share != 0.1 {
+			t.Errorf("the stored max_allowance_share is %v, expected 0.1", share)
+		}
+	})
 }

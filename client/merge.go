@@ -18,9 +18,15 @@ const mergePollInterval = 200 * time.Millisecond
 func (ledger *Ledger) MergePatients(
 	ctx context.Context, request *pomonav1.MergePatientsRequest,
 ) (*pomonav1.MergePatientsResponse, error) {
-	pending := ledger.receipts.startReceipt(receipt.NewMerge(request))
+	content, readErr := receipt.NewMerge(request), ledger.checkEnrolled(ctx, request.GetKeptToken(), request.GetDuplicateToken())
+	content.Details.IsUnverified = readErr != nil
+	pending := ledger.receipts.startReceipt(content)
 	if err := pending.checkStored(); err != nil {
 		return nil, err
+	}
+	// The merge's own rejection names the field.
+	if readErr != nil && !receipt.IsRejection(readErr) {
+		return nil, readErr
 	}
 	for isFirstCall := true; ; isFirstCall = false {
 		response, err := ledger.LedgerServiceClient.MergePatients(ctx, request)
@@ -37,10 +43,20 @@ func (ledger *Ledger) MergePatients(
 	}
 }
 
+// checkEnrolled returns the error of the first of tokens whose budget cannot be read.
+func (ledger *Ledger) checkEnrolled(ctx context.Context, tokens ...[]byte) error {
+	for _, token := range tokens {
+		if _, err := ledger.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // finishMerge is finishCall, and also records whether the ledger accepted or refused request.
 func (pending *pendingReceipt) finishMerge(request *pomonav1.MergePatientsRequest, callErr error) error {
 	if callErr == nil {
-		pending.content.Details.IsUnanswered, pending.isStored = false, false
+		pending.content.Details, pending.isStored = receipt.Details{}, false
 	}
 	refusal, isRefusal := receipt.NewMergeRefusal(request, callErr)
 	if !isRefusal {

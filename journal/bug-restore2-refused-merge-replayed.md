@@ -6,6 +6,10 @@ Found by a model tester. A merge failed in an outage, and its repetition was ref
 
 **Fix.** A receipt shows that, and a refusal is a receipt too. A restore omits an unanswered merge that a later refusal or the opposite merge refutes, or that is an hour older than the backup.
 
-**Cost.** One more synced write for each merge. An unanswered merge of a mistyped token that nobody repeated is still applied, because that token looks like a patient of the gap without a receipt.
+The library also reads both tokens before it sends a merge, and the receipt shows if that failed. A restore omits such a merge if it knows
+one of the tokens from nowhere, unless the access log shows a merge of an unnamed patient.
 
-**Test.** `TestRestoreOmitsRefutedMerges` and `TestOnlyAnUnansweredMergeExpires`.
+**Cost.** Two reads and one more synced write for each merge. A node's receipt of an unanswered API call has no such mark, so a mistyped
+token in it still denies the other one: it looks like a patient of the gap without a receipt.
+
+**Test.** `TestRestoreOmitsRefutedMerges`, `TestRestoreOmitsAnUnansweredMergeOfAMistypedToken` and `TestOnlyAnUnansweredMergeExpires`.

@@ -36,11 +36,25 @@ func (state *preparation) selectMerges() (selected []receipt.Receipt) {
 	slices.SortStableFunc(state.mergeReceipts, func(first, second receipt.Receipt) int { return first.Time.Compare(second.Time) })
 	for position, stored := range state.mergeReceipts {
 		if stored.IsMerge && (!stored.Details.IsUnanswered ||
-			state.isRecentReceipt(stored) && !isMergeRefuted(stored, state.mergeReceipts[position+1:])) {
+			state.isRecentReceipt(stored) && !isMergeRefuted(stored, state.mergeReceipts[position+1:]) && !state.isMistyped(stored)) {
 			selected = append(selected, stored)
 		}
 	}
 	return selected
+}
+
+// isMistyped reports whether neither its caller nor any evidence has seen both tokens of a merge. An operator repeats a
+// merge while the ledger is down to name the tokens of one in the access log, so such a record counts as evidence.
+func (state *preparation) isMistyped(unanswered receipt.Receipt) bool {
+	if !unanswered.Details.IsUnverified || state.findOrder(unanswered.GetDigest(0)) > 0 && state.findOrder(unanswered.GetDigest(1)) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(state.access.merges, func(logged loggedMerge) bool {
+		return slices.ContainsFunc(logged.indexes, func(index patient.Index) bool {
+			_, found := state.findDigest(index)
+			return !found && state.isInGap(index)
+		})
+	})
 }
 
 // isMergeRefuted reports whether laterReceipts show that the unanswered merge had no effect: the ledger refused its

@@ -100,15 +100,13 @@ func TestRestoreOmitsRefutedMerges(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a mistyped token looks like a patient of the gap without a receipt.
 func TestRestoreOmitsAnUnansweredMergeOfAMistypedToken(t *testing.T) {
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
 	cluster.enrollTokens("standard", tokens[:1])
 	cluster.createBackup()
 	cluster.leaveUnansweredMerge(tokens[0], tokens[1])
 	cluster.destroyLedger()
-	if testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).UnfinishedMergeCount == 0 {
-		t.Fatal("the merge is omitted: if the bug is fixed, make this the expected result and delete the known issue")
+	if count := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).UnfinishedMergeCount; count != 0 {
+		t.Errorf("unfinished_merge_count is %d, expected 0", count)
 	}
-	t.Skip("expected failure: the enrolled patient is denied until the mistyped token is imported and merged")
 }

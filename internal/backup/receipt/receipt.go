@@ -76,6 +76,8 @@ type Details struct {
 	Researcher string `json:"researcher,omitempty"`
 	// IsUnanswered is set for a merge that got no response, and that the ledger may therefore have refused.
 	IsUnanswered bool `json:"unanswered,omitempty"`
+	// IsUnverified is set for an unanswered merge whose caller could not read both tokens first, so one may be mistyped.
+	IsUnverified bool `json:"unverified,omitempty"`
 	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.
 	RefusedMerge string        `json:"refused_merge,omitempty"`
 	NodeAddition *NodeAddition `json:"node_addition,omitempty"`

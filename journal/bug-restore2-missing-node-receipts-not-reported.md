@@ -4,8 +4,8 @@ Found by a model tester. A withdrawal through a node that was added in the gap w
 
 **Cause.** Only the nodes of the backup's placement were checked.
 
-**Fix.** `node add` and `node replace` write a receipt of the new node. `prepare` also checks those nodes, and the ones that applied its source, and warns about a backup that precedes cluster version 3.
+**Fix.** `node add` and `node replace` leave a receipt of the new node, with the caller and with the answering node. `prepare` also checks those nodes, and the ones that applied its source, and warns about a backup that precedes cluster version 3.
 
-**Cost.** None. The added node stays unknown if the operator's receipts are not supplied.
+**Cost.** None.
 
-**Test.** `TestRestoreReportsAnAddedNodeWithoutReceipts` and `TestServingNodesIncludeThoseThatTheBackupLacks`.
+**Test.** `TestRestoreReportsAnAddedNodeWithoutReceipts`, `TestRestoreReportsAnAddedNodeWithoutTheOperatorsReceipts` and `TestServingNodesIncludeThoseThatTheBackupLacks`.

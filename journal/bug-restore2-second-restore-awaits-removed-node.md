@@ -4,8 +4,8 @@ Found by a model tester. The cluster never served, because `ledger.nodes` still 
 
 **Cause.** A restored placement has no removed nodes, so the list looked like one that was edited for new machines.
 
-**Fix.** Each backup inherits the removed nodes from the repository's previous index.
+**Fix.** A restore stores the removed nodes in the catalog, so every later backup has them, in any repository.
 
-**Cost.** A new repository does not know them.
+**Cost.** One key in the catalog.
 
-**Test.** `TestRemovedNodeOutlivesARestore`.
+**Test.** `TestRemovedNodeOutlivesARestoreAndItsRepository`.

@@ -8,8 +8,10 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -55,6 +57,43 @@ func TestNodeKeepsReceiptsOfAPICalls(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts")))
 	if nodeIDs := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).NodesWithoutReceipts; !slices.Equal(nodeIDs, []uint64{1}) {
 		t.Errorf("nodes_without_receipts is %v, expected node 1", nodeIDs)
+	}
+}
+
+func TestRestoreReportsANodesRecreatedReceiptDirectory(t *testing.T) {
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.createBackup()
+	cluster.killProcesses(cluster.LedgerNodes...)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-1")))
+	cluster.startProcesses(cluster.LedgerNodes...)
+	cluster.waitForRecovery()
+	cluster.destroyLedger()
+	if nodeIDs := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).NodesWithoutReceipts; !slices.Equal(nodeIDs, []uint64{1}) {
+		t.Errorf("nodes_without_receipts is %v, expected node 1", nodeIDs)
+	}
+}
+
+func TestStandbyRefusesAnAPIWithdrawal(t *testing.T) {
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	cluster, tokens := startFixture(t, topology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	dialer := clustertest.LoadConfig(t, cluster.Cluster, "hospital-0").NewDialer().WithVersion(clusterversion.First)
+	standby := pomonav1connect.NewLedgerServiceClient(
+		dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}), transport.FormatURL(cluster.LedgerNodes[1].Address), transport.NewClientOptions())
+	_, err := standby.WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
+	testutil.RequireErrorText(t, err, "node 2 is not a member")
+}
+
+func TestAPIWithdrawalFailsIfItsReceiptIsNotStored(t *testing.T) {
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	// A node writes no receipt to a directory that other users can read.
+	testutil.RequireNoError(t, os.Chmod(filepath.Join(cluster.Directory, "receipts", "_ledger-1"), 0o777))
+	_, err := cluster.openAPICaller("hospital-0").WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
+	testutil.RequireErrorText(t, err, "did not store its receipt")
+	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
+		t.Error("the patient is not withdrawn")
 	}
 }
 

@@ -136,8 +136,6 @@ func (creation *Creation) writeBackup(
 			Id: id, DeploymentId: configuration.Identity.GetManifest().DeploymentID.String(),
 			ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
 			Manifest: configuration.Identity.GetManifest().EncodeGzip(),
-			// A restored placement has no removed nodes, but ledger.nodes may still list them at the next restore.
-			LostNodes: listRemovedNodes(parent.GetLostNodes()),
 		}
 		copier := groupCopier{
 			writer: target.NewWriter(creation.Index, parent), nodes: ledger.ListKnownNodes(configuration),

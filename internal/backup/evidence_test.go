@@ -249,8 +249,7 @@ func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: nothing lists the researchers whose receipts a restore needs.
-func TestRestoreAsksForAResearchersReceipts(t *testing.T) {
+func TestRestoreKeepsAStopWithoutTheResearchersReceipts(t *testing.T) {
 	cluster := startFixture(t, singleNodeTopology)
 	researcherView := *cluster
 	researcherView.operator = cluster.openLedger("researcher")
@@ -261,10 +260,9 @@ func TestRestoreAsksForAResearchersReceipts(t *testing.T) {
 	cluster.destroyLedger()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_researcher")))
 	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
-	if state := cluster.getStudy().State; state != pomonav1.StudyState_STUDY_STATE_PAUSED {
-		t.Fatalf("the study is %v: if the bug is fixed, make this the expected result and delete the known issue", state)
+	if state := cluster.getStudy().State; state != request.State {
+		t.Errorf("the study is %v, expected %v", state, request.State)
 	}
-	t.Skip("expected failure: the stopped study is only paused, and can be resumed")
 }
 
 // The policy "late" has ID 2 in the lost ledger. It gets ID 1 if a receipt restores it, and otherwise ID 3.

@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -28,7 +29,7 @@ type WorstCase struct {
 	AllowanceShare float64
 	// NewPatientCount bounds the patients who were new to the ledger, and whom neither a receipt nor the access log has.
 	NewPatientCount uint32
-	// RoundCount, if set, bounds the rounds of each study that has no period.
+	// RoundCount, if set, bounds the rounds of each study that has no period, skipped evaluation rounds included.
 	RoundCount *uint64
 }
 
@@ -69,6 +70,19 @@ func (worstCase WorstCase) boundRoundCount(spec *studyspec.Spec, currentRound ui
 	return min(remainingCount, *cmp.Or(worstCase.RoundCount, &remainingCount))
 }
 
+// boundPassedRoundCount returns how many round numbers the lost ledger can have used after recordedTime. chargedCount is
+// the result of [WorstCase.boundRoundCount].
+func (worstCase WorstCase) boundPassedRoundCount(
+	spec *studyspec.Spec, currentRound, chargedCount uint64, recordedTime time.Time,
+) uint64 {
+	if spec.GetPeriod().AsDuration() == 0 {
+		return chargedCount
+	}
+	// One skip may have been in progress at recordedTime.
+	skipCount := uint64(worstCase.LossTime.Add(clockMargin).Sub(recordedTime)/evaluation.MinSkipDuration) + 1
+	return min(boundRoundNumberCount(spec, currentRound, chargedCount), chargedCount+skipCount)
+}
+
 // boundRoundNumberCount returns how many round numbers, from currentRound on, chargedCount charged rounds can span.
 // A skipped evaluation round takes a number, and neither a charge nor a period.
 func boundRoundNumberCount(spec *studyspec.Spec, currentRound, chargedCount uint64) uint64 {
@@ -100,7 +114,8 @@ type gapCharges struct {
 // GapCounts counts what a restore has charged.
 type GapCounts struct {
 	RecordedRoundCount uint64 `json:"recorded_round_count"`
-	SkippedRoundCount  uint64 `json:"skipped_round_count"`
+	// SkippedRoundCount counts the round numbers that studies pass over. Only those that can have had a charge get one.
+	SkippedRoundCount uint64 `json:"skipped_round_count"`
 	// An attributed direct transaction is charged to its own patients, and any other to all patients.
 	AttributedTransactionCount   uint64 `json:"attributed_transaction_count"`
 	UnattributedTransactionCount uint64 `json:"unattributed_transaction_count"`
@@ -130,9 +145,9 @@ func (charges *gapCharges) addCommit(outcome *pomonav1.Outcome, charged *patient
 	charges.recordedUnits = accounting.AddUnitLists(charges.recordedUnits, costUnits)
 }
 
-// addSkippedRounds adds roundCount rounds at the reserved cost, and returns their total.
+// addSkippedRounds counts passedCount rounds, adds roundCount of them at the reserved cost, and returns their total.
 func (charges *gapCharges) addSkippedRounds(
-	spec *studyspec.Spec, spentUnits []uint64, roundCount uint64,
+	spec *studyspec.Spec, spentUnits []uint64, roundCount, passedCount uint64,
 ) ([]uint64, error) {
 	unitsByOrder := make([]uint64, accounting.MaxOrder+1)
 	for order := accounting.MinOrder; order <= accounting.MaxOrder; order++ {
@@ -154,7 +169,7 @@ func (charges *gapCharges) addSkippedRounds(
 	}
 	charges.mutex.Lock()
 	defer charges.mutex.Unlock()
-	charges.counts.SkippedRoundCount += roundCount
+	charges.counts.SkippedRoundCount += passedCount
 	charges.skippedUnits = accounting.AddUnitLists(charges.skippedUnits, costUnits)
 	charges.unitsByOrder = accounting.AddUnitLists(charges.unitsByOrder, unitsByOrder)
 	return costUnits, nil

@@ -38,12 +38,12 @@ func TestBoundRoundCount(t *testing.T) {
 func TestSkippedRoundsStopAtTheStudyShareAndSaturate(t *testing.T) {
 	charges := gapCharges{policies: []*pomonav1.Policy{{Order: 2, CapacityUnits: 1024}}, backupPolicyCount: 1}
 	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{NoiseMultiplier: 1, MaxAllowanceShare: 0.25}}
-	testutil.Must(charges.addSkippedRounds(spec, []uint64{56}, 1))
+	testutil.Must(charges.addSkippedRounds(spec, []uint64{56}, 1, 1))
 	if units := charges.sumCommonUnits(1)[0]; units != 200+1 {
 		t.Errorf("units is %d, expected the 200 left of the study's share, and a stated share rounded up to 1", units)
 	}
 	spec.MaxAllowanceShare = 1
-	testutil.Must(charges.addSkippedRounds(spec, nil, 1<<40))
+	testutil.Must(charges.addSkippedRounds(spec, nil, 1<<40, 1<<40))
 	record := charges.buildRecord(make([]uint64, 1), 1, false)
 	if record.UnitsByPolicy[0] != math.MaxUint64 || record.UnitsByOrder[2] != math.MaxUint64 {
 		t.Errorf("units are %d and %d, expected saturation", record.UnitsByPolicy[0], record.UnitsByOrder[2])

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
@@ -44,37 +43,22 @@ func TestNodeAppliesAgainOnlyBeforeTheClusterServes(t *testing.T) {
 	requireRefusal()
 }
 
-// listNodesOfSecondRestore returns the lost nodes of a cluster's second restore. Node 9 was removed before the first.
-func listNodesOfSecondRestore(t *testing.T, replacesRepository bool) []*pomonav1.LedgerNode {
-	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
-	target := cluster.openRepository()
+func TestRemovedNodeOutlivesARestoreAndItsRepository(t *testing.T) {
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	ctx, cluster := t.Context(), startFixture(t, topology)
+	testutil.Must(cluster.runCommand("admin", "node", "add", "2="+cluster.LedgerNodes[1].Address))
+	testutil.Must(cluster.runCommand("admin", "node", "remove", "2"))
 	cluster.createBackup()
 	cluster.destroyLedger()
-	first := testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
-	first.LostNodes = append(first.LostNodes, &pomonav1.LedgerNode{Id: 9, Address: "127.0.0.1:1", State: placement.Removed})
-	testutil.Must(target.NewWriter(first, nil).Commit(ctx))
-	cluster.restoreNodes(first.Id, cluster.LedgerNodes...)
-	if replacesRepository {
-		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.workDirectory, "repository")))
-	}
-	for range 2 {
-		testutil.Must(backup.Create(ctx, target, clustertest.LoadConfig(t, cluster.Cluster, "ledger-1"), 1))
-	}
-	cluster.destroyLedger()
-	return testutil.Must(target.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)).LostNodes
-}
-
-// This test shows an open bug, and is expected to fail: the restored placement has no removed nodes.
-func TestRemovedNodeOutlivesARestoreAndItsRepository(t *testing.T) {
-	if nodes := listNodesOfSecondRestore(t, true); len(nodes) != 1 {
-		t.Fatalf("lost_nodes is %v: if the bug is fixed, make this the expected result and delete the known issue", nodes)
-	}
-	t.Skip("expected failure: node 9 is forgotten, so the restored cluster awaits it if ledger.nodes still lists it")
-}
-
-func TestRemovedNodeOutlivesARestore(t *testing.T) {
-	if nodes := listNodesOfSecondRestore(t, false); len(nodes) != 2 || nodes[0].Id != 1 || nodes[1].Id != 9 || nodes[1].State != placement.Removed {
-		t.Errorf("lost_nodes is %v, expected node 1 and the removed node 9", nodes)
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes[0])
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.workDirectory, "repository")))
+	cluster.createBackup()
+	cluster.killProcesses(cluster.LedgerNodes[0])
+	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	nodes := testutil.Must(cluster.openRepository().ReadIndex(ctx, restoreID)).LostNodes
+	if len(nodes) != 2 || nodes[0].Id != 1 || nodes[1].Id != 2 || nodes[1].State != placement.Removed {
+		t.Errorf("lost_nodes is %v, expected node 1 and the removed node 2", nodes)
 	}
 }
 
@@ -92,12 +76,10 @@ func prepareAfterNodeAddition(t *testing.T, lostParties ...string) backup.Report
 	return testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
 }
 
-// This test shows an open bug, and is expected to fail: only the operator has the receipt of 'node add'.
 func TestRestoreReportsAnAddedNodeWithoutTheOperatorsReceipts(t *testing.T) {
-	if nodeIDs := prepareAfterNodeAddition(t, "_ledger-2", "_operator").NodesWithoutReceipts; len(nodeIDs) > 0 {
-		t.Fatalf("nodes_without_receipts is %v: if the bug is fixed, make this the expected result and delete the known issue", nodeIDs)
+	if nodeIDs := prepareAfterNodeAddition(t, "_ledger-2", "_operator").NodesWithoutReceipts; !slices.Equal(nodeIDs, []uint64{2}) {
+		t.Errorf("nodes_without_receipts is %v, expected node 2", nodeIDs)
 	}
-	t.Skip("expected failure: with --no-receipts-from _operator, nothing warns about node 2")
 }
 
 func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
@@ -115,7 +97,7 @@ func TestPrepareRefusesAPausedNode(t *testing.T) {
 	listener := testutil.Must(net.Listen("tcp", cluster.LedgerNodes[0].Address))
 	defer listener.Close()
 	_, err := cluster.prepareRestore("--unrecorded-share=0")
-	testutil.RequireErrorText(t, err, "accepts connections but does not answer")
+	testutil.RequireErrorText(t, err, "accepted a connection but did not answer")
 }
 
 func TestApplyAsRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {

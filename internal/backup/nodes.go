@@ -9,27 +9,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// mergeLostNodes returns the nodes of a backup's placement, and those of inheritedNodes that an earlier restore left out
-// of it. placedNodes is empty for a backup that is itself a prepared restore.
-func mergeLostNodes(placedNodes, inheritedNodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
-	if len(placedNodes) == 0 {
-		return inheritedNodes
-	}
-	nodes := slices.Clone(placedNodes)
-	for _, removed := range listRemovedNodes(inheritedNodes) {
-		if !slices.ContainsFunc(placedNodes, func(placed *pomonav1.LedgerNode) bool { return placed.Id == removed.Id }) {
-			nodes = append(nodes, removed)
-		}
-	}
-	return nodes
-}
-
-func listRemovedNodes(nodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node *pomonav1.LedgerNode) bool {
-		return node.State != pomonav1.NodeState_NODE_STATE_REMOVED
-	})
-}
-
 // selectRestoredNodes returns settings, unless its ledger.nodes is that of the lost cluster before a node was replaced.
 // Nobody updates that list, so the result then has the members of lostNodes instead.
 func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNode) (*config.Ledger, error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -187,7 +188,10 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		policies, lostNodes := opened.PrepareRestore()
 		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
 		index := state.backup.index
-		state.prepared.LostNodes = mergeLostNodes(lostNodes, index.LostNodes)
+		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 {
+			// The source is a prepared restore.
+			state.prepared.LostNodes = index.LostNodes
+		}
 		state.report.PrecedesNodeReceipts = index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
 		if state.appliedNodeIDs, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
 			return err
@@ -205,30 +209,42 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 
 // checkNodesStopped refuses to copy a ledger that still runs, which would give each patient two allowances.
 func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
-	addresses := slices.Clone(configuration.LedgerAddresses)
+	addresses, memberCount := slices.Clone(configuration.LedgerAddresses), 0
 	for _, node := range nodes {
-		if node.State != placement.Removed && !slices.Contains(addresses, node.Address) {
+		if node.State == placement.Removed {
+			continue
+		}
+		if memberCount++; !slices.Contains(addresses, node.Address) {
 			addresses = append(addresses, node.Address)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes errgroup.Group
-	dialer := configuration.NewDialer()
-	for _, address := range addresses {
+	dialer, pausedAddresses := configuration.NewDialer(), make([]string, len(addresses))
+	for position, address := range addresses {
 		probes.Go(func() error {
-			switch connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger}); {
-			case err == nil:
+			connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger})
+			if err == nil {
 				_ = connection.Close()
 				return fmt.Errorf("a ledger node is running at %s: stop every node before a restore", address)
-			case errors.Is(err, transport.ErrHandshake) && errors.Is(err, context.DeadlineExceeded):
-				return fmt.Errorf("%s accepts connections but does not answer, as a paused or slow ledger node does: "+
-					"end its process, or disconnect its machine, before a restore", address)
+			}
+			if errors.Is(err, transport.ErrHandshake) && errors.Is(err, context.DeadlineExceeded) {
+				pausedAddresses[position] = address
 			}
 			return nil
 		})
 	}
-	return probes.Wait()
+	if err := probes.Wait(); err != nil {
+		return err
+	}
+	// One node of several is no majority of a replicated group.
+	if pausedAddresses = slices.DeleteFunc(pausedAddresses, func(address string) bool { return address == "" }); len(pausedAddresses) > 1 ||
+		len(pausedAddresses) == 1 && memberCount == 1 {
+		return fmt.Errorf("%s accepted a connection but did not answer, as a paused or slow ledger node does: "+
+			"end each process, or disconnect its machine, before a restore", strings.Join(pausedAddresses, ", "))
+	}
+	return nil
 }
 
 func (state *preparation) loadPatientRecords(
@@ -310,8 +326,9 @@ func (state *preparation) prepareDecisionGroup(
 		}
 		ownersByStudy[spec.GetName()] = study.Owner
 		roundCount := state.worstCase.boundRoundCount(spec, study.CurrentRound, recordedTime)
-		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount)
-		return boundRoundNumberCount(spec, study.CurrentRound, roundCount), costUnits, err
+		passedCount := state.worstCase.boundPassedRoundCount(spec, study.CurrentRound, roundCount, recordedTime)
+		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount, passedCount)
+		return passedCount, costUnits, err
 	})
 	if err != nil {
 		return err

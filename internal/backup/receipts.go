@@ -61,20 +61,31 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 		}
 		coveredParties = append(coveredParties, parties...)
 	}
-	for _, nodeID := range state.listServingNodes() {
-		if !slices.Contains(coveredParties, receipt.FormatNodeParty(nodeID)) {
-			state.report.NodesWithoutReceipts = append(state.report.NodesWithoutReceipts, nodeID)
-		}
-	}
 	missingParties := slices.DeleteFunc(state.listParties(manifest), func(party string) bool {
 		return slices.Contains(coveredParties, party)
 	})
+	for _, nodeID := range state.listServingNodes() {
+		if !state.hasNodeReceipts(evidence.ReceiptDirectories, nodeID) {
+			state.report.NodesWithoutReceipts = append(state.report.NodesWithoutReceipts, nodeID)
+		}
+	}
 	if len(missingParties) > 0 {
 		return fmt.Errorf("withdrawals could be undone, because the receipts of %s are missing: "+
 			"add them with --receipts, or name the parties that confirm they have none with --no-receipts-from",
 			strings.Join(missingParties, ","))
 	}
 	return nil
+}
+
+// hasNodeReceipts reports whether one of directories has a subdirectory of the node that covers the whole gap. A node
+// that the backup's placement lacks has created its subdirectory in the gap.
+func (state *preparation) hasNodeReceipts(directories []string, nodeID uint64) bool {
+	isPlaced := state.backup.index.SourceId == "" &&
+		slices.ContainsFunc(state.prepared.LostNodes, func(node *pomonav1.LedgerNode) bool { return node.Id == nodeID })
+	return slices.ContainsFunc(directories, func(directory string) bool {
+		creationTime, found := receipt.ReadCreationTime(directory, receipt.FormatNodeParty(nodeID))
+		return found && (!isPlaced || !creationTime.After(state.getBackupTime()))
+	})
 }
 
 func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {

@@ -2,6 +2,9 @@ package backup
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
@@ -25,5 +28,16 @@ func TestRoundNumberBoundCoversSkippedEvaluations(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestGapDurationBoundsSkippedEvaluations(t *testing.T) {
+	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{
+		RoundCount: 10_000, Period: durationpb.New(time.Second), Evaluation: &pomonav1.EvaluationSpec{Interval: 2},
+	}}
+	recordedTime := time.Unix(0, 0)
+	worstCase := WorstCase{LossTime: recordedTime.Add(10*evaluation.MinSkipDuration - clockMargin)}
+	if count := worstCase.boundPassedRoundCount(spec, 1, 1000, recordedTime); count != 1011 {
+		t.Errorf("count is %d, expected 1000 charged and 11 skipped rounds", count)
 	}
 }

@@ -187,7 +187,7 @@ func runNode(
 	mux := http.NewServeMux()
 	servicePath, serviceHandler := service.NewHandler(
 		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller,
-		service.NewReceiptInterceptor(configuration, policies, logger))
+		service.NewReceiptInterceptor(configuration, policies, placements, logger))
 	mux.Handle(servicePath, manifests.WrapHandler(requireQuorumForCopies(groups, serviceHandler)))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
 		transport.NewHandlerOptions())

@@ -4,46 +4,93 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"path/filepath"
 
 	"connectrpc.com/connect"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 // NewReceiptInterceptor writes the receipts of callers who keep none, which are those of the API and of earlier releases,
-// before they get an answer. A failure is only logged, so that a directory outside the ledger cannot block a withdrawal.
-func NewReceiptInterceptor(configuration *config.Config, policies *policycache.Cache, logger *slog.Logger) connect.UnaryInterceptorFunc {
+// before they get an answer. It also writes those of stops and added nodes, whose callers a restore cannot list.
+//
+// A node without a writable directory only logs that, because a restore misses its directory. A restore cannot miss one
+// receipt of an existing directory, so that call then fails, although it has taken effect.
+func NewReceiptInterceptor(
+	configuration *config.Config, policies *policycache.Cache, placements *placementcache.Cache, logger *slog.Logger,
+) connect.UnaryInterceptorFunc {
 	directory, party := configuration.GetReceiptDirectory(), receipt.FormatNodeParty(configuration.Ledger.NodeID)
 	reportFailure := func(err error) {
-		if err != nil {
-			logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
-		}
+		logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
 	}
-	// An empty directory tells a restore that the node has no receipts.
-	reportFailure(config.CreatePrivateDirectory(filepath.Join(directory, party)))
+	if err := receipt.CreateNodeDirectory(directory, party); err != nil {
+		reportFailure(err)
+	}
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
-			if transport.GetCallerVersion(ctx) >= clusterversion.Third {
-				return response, err
+			keepsOwnReceipt := transport.GetCallerVersion(ctx) >= clusterversion.Third
+			if keepsOwnReceipt && !isStopOrNodeUpdate(request.Any()) {
+				return next(ctx, request)
 			}
+			if !keepsOwnReceipt && changesPatients(request.Any()) {
+				if err := checkMembership(placements.GetPlacement(), configuration.Ledger.NodeID); err != nil {
+					return nil, err
+				}
+			}
+			response, err := next(ctx, request)
 			var result any
 			if err == nil {
 				result = response.Any()
 			}
-			if content, isNeeded := buildReceipt(request.Any(), result, err, transport.GetPrincipal(ctx), policies); isNeeded {
-				content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
-				reportFailure(receipt.WriteReceipt(receipt.MakePath(directory, party), content))
+			content, isNeeded := buildReceipt(request.Any(), result, err, transport.GetPrincipal(ctx), policies)
+			if !isNeeded {
+				return response, err
+			}
+			content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
+			if writeErr := receipt.WriteReceipt(receipt.MakePath(directory, party), content); writeErr != nil {
+				reportFailure(writeErr)
+				if _, isListed := receipt.ReadCreationTime(directory, party); isListed && err == nil && !keepsOwnReceipt {
+					return nil, apierror.New(apierror.Unavailable,
+						"the ledger applied the call, but node %d did not store its receipt: repeat the call", configuration.Ledger.NodeID)
+				}
 			}
 			return response, err
 		}
+	}
+}
+
+// checkMembership refuses a standby or a removed node, whose receipts a restore does not expect.
+func checkMembership(current *statev1.Placement, nodeID uint64) error {
+	if node := placement.FindNode(current.GetNodes(), nodeID); node == nil || node.State == placement.Removed {
+		return apierror.New(apierror.Unavailable, "node %d is not a member of the ledger, and cannot keep the call's receipt: call a member", nodeID)
+	}
+	return nil
+}
+
+func changesPatients(request any) bool {
+	switch request.(type) {
+	case *pomonav1.WithdrawConsentRequest, *pomonav1.WithdrawPatientsRequest, *pomonav1.MergePatientsRequest, *pomonav1.EnrollPatientsRequest:
+		return true
+	default:
+		return false
+	}
+}
+
+func isStopOrNodeUpdate(request any) bool {
+	switch request.(type) {
+	case *pomonav1.SetStudyStateRequest, *pomonav1.UpdateNodesRequest:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
@@ -43,6 +44,9 @@ const (
 	multiclassTask = pomonav1.EvaluationTask_EVALUATION_TASK_MULTICLASS
 	regressionTask = pomonav1.EvaluationTask_EVALUATION_TASK_REGRESSION
 )
+
+// MinSkipDuration is the least time that an aggregator spends on a round before it skips it. A restore relies on it.
+const MinSkipDuration = 2 * time.Minute
 
 // SkipReason is the reason of the aborted attempt that ends an evaluation round without a version. Verifiers of the
 // audit log recognize it, so it is a durable format.

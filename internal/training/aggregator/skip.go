@@ -19,7 +19,7 @@ const (
 	maxEvaluationRefusalCount = 3
 	// defaultEvaluationSkipDelay is the minimum time from the first of those attempts to the last. It outlasts the hold of
 	// any direct transaction.
-	defaultEvaluationSkipDelay = 2 * time.Minute
+	defaultEvaluationSkipDelay = evaluation.MinSkipDuration
 	// absentClientTimeout is about how long an evaluation round waits for the clients of earlier rounds.
 	absentClientTimeout = 24 * time.Hour
 	shardProbeTimeout   = 4 * time.Second

@@ -3,22 +3,51 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
+// removedNodesKey holds a Placement with only the removed nodes of the ledgers that restores have replaced.
+const removedNodesKey = "removed_nodes"
+
 // PrepareRestore removes the placement from a backup's catalog, so that the restored cluster stores its own. It returns
-// the policies in order of ID, and the nodes of the removed placement.
+// the policies in order of ID, and the nodes of the removed placement with those that were removed before earlier
+// restores. lostNodes is empty if there is no placement.
 func (catalog *Catalog) PrepareRestore() (policies []*pomonav1.Policy, lostNodes []*pomonav1.LedgerNode) {
 	for _, created := range catalog.record.Policies {
 		policies = append(policies, created.Policy)
 	}
-	lostNodes, catalog.record.Placement = catalog.record.Placement.GetNodes(), nil
+	if lostNodes = catalog.record.Placement.GetNodes(); len(lostNodes) > 0 {
+		lostNodes = catalog.inheritRemovedNodes(lostNodes)
+	}
+	catalog.record.Placement = nil
 	catalog.saveRecord()
 	return policies, lostNodes
+}
+
+// inheritRemovedNodes appends the stored nodes that nodes lacks, and stores the removed ones of the result. A restored
+// placement has none, but ledger.nodes may still list them at the next restore.
+func (catalog *Catalog) inheritRemovedNodes(nodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
+	var removed statev1.Placement
+	if encoded, _ := catalog.store.Get([]byte(removedNodesKey)); proto.Unmarshal(encoded, &removed) != nil {
+		panic("the record of removed nodes in the catalog is corrupt")
+	}
+	for _, earlier := range removed.Nodes {
+		if !slices.ContainsFunc(nodes, func(node *pomonav1.LedgerNode) bool { return node.Id == earlier.Id }) {
+			nodes = append(nodes, earlier)
+		}
+	}
+	removed.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *pomonav1.LedgerNode) bool { return node.State != placement.Removed })
+	catalog.store.Set([]byte(removedNodesKey), statestore.Marshal(&removed))
+	return nodes
 }
 
 // RestorePolicy appends a policy that the backup lacks, and sets its ID. The request that created it is lost.

@@ -22,7 +22,8 @@ const (
 // Token is a patient's pseudonym, an array of 32 bytes. It prints as a placeholder.
 type Token = patient.Token
 
-// PatientIndex is the number that the ledger gives a patient at enrollment. It never changes.
+// PatientIndex is the number that the ledger gives a patient at enrollment. It never names another patient, but
+// a restore retires it if neither the backup nor a receipt has the enrollment.
 type PatientIndex = uint32
 
 // SelectTokens returns the patients of a direct transaction, by token.

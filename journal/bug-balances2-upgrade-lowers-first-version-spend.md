@@ -13,6 +13,15 @@ operator stated 2, and north adds 3" leave the same state. The first is the ordi
 from each of the patient's hospitals still replaces the old one, but never silently: the import lists a conflict and says so. The operator's
 repeated import restores 5.
 
+No rule can pass both this bug's test and that of [the raised value](bug-operator-upgrade-adds-raised-prior-spend.md). The ledger errs as follows:
+
+| State | Errs | Corrected by |
+| --- | --- | --- |
+| The operator stated the old value, and every hospital of the patient states a higher one | Low, with a conflict | The operator's old file |
+| One of several hospitals raises its old value | High | That hospital's old file |
+| Version 2 added a raise to the old value | High | That hospital's old file |
+
 **Cost.** A raise under version 2, or a lower value, stays added to the hospital's own old value until it imports that value again.
 
 **Test.** `TestConversionKeepsTheTotalOfSecondVersion` and `TestDeclarationsGiveTheDocumentedTotalInAnyOrder`.
+`TestHospitalsValueIsAddedToOperatorsFirstVersionValue` and `TestRaiseReplacesFirstVersionValueOfAPatientAtTwoHospitals` are expected to fail.

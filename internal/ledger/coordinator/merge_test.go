@@ -319,3 +319,21 @@ func TestDuplicateIsShownAsWithdrawnOnlyIfThePersonIsDenied(t *testing.T) {
 		t.Errorf("tokens %v were admitted, expected none", admitted)
 	}
 }
+
+// This test shows an open bug, and is expected to fail: a value does not show whether it is the person's total.
+func TestSeparateValuesAfterAMergeAreAdded(t *testing.T) {
+	ledger := newMemoryLedger(t, clusterversion.Third)
+	for number := range 2 {
+		testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, 0))
+	}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	for number, units := range []uint64{6, 5} {
+		if response := testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, units)); len(response.ConflictPositions) != 1 {
+			t.Fatalf("the response for token %d is %v, expected a conflict", number, response)
+		}
+	}
+	if units := ledger.readBudget(0).CommittedUnits; units != 6 {
+		t.Fatalf("committed_units is %d: if it is 11, the bug is fixed, so make this the expected result and delete the known issue", units)
+	}
+	t.Skip("expected failure: separate values of 6 and 5 count as 6")
+}

@@ -194,15 +194,15 @@ type LedgerServiceClient interface {
 	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
 	// Changes a policy's ceiling. Existing studies and reservations keep their
-	// share. Operator.
+	// share if it falls, and existing studies gain if it rises. Operator.
 	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
 	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Enrolls patients, or adds a hospital to those already enrolled. Operator,
 	// hospital.
 	EnrollPatients(context.Context, *v1.EnrollPatientsRequest) (*v1.EnrollPatientsResponse, error)
-	// Maps tokens to patient indexes, which never change. Operator, hospital,
-	// client.
+	// Maps tokens to patient indexes, which only a restore can retire. Operator,
+	// hospital, client.
 	ResolvePatients(context.Context, *v1.ResolvePatientsRequest) (*v1.ResolvePatientsResponse, error)
 	// Denies the patient in all later reservations. Operator, hospital.
 	WithdrawConsent(context.Context, *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error)
@@ -1097,15 +1097,15 @@ type LedgerServiceHandler interface {
 	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
 	// Changes a policy's ceiling. Existing studies and reservations keep their
-	// share. Operator.
+	// share if it falls, and existing studies gain if it rises. Operator.
 	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
 	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Enrolls patients, or adds a hospital to those already enrolled. Operator,
 	// hospital.
 	EnrollPatients(context.Context, *v1.EnrollPatientsRequest) (*v1.EnrollPatientsResponse, error)
-	// Maps tokens to patient indexes, which never change. Operator, hospital,
-	// client.
+	// Maps tokens to patient indexes, which only a restore can retire. Operator,
+	// hospital, client.
 	ResolvePatients(context.Context, *v1.ResolvePatientsRequest) (*v1.ResolvePatientsResponse, error)
 	// Denies the patient in all later reservations. Operator, hospital.
 	WithdrawConsent(context.Context, *v1.WithdrawConsentRequest) (*v1.WithdrawConsentResponse, error)

@@ -3,7 +3,7 @@
 //
 // Policies are only appended, and each change of a ceiling raises an update count, so the newer of two lists has the
 // higher [ComputeVersion]. A stale copy cannot overspend: a reservation then has no cost for a new policy, which denies
-// its patients, and a node applies a policy's previous ceiling until it learns of the new one.
+// its patients. From cluster version 3, the decision groups reject a node that has missed a change of a ceiling.
 package policycache
 
 import (

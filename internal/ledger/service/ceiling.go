@@ -8,7 +8,10 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -26,32 +29,75 @@ func (service *Service) UpdatePolicy(
 	policy, err := service.policies.UpdatePolicy(ctx, &statev1.UpdatePolicy{
 		Name: request.Name, MaxAllowanceShare: share, RequestId: cmp.Or(request.RequestId, rand.Uint64()),
 	})
+	if err == nil {
+		err = service.fenceEarlierCeilings(ctx)
+	}
 	return &pomonav1.UpdatePolicyResponse{Policy: policy}, err
 }
 
-// listCeilingShares returns the ceilings that a new study keeps, by policy ID. It refuses a new study if they admit no
+// fenceEarlierCeilings gives this node's policies to every decision group, so that a node that has missed them learns of
+// them from the first group that it uses, even while the catalog is down.
+func (service *Service) fenceEarlierCeilings(ctx context.Context) error {
+	policies := service.policies.GetPolicies()
+	required := &statev1.RequirePolicies{Version: service.getPolicyVersion(policies), Policies: policies}
+	if required.Version == 0 {
+		return nil
+	}
+	return service.proposeToDecisionGroups(ctx,
+		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RequirePolicies{RequirePolicies: required}})
+}
+
+// getPolicyVersion returns zero before cluster version 3, whose commands have no policy_version.
+func (service *Service) getPolicyVersion(policies []*pomonav1.Policy) uint64 {
+	if service.members.Placements.GetClusterVersion() < clusterversion.Third {
+		return 0
+	}
+	return policycache.ComputeVersion(policies)
+}
+
+// retryWithGroupPolicies repeats call, with the policies of the decision group of name, if that group has rejected the node's.
+func retryWithGroupPolicies[Response any](ctx context.Context, service *Service, name string, call func() (Response, error)) (Response, error) {
+	response, err := call()
+	if !decision.IsOutdatedPolicies(err) {
+		return response, err
+	}
+	listing := &statev1.DecisionQuery_ListRequiredPolicies{ListRequiredPolicies: &pomonav1.ListPoliciesRequest{}}
+	result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(name), &statev1.DecisionQuery{Operation: listing})
+	if err != nil {
+		return response, err
+	}
+	service.policies.MergePolicies(result.RequiredPolicies.GetPolicies())
+	if response, err = call(); decision.IsOutdatedPolicies(err) {
+		// The ceiling has changed again, or the node has also missed the rise of the cluster version.
+		err = apierror.New(apierror.Unavailable, "the node has missed a change of a policy's ceiling: repeat the call")
+	}
+	return response, err
+}
+
+// setCeilingShares sets the ceilings that a new study keeps, by policy ID. It refuses a new study if they admit no
 // round of it.
-func (service *Service) listCeilingShares(ctx context.Context, spec *studyspec.Spec) (shares []float64, err error) {
+func (service *Service) setCeilingShares(ctx context.Context, spec *studyspec.Spec, create *statev1.CreateStudy) error {
 	// The study keeps these ceilings for good, so the cache is refreshed first.
 	if _, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{}); err != nil {
-		return nil, err
+		return err
 	}
 	mechanism := &pomonav1.Mechanism{NoiseMultiplier: spec.GetNoiseMultiplier(), SamplingRate: spec.GetSamplingRate()}
 	costUnits, policies, err := service.computeCosts(ctx, mechanism)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if refusal := applyCeilings(costUnits, policies); refusal != nil {
 		if _, err := service.readStudy(ctx, spec.GetName()); apierror.GetReason(err) == apierror.NotFound {
-			return nil, refusal
+			return refusal
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, policy := range policies {
-		shares = append(shares, policy.MaxAllowanceShare)
+		create.CeilingShares = append(create.CeilingShares, policy.MaxAllowanceShare)
 	}
-	return shares, nil
+	create.PolicyVersion = service.getPolicyVersion(policies)
+	return nil
 }
 
 // computeSpendLimits returns the study's limit under each policy, or nil if it may spend every allowance in full.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -86,12 +87,16 @@ func (service *Service) fenceEarlierCommittees(ctx context.Context, current *ide
 	if sequence == 1 || !service.manifests.StoresManifests() {
 		return nil
 	}
+	return service.proposeToDecisionGroups(ctx, &statev1.DecisionCommand{
+		Operation: &statev1.DecisionCommand_RequireManifest{RequireManifest: &statev1.RequireManifest{Sequence: sequence}},
+	})
+}
+
+func (service *Service) proposeToDecisionGroups(ctx context.Context, command *statev1.DecisionCommand) error {
 	proposals, ctx := errgroup.WithContext(ctx)
 	for index := range uint32(service.layout.DecisionGroupCount) {
 		proposals.Go(func() error {
-			_, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(index), &statev1.DecisionCommand{
-				Operation: &statev1.DecisionCommand_RequireManifest{RequireManifest: &statev1.RequireManifest{Sequence: sequence}},
-			})
+			_, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(index), proto.CloneOf(command))
 			return err
 		})
 	}

@@ -85,6 +85,12 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 
 // OpenAttempt implements LedgerService.
 func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenAttemptRequest) (*pomonav1.OpenAttemptResponse, error) {
+	return retryWithGroupPolicies(ctx, service, request.Study, func() (*pomonav1.OpenAttemptResponse, error) {
+		return service.openAttempt(ctx, request)
+	})
+}
+
+func (service *Service) openAttempt(ctx context.Context, request *pomonav1.OpenAttemptRequest) (*pomonav1.OpenAttemptResponse, error) {
 	if request.RequestId == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "request_id is 0, expected a random nonzero value")
 	}
@@ -107,6 +113,7 @@ func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenA
 		},
 		CostUnits:       costUnits,
 		SpendLimitUnits: study.computeSpendLimits(policies),
+		PolicyVersion:   service.getPolicyVersion(policies),
 		TimeoutMs:       uint64(study.getAttemptTimeout().Milliseconds()),
 		Epoch:           uint64(identity.GetEpoch(now)),
 		WallTimeUnixMs:  now.UnixMilli(),

@@ -75,6 +75,12 @@ func estimateLoad(spec *studyspec.Spec) uint64 {
 
 // CreateStudy implements LedgerService.
 func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
+	return retryWithGroupPolicies(ctx, service, request.Spec.GetName(), func() (*pomonav1.CreateStudyResponse, error) {
+		return service.createStudy(ctx, request)
+	})
+}
+
+func (service *Service) createStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
 	spec, err := studyspec.New(request.Spec)
 	if err == nil {
 		err = spec.CheckInitialWeights(request.InitialWeights)
@@ -94,7 +100,7 @@ func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.Creat
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
 	}
-	if create.CeilingShares, err = service.listCeilingShares(ctx, spec); err != nil {
+	if err := service.setCeilingShares(ctx, spec, create); err != nil {
 		return nil, err
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), staging,

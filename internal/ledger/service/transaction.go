@@ -51,6 +51,14 @@ func isSampled(mechanism *pomonav1.Mechanism) bool { return cmp.Or(mechanism.Get
 func (service *Service) ReserveBudget(
 	ctx context.Context, request *pomonav1.ReserveBudgetRequest,
 ) (*pomonav1.ReserveBudgetResponse, error) {
+	return retryWithGroupPolicies(ctx, service, request.Key, func() (*pomonav1.ReserveBudgetResponse, error) {
+		return service.reserveBudget(ctx, request)
+	})
+}
+
+func (service *Service) reserveBudget(
+	ctx context.Context, request *pomonav1.ReserveBudgetRequest,
+) (*pomonav1.ReserveBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
 		return nil, err
@@ -96,6 +104,7 @@ func (service *Service) ReserveBudget(
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
+		PolicyVersion:  service.getPolicyVersion(policies),
 		Shards:         shards,
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),

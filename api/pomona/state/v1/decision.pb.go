@@ -95,6 +95,7 @@ type DecisionCommand struct {
 	//	*DecisionCommand_PinModel
 	//	*DecisionCommand_SetSaltKey
 	//	*DecisionCommand_RequireManifest
+	//	*DecisionCommand_RequirePolicies
 	//	*DecisionCommand_GrantSequences
 	//	*DecisionCommand_ReportPresumptions
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
@@ -286,6 +287,15 @@ func (x *DecisionCommand) GetRequireManifest() *RequireManifest {
 	return nil
 }
 
+func (x *DecisionCommand) GetRequirePolicies() *RequirePolicies {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_RequirePolicies); ok {
+			return x.RequirePolicies
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetGrantSequences() *GrantSequences {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_GrantSequences); ok {
@@ -379,6 +389,10 @@ type DecisionCommand_RequireManifest struct {
 	RequireManifest *RequireManifest `protobuf:"bytes,35,opt,name=require_manifest,json=requireManifest,proto3,oneof"`
 }
 
+type DecisionCommand_RequirePolicies struct {
+	RequirePolicies *RequirePolicies `protobuf:"bytes,36,opt,name=require_policies,json=requirePolicies,proto3,oneof"`
+}
+
 type DecisionCommand_GrantSequences struct {
 	GrantSequences *GrantSequences `protobuf:"bytes,40,opt,name=grant_sequences,json=grantSequences,proto3,oneof"`
 }
@@ -419,6 +433,8 @@ func (*DecisionCommand_SetSaltKey) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_RequireManifest) isDecisionCommand_Operation() {}
 
+func (*DecisionCommand_RequirePolicies) isDecisionCommand_Operation() {}
+
 func (*DecisionCommand_GrantSequences) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_ReportPresumptions) isDecisionCommand_Operation() {}
@@ -441,6 +457,7 @@ type DecisionQuery struct {
 	//	*DecisionQuery_GetReleaseRecord
 	//	*DecisionQuery_ListAccessRecords
 	//	*DecisionQuery_ListUnrestrictedRecords
+	//	*DecisionQuery_ListRequiredPolicies
 	//	*DecisionQuery_ReadChunk
 	Operation isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	// Bounds list_studies. A node of version 2 ignores it, and lists all.
@@ -612,6 +629,15 @@ func (x *DecisionQuery) GetListUnrestrictedRecords() *ListUnrestrictedRecords {
 	return nil
 }
 
+func (x *DecisionQuery) GetListRequiredPolicies() *v1.ListPoliciesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ListRequiredPolicies); ok {
+			return x.ListRequiredPolicies
+		}
+	}
+	return nil
+}
+
 func (x *DecisionQuery) GetReadChunk() *ReadChunk {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionQuery_ReadChunk); ok {
@@ -691,6 +717,11 @@ type DecisionQuery_ListUnrestrictedRecords struct {
 	ListUnrestrictedRecords *ListUnrestrictedRecords `protobuf:"bytes,31,opt,name=list_unrestricted_records,json=listUnrestrictedRecords,proto3,oneof"`
 }
 
+type DecisionQuery_ListRequiredPolicies struct {
+	// The result has required_policies.
+	ListRequiredPolicies *v1.ListPoliciesRequest `protobuf:"bytes,36,opt,name=list_required_policies,json=listRequiredPolicies,proto3,oneof"`
+}
+
 type DecisionQuery_ReadChunk struct {
 	ReadChunk *ReadChunk `protobuf:"bytes,60,opt,name=read_chunk,json=readChunk,proto3,oneof"`
 }
@@ -722,6 +753,8 @@ func (*DecisionQuery_GetReleaseRecord) isDecisionQuery_Operation() {}
 func (*DecisionQuery_ListAccessRecords) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ListUnrestrictedRecords) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ListRequiredPolicies) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ReadChunk) isDecisionQuery_Operation() {}
 
@@ -811,6 +844,8 @@ type DecisionResult struct {
 	// the answers of answered_shards.
 	AdmittedAsAnswered bool                          `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
 	AccessRecords      *v1.ListAccessRecordsResponse `protobuf:"bytes,30,opt,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
+	// For list_required_policies.
+	RequiredPolicies *RequirePolicies `protobuf:"bytes,36,opt,name=required_policies,json=requiredPolicies,proto3" json:"required_policies,omitempty"`
 	// For GrantSequences.
 	Grant *SequenceGrant `protobuf:"bytes,40,opt,name=grant,proto3" json:"grant,omitempty"`
 	// For OpenTransaction, in place of reservation: this command opened the
@@ -974,6 +1009,13 @@ func (x *DecisionResult) GetAdmittedAsAnswered() bool {
 func (x *DecisionResult) GetAccessRecords() *v1.ListAccessRecordsResponse {
 	if x != nil {
 		return x.AccessRecords
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetRequiredPolicies() *RequirePolicies {
+	if x != nil {
+		return x.RequiredPolicies
 	}
 	return nil
 }
@@ -1457,7 +1499,9 @@ type OpenTransaction struct {
 	// Applied first.
 	Report *PresumptionReport `protobuf:"bytes,41,opt,name=report,proto3" json:"report,omitempty"`
 	// As in pomona.v1.AccessRecord.
-	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Sampled bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// See RequirePolicies.
+	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1604,13 @@ func (x *OpenTransaction) GetSampled() bool {
 		return x.Sampled
 	}
 	return false
+}
+
+func (x *OpenTransaction) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
 }
 
 // GrantSequences gives the proposer sequence numbers under which it may reserve
@@ -1936,8 +1987,10 @@ type OpenAttempt struct {
 	TimeoutMs      uint64   `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Epoch          uint64   `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	WallTimeUnixMs int64    `protobuf:"varint,7,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See RequirePolicies.
+	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenAttempt) Reset() {
@@ -2015,6 +2068,13 @@ func (x *OpenAttempt) GetEpoch() uint64 {
 func (x *OpenAttempt) GetWallTimeUnixMs() int64 {
 	if x != nil {
 		return x.WallTimeUnixMs
+	}
+	return 0
+}
+
+func (x *OpenAttempt) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
 	}
 	return 0
 }
@@ -2393,6 +2453,61 @@ func (x *RequireManifest) GetSequence() uint64 {
 	return 0
 }
 
+// RequirePolicies makes the group reject each later OpenTransaction, OpenAttempt
+// and CreateStudy with a lower policy_version, whose node has missed a change of
+// a ceiling. That node reads the policies from the group.
+type RequirePolicies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Policies      []*v1.Policy           `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequirePolicies) Reset() {
+	*x = RequirePolicies{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequirePolicies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequirePolicies) ProtoMessage() {}
+
+func (x *RequirePolicies) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequirePolicies.ProtoReflect.Descriptor instead.
+func (*RequirePolicies) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RequirePolicies) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RequirePolicies) GetPolicies() []*v1.Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
 type StagedPackage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trustee       string                 `protobuf:"bytes,1,opt,name=trustee,proto3" json:"trustee,omitempty"`
@@ -2403,7 +2518,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2530,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2543,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -2463,7 +2578,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2590,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2603,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -2543,7 +2658,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2670,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2683,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -2588,7 +2703,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2715,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2728,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -2640,7 +2755,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2767,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2780,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -2700,7 +2815,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2827,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2840,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -2798,7 +2913,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2925,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2938,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -2866,7 +2981,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2993,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3006,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -2929,7 +3044,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3056,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3069,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -3002,13 +3117,15 @@ type CreateStudy struct {
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
 	// As in pomona.v1.Study. The state machine only stores it.
 	CeilingShares []float64 `protobuf:"fixed64,20,rep,packed,name=ceiling_shares,json=ceilingShares,proto3" json:"ceiling_shares,omitempty"`
+	// See RequirePolicies.
+	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3137,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3150,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -3106,6 +3223,13 @@ func (x *CreateStudy) GetCeilingShares() []float64 {
 	return nil
 }
 
+func (x *CreateStudy) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
 type ReleaseModel struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Attempt        *v1.AttemptID          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -3125,7 +3249,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3261,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3274,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -3235,7 +3359,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3371,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3384,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -3295,7 +3419,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3431,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3444,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -3349,7 +3473,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3485,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3498,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -3394,7 +3518,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3530,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3543,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -3447,7 +3571,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3583,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3596,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -3501,7 +3625,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3637,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3650,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -3545,7 +3669,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3681,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3694,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -3588,7 +3712,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3724,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3737,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 type DecisionStatistics struct {
@@ -3633,7 +3757,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3769,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3782,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -3730,7 +3854,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3866,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3879,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -3834,7 +3958,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3970,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3983,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -3930,7 +4054,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4066,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4079,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -3996,7 +4120,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4132,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4145,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -4096,7 +4220,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4232,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4245,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -4202,7 +4326,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4338,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4351,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -4395,7 +4519,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4531,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4544,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -4459,7 +4583,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4595,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4608,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -4528,7 +4652,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4664,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4677,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -4616,7 +4740,7 @@ type ReadChunk struct {
 
 func (x *ReadChunk) Reset() {
 	*x = ReadChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4752,7 @@ func (x *ReadChunk) String() string {
 func (*ReadChunk) ProtoMessage() {}
 
 func (x *ReadChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4765,7 @@ func (x *ReadChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
 func (*ReadChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadChunk) GetBlob() *Blob {
@@ -4662,7 +4786,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xa2\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xf1\n" +
 	"\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
@@ -4685,11 +4809,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tpin_model\x18\x0e \x01(\v2\x19.pomona.state.v1.PinModelH\x00R\bpinModel\x12?\n" +
 	"\fset_salt_key\x18\x1e \x01(\v2\x1b.pomona.state.v1.SetSaltKeyH\x00R\n" +
 	"setSaltKey\x12M\n" +
-	"\x10require_manifest\x18# \x01(\v2 .pomona.state.v1.RequireManifestH\x00R\x0frequireManifest\x12J\n" +
+	"\x10require_manifest\x18# \x01(\v2 .pomona.state.v1.RequireManifestH\x00R\x0frequireManifest\x12M\n" +
+	"\x10require_policies\x18$ \x01(\v2 .pomona.state.v1.RequirePoliciesH\x00R\x0frequirePolicies\x12J\n" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
 	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
-	"\toperation\"\xac\t\n" +
+	"\toperation\"\x84\n" +
+	"\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -4707,7 +4833,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x12list_audit_records\x18\v \x01(\v2\".pomona.v1.ListAuditRecordsRequestH\x00R\x10listAuditRecords\x12L\n" +
 	"\x12get_release_record\x18\f \x01(\v2\x1c.pomona.v1.GetReceiptRequestH\x00R\x10getReleaseRecord\x12T\n" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x12f\n" +
-	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecords\x12;\n" +
+	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecords\x12V\n" +
+	"\x16list_required_policies\x18$ \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\x14listRequiredPolicies\x12;\n" +
 	"\n" +
 	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x129\n" +
 	"\n" +
@@ -4716,7 +4843,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xb0\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xff\n" +
 	"\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
@@ -4739,7 +4866,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"lease_load\x18\x0e \x01(\x04R\tleaseLoad\x12%\n" +
 	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x120\n" +
 	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\x12K\n" +
-	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x124\n" +
+	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x12M\n" +
+	"\x11required_policies\x18$ \x01(\v2 .pomona.state.v1.RequirePoliciesR\x10requiredPolicies\x124\n" +
 	"\x05grant\x18( \x01(\v2\x1e.pomona.state.v1.SequenceGrantR\x05grant\x12,\n" +
 	"\x12opened_as_presumed\x18) \x01(\bR\x10openedAsPresumed\x12/\n" +
 	"\aweights\x18< \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12>\n" +
@@ -4778,7 +4906,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x8f\x03\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xb6\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4791,7 +4919,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12>\n" +
 	"\vpresumption\x18( \x01(\v2\x1c.pomona.state.v1.PresumptionR\vpresumption\x12:\n" +
 	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
-	"\asampled\x182 \x01(\bR\asampled\"X\n" +
+	"\asampled\x182 \x01(\bR\asampled\x12%\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -4816,7 +4945,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\x8b\x02\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\xb2\x02\n" +
 	"\vOpenAttempt\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.pomona.state.v1.AttemptOpeningR\arequest\x12\x1d\n" +
 	"\n" +
@@ -4826,7 +4955,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12)\n" +
-	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\"\x93\x02\n" +
+	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\x12%\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\x93\x02\n" +
 	"\x05Admit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12:\n" +
 	"\badmitted\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12\x14\n" +
@@ -4860,6 +4990,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x11manifest_sequence\x18# \x01(\x04R\x10manifestSequence\"-\n" +
 	"\x0fRequireManifest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"Z\n" +
+	"\x0fRequirePolicies\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"Z\n" +
 	"\rStagedPackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12/\n" +
 	"\apackage\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\apackage\"\xcd\x01\n" +
@@ -4906,7 +5039,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\x81\x03\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xa8\x03\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -4918,7 +5051,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0finitial_weights\x18\a \x01(\v2\x15.pomona.state.v1.BlobR\x0einitialWeights\x124\n" +
 	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12%\n" +
-	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\"\xed\x03\n" +
+	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12%\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xed\x03\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -5074,7 +5208,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
 	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
@@ -5099,66 +5233,69 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*Commit)(nil),                       // 20: pomona.state.v1.Commit
 	(*RoundCommit)(nil),                  // 21: pomona.state.v1.RoundCommit
 	(*RequireManifest)(nil),              // 22: pomona.state.v1.RequireManifest
-	(*StagedPackage)(nil),                // 23: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 24: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 25: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 26: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 27: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 28: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 29: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 30: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 31: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 32: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 33: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 34: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 35: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 36: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 37: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 38: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 39: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 40: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 41: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 42: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 43: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 44: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 45: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 46: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 47: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 48: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 49: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 50: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 51: pomona.state.v1.TransactionAccessRecord
-	(*ReadChunk)(nil),                    // 52: pomona.state.v1.ReadChunk
-	(*v1.GetStudyRequest)(nil),           // 53: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 54: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 55: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 56: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 57: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 58: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 59: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 60: pomona.state.v1.ListAccessRecords
-	(*v1.Error)(nil),                     // 61: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 62: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 63: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 64: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 65: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 66: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 67: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 68: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 69: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 70: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 71: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 72: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 73: pomona.v1.SurvivorCertificate
-	(v1.LeaseMode)(0),                    // 74: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 75: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 76: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 77: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 78: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 79: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 80: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 81: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 82: pomona.v1.ModelVersion
+	(*RequirePolicies)(nil),              // 23: pomona.state.v1.RequirePolicies
+	(*StagedPackage)(nil),                // 24: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 25: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 26: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 27: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 28: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 29: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 30: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 31: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 32: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 33: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 34: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 35: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 36: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 37: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 38: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 39: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 40: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 41: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 42: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 43: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 44: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 45: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 46: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 47: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 48: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 49: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 50: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 51: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 52: pomona.state.v1.TransactionAccessRecord
+	(*ReadChunk)(nil),                    // 53: pomona.state.v1.ReadChunk
+	(*v1.GetStudyRequest)(nil),           // 54: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 55: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 56: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 57: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 58: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 59: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 60: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 61: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 62: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),                     // 63: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 64: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 65: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 66: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 67: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 68: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 69: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 70: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 71: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 72: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 73: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 74: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 75: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 76: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 77: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 78: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 79: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 80: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 81: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 82: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 83: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 84: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 85: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	8,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -5167,118 +5304,122 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	18,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
 	19,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
 	20,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	24,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	25,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	27,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	32,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	29,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	33,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	30,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	31,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	39,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	25,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	26,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	28,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	33,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	30,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	34,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	31,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	32,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	40,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
 	22,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
-	12,  // 16: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
-	16,  // 17: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
-	10,  // 18: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	5,   // 19: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	34,  // 20: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	36,  // 21: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	53,  // 22: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	54,  // 23: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	55,  // 24: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	56,  // 25: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	57,  // 26: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	38,  // 27: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	41,  // 28: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	58,  // 29: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	59,  // 30: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	60,  // 31: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	40,  // 32: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	52,  // 33: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	3,   // 34: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	61,  // 35: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	62,  // 36: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	6,   // 37: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	63,  // 38: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	64,  // 39: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	35,  // 40: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	37,  // 41: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	65,  // 42: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	66,  // 43: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	67,  // 44: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	68,  // 45: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	42,  // 46: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	69,  // 47: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	70,  // 48: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	13,  // 49: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	9,   // 50: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	9,   // 51: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	9,   // 52: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	71,  // 53: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	72,  // 54: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	7,   // 55: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	7,   // 56: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	9,   // 57: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	72,  // 58: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	14,  // 59: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	15,  // 60: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	7,   // 61: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	72,  // 62: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	15,  // 63: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	17,  // 64: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	5,   // 65: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	7,   // 66: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	15,  // 67: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	5,   // 68: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	9,   // 69: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	21,  // 70: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	7,   // 71: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	15,  // 72: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	73,  // 73: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,   // 74: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	9,   // 75: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	23,  // 76: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	9,   // 77: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	9,   // 78: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	5,   // 79: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	26,  // 80: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	28,  // 81: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	74,  // 82: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	75,  // 83: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	71,  // 84: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	9,   // 85: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	71,  // 86: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	9,   // 87: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	9,   // 88: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	76,  // 89: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	77,  // 90: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	78,  // 91: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 92: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	26,  // 93: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	79,  // 94: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	80,  // 95: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	58,  // 96: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	26,  // 97: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	50,  // 98: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	62,  // 99: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	6,   // 100: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	81,  // 101: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	9,   // 102: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	32,  // 103: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	75,  // 104: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	21,  // 105: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	49,  // 106: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	9,   // 107: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	78,  // 108: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	82,  // 109: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	9,   // 110: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	9,   // 111: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	9,   // 112: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	23,  // 16: pomona.state.v1.DecisionCommand.require_policies:type_name -> pomona.state.v1.RequirePolicies
+	12,  // 17: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	16,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	10,  // 19: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	5,   // 20: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	35,  // 21: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	37,  // 22: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	54,  // 23: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	55,  // 24: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	56,  // 25: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	57,  // 26: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	58,  // 27: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	39,  // 28: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	42,  // 29: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	59,  // 30: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	60,  // 31: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	61,  // 32: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	41,  // 33: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	62,  // 34: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	53,  // 35: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	3,   // 36: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	63,  // 37: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	64,  // 38: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	6,   // 39: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	65,  // 40: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	66,  // 41: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	36,  // 42: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	38,  // 43: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	67,  // 44: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	68,  // 45: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	69,  // 46: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	70,  // 47: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	43,  // 48: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	71,  // 49: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	72,  // 50: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	23,  // 51: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	13,  // 52: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	9,   // 53: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	9,   // 54: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	9,   // 55: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	73,  // 56: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	74,  // 57: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	7,   // 58: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	7,   // 59: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	9,   // 60: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	74,  // 61: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	14,  // 62: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	15,  // 63: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	7,   // 64: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	74,  // 65: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	15,  // 66: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	17,  // 67: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	5,   // 68: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	7,   // 69: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	15,  // 70: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	5,   // 71: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	9,   // 72: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	21,  // 73: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	7,   // 74: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	15,  // 75: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	75,  // 76: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	9,   // 77: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	9,   // 78: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	24,  // 79: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	9,   // 80: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	76,  // 81: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	9,   // 82: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	5,   // 83: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	27,  // 84: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	29,  // 85: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	77,  // 86: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	78,  // 87: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	73,  // 88: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	9,   // 89: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	73,  // 90: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	9,   // 91: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	9,   // 92: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	79,  // 93: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	80,  // 94: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	81,  // 95: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	0,   // 96: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	27,  // 97: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	82,  // 98: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	83,  // 99: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	59,  // 100: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	27,  // 101: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	51,  // 102: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	64,  // 103: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	6,   // 104: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	84,  // 105: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	9,   // 106: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	33,  // 107: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	78,  // 108: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	21,  // 109: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	50,  // 110: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	9,   // 111: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	81,  // 112: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	85,  // 113: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	9,   // 114: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	9,   // 115: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	9,   // 116: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -5304,6 +5445,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_PinModel)(nil),
 		(*DecisionCommand_SetSaltKey)(nil),
 		(*DecisionCommand_RequireManifest)(nil),
+		(*DecisionCommand_RequirePolicies)(nil),
 		(*DecisionCommand_GrantSequences)(nil),
 		(*DecisionCommand_ReportPresumptions)(nil),
 	}
@@ -5322,20 +5464,21 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_GetReleaseRecord)(nil),
 		(*DecisionQuery_ListAccessRecords)(nil),
 		(*DecisionQuery_ListUnrestrictedRecords)(nil),
+		(*DecisionQuery_ListRequiredPolicies)(nil),
 		(*DecisionQuery_ReadChunk)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[4].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[28].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

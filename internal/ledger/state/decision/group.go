@@ -68,6 +68,8 @@ type Group struct {
 	historyHeadSHA256 []byte
 	// salt is nil until the first SetSaltKey. See salt.go.
 	salt *statev1.SaltRecord
+	// requiredPolicies is never nil. See policy.go.
+	requiredPolicies *statev1.RequirePolicies
 
 	studies     *statestore.Table[string, *statev1.StudyRecord]
 	leases      *statestore.Table[uint64, *statev1.LeaseRecord]
@@ -113,6 +115,9 @@ func hasValidStrings(named *statev1.Subject) bool {
 }
 
 func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.DecisionResult {
+	if rejection := group.checkPolicyVersion(command); rejection != nil {
+		return rejection
+	}
 	switch operation := command.Operation.(type) {
 	case *statev1.DecisionCommand_AdvanceClock:
 		return group.advanceClock(operation.AdvanceClock)
@@ -132,6 +137,8 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.setSaltKey(operation.SetSaltKey)
 	case *statev1.DecisionCommand_RequireManifest:
 		return group.requireManifest(operation.RequireManifest)
+	case *statev1.DecisionCommand_RequirePolicies:
+		return group.requirePolicies(operation.RequirePolicies)
 	case *statev1.DecisionCommand_Commit:
 		return group.commitTransaction(operation.Commit)
 	case *statev1.DecisionCommand_Abort:
@@ -197,6 +204,8 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 		return group.listAccessRecords(operation.ListAccessRecords)
 	case *statev1.DecisionQuery_GetReleaseRecord:
 		return group.getReleaseRecord(operation.GetReleaseRecord)
+	case *statev1.DecisionQuery_ListRequiredPolicies:
+		return &statev1.DecisionResult{RequiredPolicies: group.requiredPolicies}
 	case *statev1.DecisionQuery_GetStatistics:
 		return group.getStatistics()
 	default:

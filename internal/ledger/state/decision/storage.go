@@ -17,6 +17,7 @@ import (
 //
 //	"#"                     DecisionGroupRecord
 //	"#manifest"             see manifest.go (cluster version 3)
+//	"#policies"             see policy.go (cluster version 3)
 //	"t" subject key         TransactionRecord
 //	"g" first sequence:8    SequenceGrant (cluster version 2)
 //	"q" shard:1 position:7  QueuedDecisionRecord
@@ -80,7 +81,7 @@ func (group *Group) loadState() error {
 	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
 	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
 	group.grants, tableErrors[5] = statestore.OpenTable(group.store, grantCodec)
-	if err := errors.Join(tableErrors[:]...); err != nil {
+	if err := errors.Join(errors.Join(tableErrors[:]...), group.loadRequiredPolicies()); err != nil {
 		return err
 	}
 

@@ -1,0 +1,26 @@
+package decision
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestRequirePoliciesRefusesCommandsWithEarlierCeilings(t *testing.T) {
+	group := newStudyGroup(t, 5)
+	group.mustApply(&statev1.RequirePolicies{Version: 3})
+	group.mustApply(&statev1.RequirePolicies{Version: 2})
+	group.Flush()
+	group.Group = testutil.Must(Open(group.id, group.store))
+	open := makeOpenAttempt(1, 1)
+	open.PolicyVersion = 2
+	for _, command := range []proto.Message{open, &statev1.OpenTransaction{}, &statev1.CreateStudy{PolicyVersion: 2}} {
+		group.expectRejection(command, apierror.Stale, "expected at least 3")
+	}
+	open.PolicyVersion = 3
+	group.mustApply(open)
+}

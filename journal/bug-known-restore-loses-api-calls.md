@@ -8,7 +8,7 @@ Found by a model tester. A withdrawal and a prior spend were lost, and a committ
 
 | Loss | Result |
 | --- | --- |
-| The node's directory is not supplied, or was never writable | `prepare` names the node in a warning, also with `--json` |
+| The node's directory is not supplied, or was never writable | `prepare` names the node in a warning, and in `nodes_without_receipts` |
 | The node lost it in the gap, and created an empty one | The same, because the directory records when it was created |
 | One write to it fails | The call fails after taking effect, as the library's does |
 | The backup precedes cluster version 3, whose nodes wrote none | `prepare` warns |

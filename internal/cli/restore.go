@@ -84,9 +84,6 @@ everything else in that time. Nothing can check them: values that are too low un
 		if err != nil {
 			return err
 		}
-		if app.isJSON {
-			printReceiptWarnings(app.stderr, report)
-		}
 		return app.printResult(report, func(writer io.Writer) { printRestoreReport(writer, report) })
 	})
 	return command
@@ -127,12 +124,6 @@ func printRestoreReport(writer io.Writer, report *backup.Report) {
 		fmt.Fprintf(writer, "Policy %s:\tevery patient is charged %s%% of the allowance, and one enrolled later up to %s%%\n",
 			name, formatUpperBound(100*report.ChargedShares[name]), formatUpperBound(100*report.LaterChargedShares[name]))
 	}
-	printReceiptWarnings(writer, report)
-	fmt.Fprintf(writer, "\nTo accept this, add the next line to [ledger] on every node, "+
-		"and run 'pomona restore apply' on each.\nrestore_id = %q\n", report.RestoreID)
-}
-
-func printReceiptWarnings(writer io.Writer, report *backup.Report) {
 	if nodeIDs := report.NodesWithoutReceipts; len(nodeIDs) > 0 {
 		fmt.Fprintf(writer, "\nWarning: --receipts lacks those of ledger nodes %v. A withdrawal that was sent to them through the API\n"+
 			"is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n", nodeIDs)
@@ -141,6 +132,8 @@ func printReceiptWarnings(writer io.Writer, report *backup.Report) {
 		fmt.Fprint(writer, "\nWarning: the backup precedes cluster version 3, and nodes of earlier releases write no receipts. A withdrawal that\n"+
 			"was sent to them through the API is undone, unless --access-log or --withdrawals has it. Ask each hospital that uses the API.\n")
 	}
+	fmt.Fprintf(writer, "\nTo accept this, add the next line to [ledger] on every node, "+
+		"and run 'pomona restore apply' on each.\nrestore_id = %q\n", report.RestoreID)
 }
 
 func (app *application) newRestoreApplyCommand() *cobra.Command {

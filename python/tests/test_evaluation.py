@@ -1,7 +1,6 @@
 """Evaluation rounds report each row's label and prediction at the round's weights, or refuse the model."""
 
 import math
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -25,8 +24,8 @@ def build_identity(width, function=lambda logits: logits):
     return Composite(lambda layer, rows: function(layer(rows)), layer)
 
 
-def evaluate_rows(model, dataset, loss_function, task, vectorize=True):
-    options = {"task": task, "vectorize": vectorize, "example_item": dataset[0]}
+def evaluate_rows(model, dataset, loss_function, task, vectorize=True, **options):
+    options |= {"task": task, "vectorize": vectorize, "example_item": dataset[0]}
     rows = LocalTrainer(model, dataset, OWNERS, loss_function, **options).run_round()
     return rows[np.argsort(rows["patient"], kind="stable")]
 
@@ -211,7 +210,7 @@ def test_ignore_index_attribute_that_differs_from_the_argument_is_refused():
 def test_transformed_probabilities_need_a_loss_that_interprets_them(activation):
     classes = LABELS[:, None] % 2
     dataset, model = TensorDataset(4.0 * classes - 2, classes.float()), build_identity(1, activation)
-    with pytest.raises(EvaluationError, match=r"pass the outputs unchanged to nn\.BCELoss"):
+    with pytest.raises(EvaluationError, match="pass returns_probabilities=True"):
         evaluate_rows(model, dataset, nn.MSELoss(), "binary")
     rows = evaluate_rows(model, dataset, nn.BCELoss(), "binary")
     assert rows["prediction"] == pytest.approx(activation(dataset.tensors[0]).flatten().numpy())
@@ -229,12 +228,61 @@ def test_logits_that_depend_on_a_sigmoid_are_evaluated(activation):
     assert rows["prediction"] == pytest.approx(activation(dataset.tensors[0]).sigmoid().flatten().numpy())
 
 
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.xfail(reason="outputs of unknown origin are read as logits", raises=AssertionError, strict=True)
-def test_probabilities_of_unknown_origin_are_not_read_as_logits():
+def create_binary_dataset():
     classes = LABELS[:, None] % 2
-    dataset = TensorDataset(4.0 * classes - 2, classes.float())
-    model = nn.Sequential(build_identity(1), torch.jit.script(nn.Sigmoid()))
-    with suppress(EvaluationError):  # A refusal is also correct.
-        rows = evaluate_rows(model, dataset, nn.MSELoss(), "binary")
+    return TensorDataset(4.0 * classes - 2, classes.float())
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("last_layer", [nn.Sigmoid(), nn.Identity()], ids=["probabilities", "logits"])
+def test_torchscript_outputs_are_interpreted(last_layer):
+    dataset, model = create_binary_dataset(), nn.Sequential(build_identity(1).layers[0], last_layer)
+    for scripted in nn.Sequential(model[0], torch.jit.script(last_layer)), torch.jit.script(model):
+        rows = evaluate_rows(scripted, dataset, nn.MSELoss(), "binary")
         assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())
+
+
+@pytest.mark.parametrize(
+    "activation",
+    [
+        lambda x: 1 / (1 + (-x).exp()),
+        lambda x: (x.tanh() + 1) / 2,
+        lambda x: 0.5 + 0.5 * x / (1 + x.abs()),
+        lambda x: (0.2 * x + 0.5).clamp(0, 1),
+        lambda x: torch.from_numpy(1 / (1 + np.exp(-x.numpy()))),
+        functional.hardsigmoid,
+        torch.special.ndtr,
+        lambda x: torch.einsum("rc,rc->r", x.softmax(1), x.sigmoid())[:, None],
+        lambda x: (x.__setitem__(..., 1 / (1 + (-x).exp())), x)[1],
+        lambda x: (x[:, 0].neg_().exp_().add_(1).reciprocal_(), x)[1],
+    ],
+    ids=["formula", "tanh", "softsign", "clamp", "NumPy", "hardsigmoid", "probit", "mixture", "assignment", "view"],
+)
+def test_probabilities_of_unknown_origin_are_not_read_as_logits(activation):
+    arguments = build_identity(1, activation), (dataset := create_binary_dataset()), nn.MSELoss(), "binary"
+    with pytest.raises(EvaluationError, match="pass returns_probabilities=True"):
+        evaluate_rows(*arguments)
+    outputs = activation(dataset.tensors[0].clone()).flatten()
+    assert evaluate_rows(*arguments, returns_probabilities=True)["prediction"] == pytest.approx(outputs.numpy())
+    rows = evaluate_rows(*arguments, returns_probabilities=False)
+    assert rows["prediction"] == pytest.approx(outputs.sigmoid().numpy())
+
+
+@pytest.mark.parametrize(
+    ("activation", "loss_function"),
+    [
+        (lambda x: 5 * x.tanh(), lambda outputs, targets: (outputs.sigmoid() - targets).square()),
+        (lambda x: 5 * x.tanh(), lambda outputs, targets: functional.softplus(outputs) - outputs * targets),
+        (lambda x: -(x / 2 + x.tanh()).clamp(-9, 9), lambda outputs, targets: (1 - outputs * targets).relu()),
+    ],
+    ids=["sigmoid in the loss", "softplus in the loss", "scaled linear layer"],
+)
+def test_logits_with_a_custom_loss_need_no_declaration(activation, loss_function):
+    rows = evaluate_rows(build_identity(1, activation), (dataset := create_binary_dataset()), loss_function, "binary")
+    assert rows["prediction"] == pytest.approx(activation(dataset.tensors[0]).sigmoid().flatten().numpy())
+
+
+def test_declaration_that_contradicts_the_loss_is_refused():
+    arguments = build_identity(1), create_binary_dataset(), nn.BCEWithLogitsLoss(), "binary"
+    with pytest.raises(EvaluationError, match=r"returns_probabilities is True, but .* takes logits"):
+        evaluate_rows(*arguments, returns_probabilities=True)

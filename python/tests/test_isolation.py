@@ -1,6 +1,7 @@
 """The loop calls the caller's model, hooks and loss function, and no patient's state reaches the next one."""
 
 import importlib.util
+import random
 import sys
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
@@ -350,16 +351,33 @@ def test_compiled_function_runs_eagerly(dataset):
     assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()
 
 
+GENERATOR_KINDS = {
+    "Generator": (np.random.default_rng, lambda generator: generator.normal()),
+    "MT19937": (lambda seed: np.random.Generator(np.random.MT19937(seed)), lambda generator: generator.normal()),
+    "RandomState": (np.random.RandomState, lambda generator: generator.normal()),
+    "Random": (random.Random, lambda generator: generator.random()),
+    "torch": (lambda seed: torch.Generator().manual_seed(seed), lambda item: torch.rand((), generator=item).item()),
+}
+
+
 class ItemGeneratorDataset:
-    def __init__(self, row_count):
-        self.generators = [np.random.default_rng(0) for _ in range(row_count)]
+    def __init__(self, row_count, kind):
+        create_generator, self.draw_value = GENERATOR_KINDS[kind]
+        self.generators = list(map(create_generator, range(row_count)))
+        self.input_generator, self.target_generator, self.read_count = create_generator(0), create_generator(0), 0
 
     def __getitem__(self, index):
-        return torch.tensor(self.generators[index].normal(size=4)), torch.zeros(1)
+        self.read_count += 1
+        generators = self.generators[index], self.input_generator, self.target_generator
+        return torch.tensor(list(map(self.draw_value, generators))), torch.zeros(1)
 
 
-@pytest.mark.xfail(reason="a generator's seed depends on its index in the dataset", raises=AssertionError, strict=True)
-def test_item_generator_is_independent_of_other_patients():
-    (expected,) = RowSource(ItemGeneratorDataset(2)).load_rows(np.array([1]), seed=7)
-    (actual,) = RowSource(ItemGeneratorDataset(1)).load_rows(np.array([0]), seed=7)
+@pytest.mark.parametrize("kind", GENERATOR_KINDS)
+@pytest.mark.parametrize(("row_count", "expected_read_count"), [(1, 1), (3, 6)])
+def test_item_generator_is_independent_of_other_patients(row_count, expected_read_count, kind):
+    dataset, row_indexes = ItemGeneratorDataset(row_count + 2, kind), np.arange(row_count)
+    (expected,) = RowSource(dataset).load_rows(row_indexes + 1, seed=7)
+    (actual,) = RowSource(ItemGeneratorDataset(row_count, kind)).load_rows(row_indexes, seed=7)
     assert torch.equal(actual.columns[0], expected.columns[0])
+    assert len(actual.columns[0].unique()) == 3 * row_count
+    assert dataset.read_count == expected_read_count

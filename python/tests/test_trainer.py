@@ -123,7 +123,7 @@ def test_generator_deep_inside_a_dataset_is_found():
     owner = generator = np.random.default_rng(0)
     for _ in range(9):
         owner = SimpleNamespace(**{f"field_{index}": index for index in range(100)}, inner=owner)
-    assert find_generators(owner) == [generator]
+    assert [item for _, item in find_generators(owner)] == [generator]
 
 
 def add_imported_noise(inputs):
@@ -146,7 +146,7 @@ def test_generator_of_each_concatenated_dataset_is_found():
     parts = [TensorDataset(torch.ones(1)) for _ in range(100)]
     for part in parts:
         part.generator = np.random.default_rng(0)
-    assert find_generators(ConcatDataset(parts)) == [part.generator for part in parts]
+    assert [item for _, item in find_generators(ConcatDataset(parts))] == [part.generator for part in parts]
 
 
 RANDOM_DRAWS = {

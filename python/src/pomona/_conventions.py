@@ -1,31 +1,42 @@
 """Finds how a loss function interprets the logits and the labels, from the PyTorch calls that receive them."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 from numbers import Real
 from typing import Any
 
 import torch
 from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
 
-# The results of these functions are values of their first argument, with the same meaning.
+# The results of these functions are values of their first argument, with the same meaning. Names have no outer "_".
 _SELECTING_NAMES = """
-    __getitem__ bfloat16 chunk clamp clamp_ clamp_max clamp_min clip clone contiguous cpu cuda detach double dropout
-    expand expand_as flatten float half index_select int long masked_select movedim narrow permute ravel reshape
-    reshape_as select split squeeze squeeze_ t to transpose type type_as unbind unsqueeze unsqueeze_ view view_as
+    alias bfloat16 chunk clamp clamp_max clamp_min clip clone contiguous cpu cuda detach double dropout expand
+    expand_as flatten float getitem half index_select int long masked_select movedim narrow permute ravel reshape
+    reshape_as select slice split squeeze t to to_copy transpose type type_as unbind unsafe_view unsqueeze view view_as
 """
 _SELECTING_FUNCTIONS = frozenset(_SELECTING_NAMES.split())
-_PROBABILITY_FUNCTIONS = ("sigmoid", "sigmoid_", "special_expit", "softmax")
-# If all tensor operands derive from probabilities, the results may be probabilities too. Names have no outer "_".
-_TRANSFORMING_NAMES = "add amax amin cat concat div max mean min mul nan_to_num rsub stack sub sum"
+_PROBABILITY_FUNCTIONS = ("sigmoid", "special_expit", "softmax")
+# If all tensor operands derive from probabilities, the results may be probabilities too.
+_TRANSFORMING_NAMES = "add amax amin cat concat div max mean min mul nan_to_num neg rsub stack sub sum"
 _TRANSFORMING_FUNCTIONS = frozenset(_TRANSFORMING_NAMES.split())
+# The results of these functions are logits, or log probabilities of all classes.
+_LOGIT_NAMES = """
+    addmm addmv baddbmm batch_norm bilinear bmm conv1d conv2d conv3d convolution dot einsum embedding embedding_bag
+    group_norm layer_norm linear log_softmax logit matmul mm mv rmatmul special_logit tensordot
+"""
+_LOGIT_FUNCTIONS = frozenset(_LOGIT_NAMES.split())
+# A loss function that passes the outputs to one of these treats them as logits.
+_LOGIT_CONSUMERS = (*_PROBABILITY_FUNCTIONS, "log_sigmoid", "log_softmax", "logsumexp", "nll_loss", "softplus")
+_PRODUCT_FUNCTIONS = ("bmm", "dot", "einsum", "matmul", "mm", "mv", "tensordot")
+_CLAMPING_FUNCTIONS = ("clamp", "clamp_min", "clip")
 _CLASS_LOSSES = ("cross_entropy", "nll_loss")
 _LOSSES = (*_CLASS_LOSSES, "binary_cross_entropy", "binary_cross_entropy_with_logits", "soft_margin_loss")
 
@@ -37,13 +48,20 @@ class _Origin:
     function_name: str = ""
     # Whether the values are probabilities, or only `_TRANSFORMING_FUNCTIONS` have been applied to probabilities.
     derives_from_probabilities: bool = False
+    # Whether the values are results of `_LOGIT_FUNCTIONS`, or sums, multiples or gated values of them.
+    has_logits: bool = False
+    # Whether the values are those of an input, a parameter or a buffer.
+    is_source: bool = False
+    # The names of the functions that have received the values as their first operand.
+    consumer_names: set[str] = field(default_factory=set)
 
 
 class _OriginRecorder(TorchFunctionMode):
-    def __init__(self) -> None:
+    def __init__(self, sources: Iterable[torch.Tensor]) -> None:
         super().__init__()
         # The reference to each tensor keeps its id from being reused.
-        self._origins: dict[int, tuple[torch.Tensor, _Origin]] = {}
+        self._origins = {id(tensor): (tensor, _Origin(is_source=True)) for tensor in sources}
+        self._is_in_call = False
         # Each loss's name, the origins of its input and its target, and its ignore_index.
         self.loss_calls: list[tuple[str, _Origin, _Origin, int | None]] = []
 
@@ -51,21 +69,66 @@ class _OriginRecorder(TorchFunctionMode):
         return self._origins.setdefault(id(tensor), (tensor, _Origin()))[1]
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        name, keywords = getattr(function, "__name__", ""), keywords or {}
-        operands = [self.get_origin(item) for item in (*arguments, *keywords.values()) if torch.is_tensor(item)]
+        return self.record_call(function, arguments, keywords or {})
+
+    def record_call(self, function: Any, arguments: Any, keywords: Any) -> Any:
+        if self._is_in_call:
+            return function(*arguments, **keywords)
+        name = getattr(getattr(function, "overloadpacket", function), "__name__", "").strip("_")
+        operands = [self.get_origin(item) for item in tree_leaves((arguments, keywords)) if torch.is_tensor(item)]
         if name in _LOSSES:
             self.loss_calls.append((name, operands[0], operands[1], keywords.get("ignore_index")))
-        derives_from_probabilities = name in _PROBABILITY_FUNCTIONS
-        if name.strip("_") in _TRANSFORMING_FUNCTIONS:
-            tensors = filter(torch.is_tensor, tree_leaves((arguments, keywords)))
-            derives_from_probabilities = all(self.get_origin(item).derives_from_probabilities for item in tensors)
-        result = function(*arguments, **keywords)
-        origin = operands[0] if operands and name in _SELECTING_FUNCTIONS else _Origin(name, derives_from_probabilities)
-        self._origins |= {id(leaf): (leaf, origin) for leaf in tree_leaves(result) if torch.is_tensor(leaf)}
+        if operands:
+            operands[0].consumer_names.add(name)
+        self._is_in_call = True
+        try:
+            result = function(*arguments, **keywords)
+        finally:
+            self._is_in_call = False
+        lower_bound = keywords.get("min", arguments[1] if len(arguments) > 1 else None)
+        is_rectified = name in _CLAMPING_FUNCTIONS and isinstance(lower_bound, int | float) and lower_bound >= 0
+        is_selected = operands and name in _SELECTING_FUNCTIONS and not (is_rectified and operands[0].has_logits)
+        origin = operands[0] if is_selected else _derive_origin(name, operands)
+        outputs = tree_leaves(result)
+        if name == "setitem":
+            outputs, origin = [arguments[0]], _Origin(name, has_logits=operands[-1].has_logits)
+        if not is_selected and arguments and outputs and outputs[0] is arguments[0]:
+            outputs.append(getattr(arguments[0], "_base", None))  # A write to a view changes its base.
+        self._origins |= {id(leaf): (leaf, origin) for leaf in outputs if torch.is_tensor(leaf)}
         return result
 
 
-def find_loss_convention(task: str, replica: Replica, patients: Iterable[Rows]) -> LossConvention:
+class _OperatorRecorder(TorchDispatchMode):
+    """Passes the operators of TorchScript, which calls no Python function, to an _OriginRecorder."""
+
+    def __init__(self, recorder: _OriginRecorder) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._recorder = recorder
+
+    def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        return self._recorder.record_call(function, arguments, keywords or {})
+
+
+def _derive_origin(name: str, operands: Sequence[_Origin]) -> _Origin:
+    is_mixture = name in _PRODUCT_FUNCTIONS and all(item.derives_from_probabilities for item in operands)
+    if name not in _TRANSFORMING_FUNCTIONS and not is_mixture:
+        return _Origin(name, name in _PROBABILITY_FUNCTIONS, name in _LOGIT_FUNCTIONS)
+    # Another factor could bound the result, as in x / (1 + abs(x)).
+    has_other_factor = name in ("div", "mul") and not all(
+        item.has_logits or item.is_source or item.derives_from_probabilities for item in operands
+    )
+    has_logits = any(item.has_logits for item in operands) and not has_other_factor
+    return _Origin(
+        name,
+        all(item.derives_from_probabilities for item in operands),
+        has_logits,
+        all(item.is_source for item in operands),
+    )
+
+
+def find_loss_convention(
+    task: str, replica: Replica, patients: Iterable[Rows], returns_probabilities: bool | None
+) -> LossConvention:
     """Raise EvaluationError if the calls for the synthetic `patients` leave the meaning of a tensor ambiguous."""
     if task == "regression":
         return LossConvention()
@@ -76,15 +139,19 @@ def find_loss_convention(task: str, replica: Replica, patients: Iterable[Rows]) 
     observed: dict[str, set[Any]] = defaultdict(set)
     has_ambiguous_outputs = False
     for rows in patients:
-        with replica.isolate_call(0), _OriginRecorder() as recorder:
-            inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
+        inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
+        recorder = _OriginRecorder([*replica.tensors, *tree_leaves((inputs, targets))])
+        without_fusion = torch.jit.optimized_execution(False)  # type: ignore[attr-defined]
+        with replica.isolate_call(0), without_fusion, recorder, _OperatorRecorder(recorder):
             columns = list(map(recorder.get_origin, tree_leaves(inputs)))
             labels = recorder.get_origin(select_tensor(targets, "targets", "labels"))
             outputs = replica.call_model(inputs)
             logits = recorder.get_origin(select_tensor(outputs, "outputs", "logits"))
+            logits.consumer_names.clear()
             replica.compute_loss(outputs, targets)
         defaults["has_probabilities"] = logits.function_name in _PROBABILITY_FUNCTIONS
-        has_ambiguous_outputs |= logits.derives_from_probabilities and not defaults["has_probabilities"]
+        is_used_as_logits = not logits.derives_from_probabilities and logits.consumer_names & set(_LOGIT_CONSUMERS)
+        has_ambiguous_outputs |= not (defaults["has_probabilities"] or logits.has_logits or is_used_as_logits)
         for name, input_origin, target_origin, ignore_index in recorder.loss_calls:
             if input_origin is logits and task == "binary" and name != "nll_loss":
                 observed["has_probabilities"].add(name == "binary_cross_entropy")
@@ -93,11 +160,17 @@ def find_loss_convention(task: str, replica: Replica, patients: Iterable[Rows]) 
                 observed["has_signed_labels"].add(name == "soft_margin_loss")
                 if name in _CLASS_LOSSES:
                     observed["ignore_index"].add(ignore_index)
+    if task == "binary" and returns_probabilities is not None:
+        if observed["has_probabilities"] - {returns_probabilities}:
+            raise EvaluationError(
+                f"returns_probabilities is {returns_probabilities}, but loss_function passes the outputs to a loss "
+                f"that takes {'logits' if returns_probabilities else 'probabilities'}"
+            )
+        observed["has_probabilities"].add(returns_probabilities)
     if task == "binary" and has_ambiguous_outputs and "has_probabilities" not in observed:
         raise EvaluationError(
-            "the model transforms the result of a sigmoid or softmax, and loss_function does not show whether the "
-            "outputs are probabilities or logits: pass the outputs unchanged to nn.BCELoss or nn.BCEWithLogitsLoss, "
-            "or return torch.logit of the probabilities and apply the sigmoid in loss_function"
+            "neither the model's last operations nor loss_function show whether the outputs are probabilities or "
+            "logits: pass returns_probabilities=True for probabilities, or False for logits"
         )
     attribute_value, default_index = defaults.get("ignore_index"), LossConvention().ignore_index
     if isinstance(attribute_value, Real) and attribute_value != default_index:

@@ -74,6 +74,7 @@ class Options:
     row_counts: Sequence[int] | None = None
     load_seconds_per_patient: float | None = None
     has_uniform_shapes: bool = False
+    returns_probabilities: bool | None = None
     # The longest and the shortest time that a round allows for training. The default is the longest upload_timeout.
     window_seconds: float = 3600
     min_window_seconds: float = 3600
@@ -124,7 +125,7 @@ class Engine:
             replica := Replica(model, loss_function, is_training, [dataset, *other_datasets])
         )
         self._synthetic_weights = generate_weights(replica.parameters)
-        self._load_seconds = options.load_seconds_per_patient or 0.0
+        self._load_seconds = (options.load_seconds_per_patient or 0.0) * self._source.generators.max_read_count
         # With a secret sample a late round is charged, so the timing must hold for any shapes up to the example's.
         is_uniform = self._source.table is not None or options.has_uniform_shapes
         self._assumes_varying_shapes = options.sampling_rate < 1 and not is_uniform
@@ -165,7 +166,8 @@ class Engine:
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
         if isinstance(total := self._synthetic_total, EvaluationTotal):
-            convention = find_loss_convention(total.task, replica, map(self._synthetic.generate, row_counts))
+            patients = map(self._synthetic.generate, row_counts)
+            convention = find_loss_convention(total.task, replica, patients, options.returns_probabilities)
             self._create_total = partial(EvaluationTotal, total.task, convention)
         self._reorders_keys = has_key_order(layout.structure)
         rows = self._synthetic.generate(row_counts[-1])

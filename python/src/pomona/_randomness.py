@@ -57,6 +57,16 @@ def detect_entropy_use(function: Callable[[], object]) -> bool:
     return has_use
 
 
+def seed_generator(generator: Any, seed: int) -> None:
+    value = seed % 2**32
+    if isinstance(generator, torch.Generator):
+        generator.manual_seed(value)
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = type(generator.bit_generator)(value).state
+    else:
+        generator.seed(value)
+
+
 @contextmanager
 def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]:
     """Seed `generators` and the global generators of PyTorch, NumPy and Python, and reserve the global ones."""
@@ -64,13 +74,7 @@ def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]
         if torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
             torch.cuda.manual_seed_all(seed)
         for index, generator in enumerate([torch.default_generator, np.random, random, *generators]):
-            value = (seed + index) % 2**32
-            if isinstance(generator, torch.Generator):
-                generator.manual_seed(value)
-            elif isinstance(generator, np.random.Generator):
-                generator.bit_generator.state = type(generator.bit_generator)(value).state
-            else:
-                generator.seed(value)
+            seed_generator(generator, seed + index)
         yield
 
 

@@ -111,10 +111,25 @@ class _DatasetGraph(ObjectGraph):
         return kind is torch.Tensor or (kind is np.ndarray and not value.dtype.hasobject)
 
 
-def find_generators(dataset: object) -> list[Any]:
-    """Return, in breadth-first order, the generators other than PyTorch's global one that `dataset` references."""
-    generators = _DatasetGraph([dataset]).select_instances(GENERATOR_TYPES)
-    return [generator for generator in generators if generator is not torch.default_generator]
+def find_generators(dataset: object) -> list[tuple[str, Any]]:
+    """Return, in breadth-first order, the generators other than PyTorch's global one that `dataset` references.
+
+    Each has a name: its type, and the attribute or global variable that holds it, if there is one.
+    """
+    graph = _DatasetGraph([dataset])
+    generators = [item for item in graph.select_instances(GENERATOR_TYPES) if item is not torch.default_generator]
+    names: dict[int, str] = {}
+    for owner in graph.objects.values() if generators else ():
+        if type(owner) not in _CONTAINER_TYPES:
+            with suppress(TypeError, ReferenceError):  # The object has no attributes.
+                for name, value in vars(owner).items():
+                    if issubclass(type(value), GENERATOR_TYPES):
+                        names.setdefault(id(value), f"{type(owner).__qualname__}.{name}")
+    names |= {id(namespace.get(name)): name for namespace, name in graph.variables.values()}
+    return [
+        (f"{type(item)} {type(getattr(item, 'bit_generator', None))} {names.get(id(item))}", item)
+        for item in generators
+    ]
 
 
 @cache

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
-from pomona._randomness import seed_generators
+from pomona._dataset_generators import DatasetGenerators
 from pomona._references import find_generators
 
 
@@ -100,7 +100,7 @@ class RowSource:
         self._dataset: Any = dataset
         # All rows, if they are in memory with one layout.
         self.table = dataset if isinstance(dataset, Rows) else find_table(dataset)
-        self._generators = [] if self.table else find_generators(dataset)
+        self.generators = DatasetGenerators([] if self.table else find_generators(dataset))
         self._separates_rows = False
 
     def substitute_rows(self, rows: Rows, separates_rows: bool) -> "RowSource":
@@ -122,14 +122,17 @@ class RowSource:
         """
         if self.table is not None:
             return [self.table.select_rows(torch.from_numpy(row_indexes))]
-        items = []
-        with seed_generators(seed, self._generators):
-            deadline = time.monotonic() + timeout_seconds
-            for index in row_indexes.tolist():
-                items.append(self._dataset[index])
-                if time.monotonic() > deadline:
-                    break
+        timeout_seconds /= self.generators.max_read_count
+        items = self.generators.read_with_seed(lambda: self._read_items(row_indexes, timeout_seconds), seed)
         with suppress(RuntimeError):  # The shapes differ.
             if not self._separates_rows:
                 return [collate_items(items)]
         return [collate_items([item]) for item in items]
+
+    def _read_items(self, row_indexes: NDArray[np.intp], timeout_seconds: float) -> list[Any]:
+        items, deadline = [], time.monotonic() + timeout_seconds
+        for index in row_indexes.tolist():
+            items.append(self._dataset[index])
+            if time.monotonic() > deadline:
+                break
+        return items

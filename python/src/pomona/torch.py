@@ -67,6 +67,7 @@ def train_model(
     row_counts: Sequence[int] | None = None,
     load_seconds_per_patient: float | None = None,
     has_uniform_shapes: bool = False,
+    returns_probabilities: bool | None = None,
     frozen_sha256: str | None = None,
 ) -> StudyResult:
     """Take part in every round of an approved study, and return when it ends or the approved rounds are used.
@@ -99,6 +100,8 @@ def train_model(
             TensorDataset if the sampling rate is below 1.
         has_uniform_shapes: Whether every item has the shapes and dtypes of `example_item`. If not, and the sampling
             rate is below 1, a dataset other than a TensorDataset is timed and computed one patient at a time.
+        returns_probabilities: Whether the outputs are probabilities (True) or logits (False). Binary evaluation
+            requires it if neither the model's last operations nor `loss_function` show that.
         frozen_sha256: The digest of the researcher's frozen tensors, for a study whose initial weights lack it.
 
     Raises:
@@ -122,7 +125,7 @@ def train_model(
     ) as study:
         with global_generator_lock:  # Another thread's trainer may be using the same model.
             _check_tensors(study, model, frozen_sha256)
-        declarations = example_item, row_counts, load_seconds_per_patient, has_uniform_shapes
+        declarations = example_item, row_counts, load_seconds_per_patient, has_uniform_shapes, returns_probabilities
         options = max_batch_bytes, max_batch_row_count, vectorize, *declarations
         settings = study.max_training_seconds, study.min_training_seconds, study.sampling_rate
         datasets = dataset, evaluation_dataset

@@ -1,3 +1,4 @@
+import multiprocessing
 import os
 import subprocess
 from collections.abc import Iterator
@@ -13,6 +14,14 @@ REPOSITORY = Path(__file__).parents[2]
 # Several hospitals share this machine's cores.
 os.environ["OMP_NUM_THREADS"] = "1"
 torch.set_num_threads(1)
+
+
+@pytest.fixture(autouse=True)
+def stop_worker_processes() -> Iterator[None]:
+    yield
+    for process in multiprocessing.active_children():
+        process.kill()
+        process.join()
 
 
 @pytest.fixture(scope="session")

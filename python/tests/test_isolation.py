@@ -174,9 +174,25 @@ def test_state_that_cannot_be_restored_stops_training(dataset):
         LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(-1))
 
 
-@pytest.mark.xfail(reason="later patients would see the state", raises=ValueError, strict=True)
-def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset):
-    assert LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(3)).run_round().any()
+@pytest.mark.parametrize(
+    "can_fork",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="later patients would see the state", raises=ValueError, strict=True)
+        ),
+    ],
+)
+def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset, can_fork, caplog):
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(3))
+    failing_patients = np.unique(np.asarray(OWNERS)[dataset.tensors[1].flatten().numpy() > 3])
+    expected = trainer.run_round(np.setdiff1d(OWNERS, failing_patients))
+    trainer.engine._can_fork = can_fork
+    trainer.prepare_rounds()
+    for _ in range(2):
+        assert trainer.run_round() == pytest.approx(expected, abs=1e-12)
+    assert expected.any()
+    assert f"{{'RestorationError': {len(failing_patients)}}}" in caplog.text
 
 
 class Experiment:

@@ -87,6 +87,32 @@ def test_training_continues_in_one_process_if_forked_ones_fail(inject_fault, mon
     assert local.run_round().tolist() == expected.tolist()
 
 
+@pytest.mark.parametrize("process_count", [1, 3])
+@pytest.mark.parametrize("task", [None, "binary"])
+@pytest.mark.parametrize("is_computing", [False, True])
+def test_call_that_never_returns_loses_only_its_patient(is_computing, task, process_count, caplog):
+    def block_for_patient(layer, rows):
+        if rows.max() == 100:
+            while is_computing:
+                pass
+            time.sleep(3600)
+        return layer(rows)
+
+    dataset = TensorDataset(torch.randn(12, 4), torch.ones(12, 1))
+    dataset.tensors[0][[5, 11]] = 100
+    model = Composite(block_for_patient, nn.Linear(4, 1))
+    local = LocalTrainer(model, dataset, range(12), nn.BCEWithLogitsLoss(), task=task, window_seconds=5)
+    expected = local.run_round([index for index in range(11) if index != 5])
+    local.engine.start_processes(process_count)
+    assert local.engine.pool.process_count == process_count
+    actual = local.run_round()
+    assert np.sort(actual).tolist() == (
+        np.sort(expected).tolist() if task else pytest.approx(np.sort(expected), abs=1e-12)
+    )
+    assert "2 patients count as zero {'TimeoutError': 2}" in caplog.text
+    assert len(multiprocessing.active_children()) == process_count
+
+
 def test_killed_worker_raises_instead_of_losing_patients():
     local = create_trainer(lambda layer, rows: layer(rows))
     with closing(local.trainer):

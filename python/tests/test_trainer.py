@@ -377,8 +377,13 @@ def test_slow_read_is_not_interrupted(vectorize, caplog):
     assert not caplog.text
 
 
-@pytest.mark.xfail(reason="a read or a call that blocks cannot be interrupted safely", strict=True)
-@pytest.mark.parametrize("owner", ["dataset", "model"])
+@pytest.mark.parametrize(
+    "owner",
+    [
+        pytest.param("dataset", marks=pytest.mark.xfail(reason="a read cannot be interrupted safely", strict=True)),
+        "model",
+    ],
+)
 def test_patient_who_blocks_does_not_make_the_round_late(owner):
     clock, rows = Clock(), TensorDataset(torch.arange(6.0)[:, None].expand(-1, 8), torch.ones(6, 1))
 
@@ -394,7 +399,9 @@ def test_patient_who_blocks_does_not_make_the_round_late(owner):
 
     model = Composite(lambda layer, x: layer(block_for_patient(x) if owner == "model" else x), nn.Linear(8, 1))
     dataset, options = RemoteDataset() if owner == "dataset" else rows, {"example_item": EXAMPLE_ITEM}
-    LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=1, **options).run_round()
+    trainer = LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=1, **options)
+    trainer.prepare_rounds()
+    trainer.run_round()
     assert clock.seconds < 1
 
 

@@ -151,9 +151,8 @@ class Engine:
         self._synthetic_rows = self._synthetic.generate(self.patient_limit.typical_row_count)
         self._synthetic_source = self._source.substitute_rows(self._synthetic_rows, False)
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
-        self.pool = WorkerPool(
-            RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
-        )
+        worker = RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
+        self.pool = WorkerPool(worker, worker.watchdog)
 
     def _run_synthetic_patient(self, rows: Rows) -> PatientResult:
         result = self._sequential.run_patient([rows])
@@ -241,6 +240,8 @@ class Engine:
     def prepare_rounds(self, row_counts: NDArray[np.intp]) -> RoundDuration:
         """Start the processes that a round can use, and set `max_row_count`. `row_counts` has each patient's."""
         options = self._options
+        if self._can_fork and self.pool.process_count == 0:
+            self.start_processes(1)  # Only in another process can a call that blocks be ended.
         planned_seconds = seconds = self._scale_and_time_round(options.row_counts or [1])
         if not options.row_counts:
             if options.sampling_rate < 1:
@@ -368,18 +369,18 @@ class Engine:
         key: bytes,
         is_expired: Callable[[], bool],
     ) -> RoundResult:
-        outcome = Outcome()
+        outcome, start_task = Outcome(), self._create_start_task(weights, key)
 
         def run_tasks(tasks: Iterator[_Task]) -> None:
-            for task_outcome in self.pool.run_tasks(takewhile(lambda _: not is_expired(), tasks)):
+            for task_outcome in self.pool.run_tasks(takewhile(lambda _: not is_expired(), tasks), start_task):
                 outcome.add_outcome(task_outcome)
 
         with preserve_global_generators():
-            list(self.pool.broadcast_task(self._create_start_task(weights, key)))
+            list(self.pool.broadcast_task(start_task))
             run_tasks(self._create_batch_tasks(source, patients, key, outcome))
             remaining = [patient for patient in patients if len(patient.row_indexes) not in self.plan.formats]
             run_tasks(self._create_patient_tasks(source, remaining, key, outcome))
-        return RoundResult(list(self.pool.broadcast_task(RoundWorker.finish_round)), outcome)
+        return RoundResult([*outcome.partial_totals, *self.pool.broadcast_task(RoundWorker.finish_round)], outcome)
 
     def _create_start_task(self, weights: Tensors, key: bytes) -> Callable[[RoundWorker], None]:
         arrays = {name: weights[name].cpu().numpy() for name in self._synthetic_weights}

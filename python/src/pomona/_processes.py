@@ -8,8 +8,6 @@ import multiprocessing
 import os
 import pickle
 import signal
-import threading
-import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from multiprocessing.connection import Connection, wait
@@ -18,11 +16,10 @@ from typing import Any, Generic, TypeVar
 import torch
 
 from pomona._randomness import global_generator_lock
+from pomona._watchdog import LastResult, Watchdog
 
 _Worker = TypeVar("_Worker")
 _Result = TypeVar("_Result")
-
-_PARENT_POLL_SECONDS = 0.2
 
 
 @contextmanager
@@ -43,8 +40,8 @@ class WorkerPool(Generic[_Worker]):
     each returned iterator, or call `stop_processes`, before it submits more tasks.
     """
 
-    def __init__(self, worker: _Worker) -> None:
-        self._worker = worker
+    def __init__(self, worker: _Worker, watchdog: Watchdog | None = None) -> None:
+        self._worker, self._watchdog = worker, watchdog or Watchdog()
         self._processes: dict[Any, Any] = {}  # By the parent's end of each one's pipe.
 
     @property
@@ -52,22 +49,28 @@ class WorkerPool(Generic[_Worker]):
         return len(self._processes)
 
     def start_processes(self, count: int) -> None:
+        for _ in range(count):
+            self._start_process()
+
+    def stop_processes(self) -> None:
+        for connection in list(self._processes):
+            self._stop_process(connection)
+
+    def _start_process(self) -> Any:
         context = multiprocessing.get_context("fork")
         # A child inherits the lock as its own, rather than as that of a thread which it does not have.
         with global_generator_lock, use_one_thread():
-            for _ in range(count):
-                parent_end, child_end = context.Pipe()
-                process = context.Process(target=self._serve_tasks, args=(child_end, os.getpid()), daemon=True)
-                process.start()
-                child_end.close()
-                self._processes[parent_end] = process
+            parent_end, child_end = context.Pipe()
+            process = context.Process(target=self._serve_tasks, args=(child_end, os.getpid()), daemon=True)
+            process.start()
+            child_end.close()
+        self._processes[parent_end] = process
+        return parent_end
 
-    def stop_processes(self) -> None:
-        while self._processes:
-            connection, process = self._processes.popitem()
-            process.kill()
-            process.join()
-            connection.close()
+    def _stop_process(self, connection: Any) -> None:
+        (process := self._processes.pop(connection)).kill()
+        process.join()
+        connection.close()
 
     def broadcast_task(
         self, task: Callable[[_Worker], _Result], timeout_seconds: float | None = None
@@ -82,22 +85,41 @@ class WorkerPool(Generic[_Worker]):
         for connection in self._processes:
             if not connection.poll(timeout_seconds):
                 raise TimeoutError(f"a worker process did not answer within {timeout_seconds} s")
-            yield self._receive_result(connection)
+            if isinstance(result := self._receive_result(connection), LastResult):
+                raise ChildProcessError("a worker process blocked, or left state that cannot be restored")
+            yield result
 
-    def run_tasks(self, tasks: Iterable[Callable[[_Worker], _Result]]) -> Iterator[_Result]:
-        """Run each task on one worker, and yield the results in any order."""
+    def run_tasks(
+        self, tasks: Iterable[Callable[[_Worker], _Result]], start_task: Callable[[_Worker], None]
+    ) -> Iterator[_Result]:
+        """Run each task on one worker, and yield the results in any order.
+
+        A process that its watchdog ends is replaced by a new one, which first runs `start_task`.
+        """
         if not self._processes:
             yield from (task(self._worker) for task in tasks)
             return
-        idle, busy = list(self._processes), []
+        idle: list[Any] = list(self._processes)
+        busy: list[Any] = []
+
+        def wait_for_result() -> Any:
+            busy.remove(connection := wait(busy)[0])
+            if isinstance(result := self._receive_result(connection), LastResult):
+                self._stop_process(connection)
+                connection, result = self._start_process(), result.value
+                self._send_message(connection, pickle.dumps(start_task, pickle.HIGHEST_PROTOCOL))
+                self._receive_result(connection)
+            idle.append(connection)
+            return result
+
         for task in tasks:
             message = pickle.dumps(task, pickle.HIGHEST_PROTOCOL)
-            if idle:
-                busy.append(connection := idle.pop())
-            else:
-                yield self._receive_result(connection := wait(busy)[0])
-            self._send_message(connection, message)
-        yield from map(self._receive_result, busy)
+            if not idle:
+                yield wait_for_result()
+            busy.append(idle.pop())
+            self._send_message(busy[-1], message)
+        while busy:
+            yield wait_for_result()
 
     def _send_message(self, connection: Any, message: bytes) -> None:
         with self._report_exit(connection):
@@ -119,14 +141,7 @@ class WorkerPool(Generic[_Worker]):
 
     def _serve_tasks(self, connection: Connection, parent_id: int) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        threading.Thread(target=_exit_after_parent, args=(parent_id,), daemon=True).start()
+        self._watchdog.start_thread(connection, parent_id)
         while True:
             result = pickle.loads(connection.recv_bytes())(self._worker)
             connection.send_bytes(pickle.dumps(result, pickle.HIGHEST_PROTOCOL))
-
-
-def _exit_after_parent(parent_id: int) -> None:
-    """A worker holds patients' records, so it must not outlive a parent that is killed."""
-    while os.getppid() == parent_id:
-        time.sleep(_PARENT_POLL_SECONDS)
-    os._exit(1)

@@ -142,7 +142,7 @@ class Replica:
 
 
 class RestorationError(ValueError):
-    """A call has left state that could reach the next patient, so training must stop."""
+    """A call has left state that could reach the next patient, so its process must compute no further one."""
 
 
 def has_gradient_hooks(tensor: torch.Tensor) -> bool:

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from pomona._sequential import SequentialRunner
 from pomona._time_limit import PatientLimit
 from pomona._totals import INVALID_LABEL_CAUSE, NON_FINITE_CAUSE, Total
 from pomona._vectorized import BatchFormat, BatchRunner
+from pomona._watchdog import Watchdog
 
 
 class TableRows(NamedTuple):
@@ -34,6 +36,8 @@ class Outcome:
     truncated_count: int = 0
     # The number of patients who are computed alone because their layout is not that of `example_item`.
     atypical_count: int = 0
+    # The values of the totals of the worker processes that have exited during the round.
+    partial_totals: list[NDArray[Any]] = field(default_factory=list)
 
     @property
     def has_exception(self) -> bool:
@@ -43,6 +47,7 @@ class Outcome:
         self.zeroed_counts += other.zeroed_counts
         self.truncated_count += other.truncated_count
         self.atypical_count += other.atypical_count
+        self.partial_totals += other.partial_totals
 
 
 @dataclass
@@ -55,6 +60,7 @@ class RoundWorker:
     create_total: Callable[[], Total]
     # By id, which a fork preserves.
     tables: dict[int, Rows]
+    watchdog: Watchdog = field(default_factory=Watchdog)
 
     def start_round(self, weights: dict[str, NDArray[np.float32]], key: bytes) -> None:
         # The copies have the memory alignment of the weights that the batch formats were checked with.
@@ -90,14 +96,21 @@ class RoundWorker:
             self._has_sequential_weights = True
         try:
             rows, seed = [self._resolve_rows(part) for part in parts], derive_seed(self._key, ledger_index)
-            result, used_row_count = self.patient_limit.run_patient(self.sequential, rows, seed)
+            with self.watchdog.limit_call(
+                self.patient_limit.max_seconds, partial(self._create_last_outcome, TimeoutError)
+            ):
+                result, used_row_count = self.patient_limit.run_patient(self.sequential, rows, seed)
             zeroed_count = self._total.add_patient(ledger_index, result)
         except RestorationError:
+            self.watchdog.exit_process(partial(self._create_last_outcome, RestorationError))
             raise
         except Exception as error:
             # Ending the round would show the operator, without noise, that such a patient was sampled.
             return Outcome(zeroed_counts=Counter([type(error).__name__]))
         return Outcome(Counter({self._total.zeroing_cause: zeroed_count}), int(used_row_count < row_count))
+
+    def _create_last_outcome(self, cause: type[Exception]) -> Outcome:
+        return Outcome(Counter([cause.__name__]), partial_totals=[self._total.get_values()])
 
     def _resolve_rows(self, rows: Rows | TableRows) -> Rows:
         if isinstance(rows, Rows):

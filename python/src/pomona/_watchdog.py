@@ -1,0 +1,84 @@
+"""Ends a worker process whose call blocks, or whose parent has exited.
+
+No exception is safe at an arbitrary point of the caller's code. So a thread sends the worker's last result and exits
+the process, which discards the call together with any state that it has changed.
+"""
+
+import os
+import pickle
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any, NamedTuple
+
+_POLL_SECONDS = 0.02
+
+
+class LastResult(NamedTuple):
+    """The result of a task after which the process has exited."""
+
+    value: Any
+
+
+class _Call(NamedTuple):
+    timeout_seconds: float
+    create_result: Callable[[], object]
+
+
+class Watchdog:
+    """It has no effect until a worker process calls `start_thread`."""
+
+    def __init__(self) -> None:
+        self._connection: Connection | None = None
+        self._lock = threading.Lock()  # Guards _call, and is held while the last result is sent.
+        self._call: _Call | None = None
+
+    def start_thread(self, connection: Connection, parent_id: int) -> None:
+        self._connection = connection
+        threading.Thread(target=self._monitor_process, args=(parent_id,), daemon=True).start()
+
+    @contextmanager
+    def limit_call(self, timeout_seconds: float, create_result: Callable[[], object]) -> Iterator[None]:
+        """Exit with the result of `create_result` if the block outlasts `timeout_seconds`."""
+        self._call = _Call(timeout_seconds, create_result)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._call = None
+
+    def exit_process(self, create_result: Callable[[], object]) -> None:
+        """Return only if this is not a worker process."""
+        if self._connection is not None:
+            try:
+                self._connection.send_bytes(pickle.dumps(LastResult(create_result()), pickle.HIGHEST_PROTOCOL))
+            finally:
+                os._exit(1)
+
+    def _monitor_process(self, parent_id: int) -> None:
+        """A call's time excludes suspensions and waits for a processor, which no patient causes."""
+        timed_call, seconds, initial_wait_seconds = None, 0.0, 0.0
+        # A worker holds patients' records, so it must not outlive a parent that is killed.
+        while os.getppid() == parent_id:
+            start_time = time.monotonic()
+            time.sleep(_POLL_SECONDS)
+            with self._lock:
+                if (call := self._call) is None:
+                    continue
+                if call is not timed_call:
+                    timed_call, seconds, initial_wait_seconds = call, 0, _read_processor_wait_seconds()
+                    continue
+                seconds += min(time.monotonic() - start_time, 2 * _POLL_SECONDS)
+                if seconds - (_read_processor_wait_seconds() - initial_wait_seconds) > call.timeout_seconds:
+                    self.exit_process(call.create_result)
+        os._exit(1)
+
+
+def _read_processor_wait_seconds() -> float:
+    """Return the time that the main thread has spent in a run queue, or 0 if the kernel does not report it."""
+    with suppress(OSError):
+        return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
+    return 0

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import torch
+from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from local_round import LocalTrainer
 
@@ -41,13 +42,25 @@ def compute_patient_gradients(build_pair, weights, dataset, owners, clip_norm):
     return gradients
 
 
-def check_round(build_pair, dataset, owners, weight_deviation=0.0, build_reference=None, **options):
-    """Check the sum against the plain loop, and that no patient changes another's part of it. Return the trainer."""
+def check_round(
+    build_pair, dataset, owners, weight_deviation=0.0, build_reference=None, allows_math_kernel=False, **options
+):
+    """Check the sum against the plain loop, and that no patient changes another's part of it. Return the trainer.
+
+    With `allows_math_kernel`, a batched patient's reference has the math attention kernel. The default kernel's
+    backward pass loses precision at large scores, and a batch does not.
+    """
     model, loss_function = build_pair()
     trainer = LocalTrainer(model, dataset, owners, loss_function, **options)
     for weight in trainer.weights.values():
         weight += weight_deviation * torch.randn_like(weight)
     gradients = compute_patient_gradients(build_reference or build_pair, trainer.weights, dataset, owners, 1)
+    if allows_math_kernel:
+        with sdpa_kernel(SDPBackend.MATH):
+            precise_gradients = compute_patient_gradients(build_pair, trainer.weights, dataset, owners, 1)
+        for position, row_count in enumerate(trainer.cohort.count_rows()):
+            if row_count in trainer.engine.plan.formats:
+                gradients[position] = precise_gradients[position]
     finite_gradients = [gradient for gradient in gradients if gradient is not None]
     assert len(finite_gradients) >= len(gradients) / 4
     full_sum, patients = trainer.run_round(), np.unique(owners)

@@ -30,6 +30,10 @@ def sum_code_bags(model, rows):
     return functional.embedding_bag(rows.codes, model.table, **options)[:, None].expand(-1, LENGTH, -1)
 
 
+def apply_attention(model, hidden, rows):
+    return model.encoder(hidden, src_key_padding_mask=rows.codes == CODE_COUNT)
+
+
 def clamp_through_view(model, hidden, rows):
     features = model.convolution(hidden[:, None].expand(-1, 2, -1, -1))
     features.flatten(1).clamp_(-1.5, 1.5)
@@ -69,7 +73,7 @@ ROW_WISE_BLOCKS = [
     lambda model, hidden, rows: hidden + (rows.days < -1)[..., None] * model.linear.bias,
     lambda model, hidden, rows: model.convolution(torch.stack([hidden, hidden.tanh()], 1)).amax(1),
     lambda model, hidden, rows: model.recurrence(hidden)[0],
-    lambda model, hidden, rows: model.encoder(hidden, src_key_padding_mask=rows.codes == CODE_COUNT),
+    apply_attention,
     lambda model, hidden, rows: model.linear(hidden.reshape(-1, WIDTH)).view(len(hidden), LENGTH, WIDTH).cumsum(1),
     lambda model, hidden, rows: (
         model.linear(hidden.transpose(0, 1).flatten(0, 1)).view(LENGTH, -1, WIDTH).movedim(0, 1)
@@ -139,18 +143,26 @@ def check_evaluation(model, loss_function, dataset, owners, **options):
         np.testing.assert_allclose(actual[field], expected[field], rtol=1e-3, atol=1e-4)
 
 
-def check_composition(seed):
-    """Return the strategy with which the trainer computed it."""
+def check_composition(seed, has_default_kernel=False):
+    """Return the strategy with which the trainer computed it. With `has_default_kernel`, it includes attention."""
     generator = random.Random(seed)
     torch.manual_seed(seed)
     encoders, loss_function = generator.sample(ENCODERS, generator.randint(1, 2)), generator.choice(LOSS_FUNCTIONS)
     blocks = generator.choices(ROW_WISE_BLOCKS, k=generator.randint(1, 3))
+    if has_default_kernel and apply_attention not in blocks:
+        blocks.append(apply_attention)
     if generator.random() < 0.4:
         blocks.insert(generator.randint(0, len(blocks)), generator.choice(OTHER_BLOCKS))
     owners = np.random.default_rng(seed).permutation(np.repeat(np.arange(len(ROW_COUNTS)), ROW_COUNTS))
     dataset = generate_dataset(owners)
     options = {"example_item": dataset[1], "max_batch_row_count": generator.choice([64, 256])}
-    trainer = check_round(lambda: (ComposedModel(encoders, blocks), loss_function), dataset, owners, **options)
+    trainer = check_round(
+        lambda: (ComposedModel(encoders, blocks), loss_function),
+        dataset,
+        owners,
+        allows_math_kernel=has_default_kernel,
+        **options,
+    )
     if seed % 4 == 0:
         check_evaluation(ComposedModel(encoders, blocks), loss_function, dataset, owners, **options)
     return trainer.get_strategy()
@@ -163,7 +175,14 @@ def test_random_compositions_match_plain_loop(first_seed):
     strategies = set()
     for seed in range(first_seed, first_seed + 20):
         print(f"seed {seed}")
-        # The fused kernel's backward pass loses precision at large scores, so it is no reference for a batch.
         with sdpa_kernel(SDPBackend.MATH):
             strategies.add(check_composition(seed))
     assert strategies == {"rows", "patients", "sequential"}
+
+
+@pytest.mark.parametrize(
+    "first_seed", [0, 290, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 100, 10))]
+)
+def test_compositions_with_default_attention_kernel_match_plain_loop(first_seed):
+    strategies = {check_composition(seed, has_default_kernel=True) for seed in range(first_seed, first_seed + 10)}
+    assert strategies - {"sequential"}

@@ -286,3 +286,110 @@ def test_declaration_that_contradicts_the_loss_is_refused():
     arguments = build_identity(1), create_binary_dataset(), nn.BCEWithLogitsLoss(), "binary"
     with pytest.raises(EvaluationError, match=r"returns_probabilities is True, but .* takes logits"):
         evaluate_rows(*arguments, returns_probabilities=True)
+
+
+BINARY_LOSS = functional.binary_cross_entropy_with_logits
+
+
+@pytest.mark.parametrize(
+    ("width", "loss_function", "expected_message"),
+    [
+        (3, lambda outputs, labels: functional.cross_entropy(outputs, labels - 1), "other classes"),
+        (
+            3,
+            lambda outputs, labels: functional.cross_entropy(outputs, torch.tensor([2, 0, 1])[labels]),
+            "other classes",
+        ),
+        (1, lambda outputs, labels: BINARY_LOSS(outputs[:, 0], 1.0 - labels), "other classes"),
+        (3, lambda outputs, labels: functional.cross_entropy(-outputs, labels), "negation"),
+        (1, lambda outputs, labels: nn.BCELoss()(1 - outputs[:, 0].sigmoid(), labels.float()), "negation"),
+        (4, lambda outputs, labels: functional.cross_entropy(outputs[:, :3], labels), "only some"),
+        (2, lambda outputs, labels: BINARY_LOSS(outputs[:, 0], labels.float()) + outputs[:, 1].square(), "only some"),
+    ],
+)
+def test_loss_that_transforms_labels_or_outputs_is_refused(width, loss_function, expected_message):
+    dataset, task = TensorDataset(torch.zeros(6, width), LABELS % 2), "binary" if width < 3 else "multiclass"
+    with pytest.raises(EvaluationError, match=f"{expected_message}.* transform the labels in the dataset"):
+        evaluate_rows(build_identity(width), dataset, loss_function, task)
+
+
+@pytest.mark.parametrize(
+    ("width", "loss_function"),
+    [
+        (3, lambda outputs, labels: functional.cross_entropy(outputs / 2 + torch.tensor([9, 0, 0]), labels)),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs - functional.one_hot(labels, 3), labels)),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs, functional.one_hot(labels, 3) * 0.7 + 0.1)),
+        (3, lambda outputs, labels: functional.nll_loss(outputs.softmax(1).log(), labels)),
+        (3, lambda outputs, labels: BINARY_LOSS(outputs, functional.one_hot(labels, 3).float())),
+        (2, lambda outputs, labels: BINARY_LOSS(outputs[:, 1] - outputs[:, 0], 0.9 * labels + 0.05)),
+        (2, lambda outputs, labels: nn.BCELoss()(outputs.softmax(1)[:, 1], labels.float())),
+        (1, lambda outputs, labels: functional.cross_entropy(torch.cat([-outputs, outputs], 1), labels)),
+    ],
+)
+def test_loss_that_keeps_the_classes_is_accepted(width, loss_function):
+    dataset, task = TensorDataset(torch.zeros(6, width), LABELS % 2), "binary" if width < 3 else "multiclass"
+    assert evaluate_rows(build_identity(width), dataset, loss_function, task)["label"].tolist() == (LABELS % 2).tolist()
+
+
+@pytest.mark.parametrize(("vectorize", "combines_rows"), [(True, False), (True, True), (False, True)])
+@pytest.mark.parametrize("is_table", [True, False])
+@pytest.mark.parametrize(
+    ("loss_function", "labels", "missing_label"),
+    [
+        (nn.BCEWithLogitsLoss(), LABELS[:, None] % 2.0, math.nan),
+        (nn.BCEWithLogitsLoss(), LABELS[:, None] % 2.0, -100),
+        (nn.CrossEntropyLoss(), LABELS, -1),
+        (nn.CrossEntropyLoss(), LABELS, -100),
+        (nn.CrossEntropyLoss(), functional.one_hot(LABELS).float(), 0),
+    ],
+)
+def test_loss_leaves_out_rows_without_a_label(
+    loss_function, labels, missing_label, is_table, vectorize, combines_rows, caplog
+):
+    width, task = (3, "multiclass") if isinstance(loss_function, nn.CrossEntropyLoss) else (1, "binary")
+    model = build_identity(width, lambda logits: logits + logits.mean(0) if combines_rows else logits)
+    dataset = TensorDataset(inputs := torch.linspace(-1, 2, 6 * width).view(6, -1), labels.clone())
+    dataset.tensors[1][[1, 3]] = missing_label
+    rows = evaluate_rows(model, dataset if is_table else list(dataset), loss_function, task, vectorize)
+    first_loss = loss_function(model(inputs[:3])[::2], labels[:3:2]).item()
+    last_loss = loss_function(model(inputs[4:]), labels[4:]).item()
+    assert rows["patient"].tolist() == [0, 0, 2, 2]
+    assert rows["loss"] == pytest.approx([first_loss] * 2 + [last_loss] * 2)
+    assert not caplog.text
+
+
+def test_batched_patient_whose_loss_has_an_unlabeled_row_is_reported(caplog):
+    dataset = TensorDataset(torch.zeros(6, 1), torch.ones(6, 1))
+    dataset.tensors[1][1] = math.nan
+    model = build_identity(1, lambda logits: logits + logits.mean(0))
+    assert evaluate_rows(model, dataset, nn.BCEWithLogitsLoss(), "binary", sampling_rate=0.5)["patient"].tolist() == [
+        1,
+        2,
+        2,
+    ]
+    assert "1 patients count as zero {'invalid label': 1}" in caplog.text
+
+
+class ClassAttributeLoss(MaskedLoss):
+    ignore_index = 0
+
+    def __init__(self):
+        super().__init__(0, {})
+        del self.ignore_index
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "create_loss",
+    [
+        ClassAttributeLoss,
+        lambda: MaskedLoss(0, {}).forward,
+        lambda: partial(MaskedLoss(0, {})),
+        lambda: torch.compile(MaskedLoss(0, {})),
+        lambda: torch.jit.script(nn.CrossEntropyLoss(ignore_index=0)),
+    ],
+    ids=["class attribute", "method", "partial", "compiled", "scripted"],
+)
+def test_ignore_index_of_a_class_or_a_wrapped_loss_applies(create_loss):
+    rows = evaluate_rows(build_identity(3), TensorDataset(torch.zeros(6, 3), LABELS), create_loss(), "multiclass")
+    assert rows["label"].tolist() == [1, 2, 2, 1]

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from numbers import Real
+from types import MethodType
 from typing import Any
 
 import torch
@@ -12,6 +13,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from pomona._loss_agreement import check_loss_agreement
 from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
@@ -132,10 +134,9 @@ def find_loss_convention(
     """Raise EvaluationError if the calls for the synthetic `patients` leave the meaning of a tensor ambiguous."""
     if task == "regression":
         return LossConvention()
-    function = replica.loss_function
-    options = function.keywords if isinstance(function, partial) else getattr(function, "__dict__", {})
+    attribute_value = _find_ignore_index(replica.loss_function)
     # These apply if no loss of PyTorch receives the tensor.
-    defaults = {"ignore_index": options["ignore_index"]} if "ignore_index" in options else {}
+    defaults: dict[str, Any] = {} if attribute_value is None else {"ignore_index": attribute_value}
     observed: dict[str, set[Any]] = defaultdict(set)
     has_ambiguous_outputs = False
     for rows in patients:
@@ -172,7 +173,7 @@ def find_loss_convention(
             "neither the model's last operations nor loss_function show whether the outputs are probabilities or "
             "logits: pass returns_probabilities=True for probabilities, or False for logits"
         )
-    attribute_value, default_index = defaults.get("ignore_index"), LossConvention().ignore_index
+    default_index = LossConvention().ignore_index
     if isinstance(attribute_value, Real) and attribute_value != default_index:
         # A loss that masks the rows itself leaves the ignore_index argument of its PyTorch calls at the default.
         observed["ignore_index"] = (observed["ignore_index"] - {default_index}) | {attribute_value}
@@ -182,4 +183,16 @@ def find_loss_convention(
                 f"loss_function passes the logits or the labels to losses that differ in {name} {sorted(values)}, "
                 "and evaluation rounds need one interpretation: use losses that agree"
             )
-    return LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
+    defaults["applies_ignore_index"] = "ignore_index" in observed or isinstance(attribute_value, Real)
+    convention = LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
+    check_loss_agreement(replica, rows, convention.has_probabilities)
+    return convention
+
+
+def _find_ignore_index(function: Any) -> Any:
+    """Return the attribute or keyword `ignore_index` of a loss function, or of the object that it calls, or None."""
+    if isinstance(function, partial):
+        return function.keywords.get("ignore_index", _find_ignore_index(function.func))
+    if isinstance(function, MethodType):
+        function = function.__self__
+    return getattr(function, "ignore_index", None)

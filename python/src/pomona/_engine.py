@@ -4,21 +4,24 @@ import math
 import sys
 import time
 import timeit
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import cycle, starmap, takewhile
-from typing import Any, NamedTuple
+from itertools import chain, cycle, starmap, takewhile
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.utils._pytree import tree_unflatten
 from torch.utils.data import Dataset
 
 from pomona._allowlist import VectorizationError
 from pomona._conventions import find_loss_convention
 from pomona._key_order import has_key_order, reads_key_order, reorder_keys
 from pomona._planning import MAX_BATCHED_ROW_COUNT, BatchPlan, BatchPlanner
+from pomona._predictions import PredictionReader
 from pomona._preflight import (
     DEFAULT_ROW_COUNTS,
     check_repeatability,
@@ -38,7 +41,7 @@ from pomona._study import Patient, _logger
 from pomona._time_limit import PatientLimit
 from pomona._totals import EvaluationTotal, Total
 from pomona._tracing import CallTracer
-from pomona._vectorized import BatchRunner
+from pomona._vectorized import BatchFormat, BatchRunner
 from pomona._weights import Tensors
 from pomona._worker import Outcome, RoundWorker, TableRows
 
@@ -138,6 +141,7 @@ class Engine:
         self._can_fork = self._sequential.device.type == "cpu" and sys.platform == "linux"
         # Why the plan is empty.
         self.sequential_reason: str | None = None
+        self._reader: PredictionReader | None = None
         with preserve_global_generators(), use_one_thread():
             replica.set_weights(self._synthetic_weights)
             self._run_preflight()
@@ -151,6 +155,7 @@ class Engine:
         self._synthetic_rows = self._synthetic.generate(self.patient_limit.typical_row_count)
         self._synthetic_source = self._source.substitute_rows(self._synthetic_rows, False)
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
+        self._sequential.reader = self._reader
         worker = RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
         self.pool = WorkerPool(worker, worker.watchdog)
 
@@ -168,6 +173,7 @@ class Engine:
             patients = map(self._synthetic.generate, row_counts)
             convention = find_loss_convention(total.task, replica, patients, options.returns_probabilities)
             self._create_total = partial(EvaluationTotal, total.task, convention)
+            self._reader = None if total.task == "regression" else PredictionReader(total.task, convention)
         self._reorders_keys = has_key_order(layout.structure)
         rows = self._synthetic.generate(row_counts[-1])
         check_repeatability(self._sequential, rows)
@@ -410,13 +416,46 @@ class Engine:
                 if not typical:
                     continue
                 batch, rows = list(typical), concatenate_rows(list(typical.values()))
-            yield partial(
-                RoundWorker.add_batch,
-                batch_format=batch_format,
-                ledger_indexes=[patient._ledger_index for patient in batch],
-                slot_counts=[len(patient.row_indexes) // batch_format.rows_per_slot for patient in batch],
-                rows=rows,
-            )
+            if self._reader is None:
+                yield _create_batch_task(batch_format, batch, rows)
+            else:
+                yield from self._create_evaluation_tasks(self._reader, source, batch_format, batch, rows)
+
+    def _create_evaluation_tasks(
+        self,
+        reader: PredictionReader,
+        source: RowSource,
+        batch_format: BatchFormat,
+        batch: list[Patient],
+        rows: Rows | TableRows,
+    ) -> Iterator[_Task]:
+        """Yield tasks for `batch` in which the loss function receives no row without a label.
+
+        A slot cannot omit some of its rows, so such a patient is computed alone. With a secret sample that time is not
+        planned for, and the patient stays in the batch.
+        """
+        values = (
+            rows if isinstance(rows, Rows) else cast(Rows, source.table).select_rows(torch.from_numpy(rows.row_indexes))
+        )
+        targets = tree_unflatten(values.columns, values.structure)[1]
+        is_omitted = reader.find_omitted_rows(targets, values.row_count).numpy()
+        is_row_wise = batch_format.rows_per_slot == 1
+        if not is_omitted.any() or (not is_row_wise and self._options.sampling_rate < 1):
+            yield _create_batch_task(batch_format, batch, rows)
+            return
+        patients_by_count: dict[int, list[Patient]] = defaultdict(list)
+        end = 0
+        for patient in batch:
+            positions = np.arange(end, end := end + len(patient.row_indexes))
+            labeled_count = np.count_nonzero(~is_omitted[positions])
+            if labeled_count == len(positions) or (is_row_wise and labeled_count in batch_format.loss_group_sizes):
+                patients_by_count[int(labeled_count)].append(Patient(positions, patient._ledger_index))
+            elif labeled_count > 0:
+                yield _create_patient_task(patient, [values.select_rows(torch.from_numpy(positions))])
+        if batch := list(chain.from_iterable(patients_by_count.values())):
+            order = np.concatenate([patient.row_indexes for patient in batch])
+            task = _create_batch_task(batch_format, batch, values.select_rows(torch.from_numpy(order)))
+            yield partial(task, is_omitted=is_omitted[order] if is_row_wise else None)
 
     def _create_patient_tasks(
         self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome
@@ -443,3 +482,15 @@ class Engine:
 def _create_patient_task(patient: Patient, parts: Sequence[Rows | TableRows]) -> _Task:
     row_count = len(patient.row_indexes)
     return partial(RoundWorker.add_patient, ledger_index=patient._ledger_index, row_count=row_count, parts=parts)
+
+
+def _create_batch_task(
+    batch_format: BatchFormat, batch: Sequence[Patient], rows: Rows | TableRows
+) -> Callable[..., Outcome]:
+    return partial(
+        RoundWorker.add_batch,
+        batch_format=batch_format,
+        ledger_indexes=[patient._ledger_index for patient in batch],
+        slot_counts=[len(patient.row_indexes) // batch_format.rows_per_slot for patient in batch],
+        rows=rows,
+    )

@@ -23,6 +23,8 @@ class Predictions(NamedTuple):
     # A row without a label is left out, and so is a patient with a label that is not valid for the task.
     is_labeled: torch.Tensor
     is_valid: torch.Tensor
+    # As in `PredictionReader.find_omitted_rows`.
+    is_omitted: torch.Tensor
 
 
 class LossConvention(NamedTuple):
@@ -30,12 +32,14 @@ class LossConvention(NamedTuple):
     # Whether the outputs are probabilities instead of logits, and whether the labels are -1 and 1.
     has_probabilities: bool = False
     has_signed_labels: bool = False
+    # Whether the loss function itself leaves out the rows whose label is `ignore_index`.
+    applies_ignore_index: bool = False
 
 
 class PredictionReader:
     def __init__(self, task: str, convention: LossConvention) -> None:
         self._task = task
-        self._ignore_index, self._has_probabilities, self._has_signed_labels = convention
+        self._ignore_index, self._has_probabilities, self._has_signed_labels, self._applies_ignore_index = convention
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -47,9 +51,9 @@ class PredictionReader:
         """
         if self._task == "regression":
             zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
-            return Predictions(zeros, zeros, zeros == 0, zeros == 0)
+            return Predictions(zeros, zeros, zeros == 0, zeros == 0, zeros != 0)
         logits, labels = (
-            _flatten_rows(select_slots(select_tensor(value, name, key)), name, row_count)
+            _flatten_rows(select_slots(select_tensor(value, name, key).detach()), name, row_count)
             for value, name, key in ((outputs, "outputs", "logits"), (targets, "targets", "labels"))
         )
         logit_count, label_count = logits.shape[2], labels.shape[2]
@@ -59,7 +63,21 @@ class PredictionReader:
                 f"which does not fit evaluation.task {self._task}"
             )
         classes, is_labeled, is_valid = self._read_labels(labels, logit_count)
-        return Predictions(classes, self._read_logits(logits), is_labeled, is_valid)
+        return Predictions(
+            classes, self._read_logits(logits), is_labeled, is_valid, self._find_omitted(labels, is_labeled)
+        )
+
+    def find_omitted_rows(self, targets: Any, row_count: int) -> torch.Tensor:
+        """Return whether each row has no label, and is not left out by the loss function's own `ignore_index`."""
+        if self._task == "regression":
+            return torch.zeros(row_count, dtype=torch.bool)
+        labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)
+        return self._find_omitted(labels, self._read_labels(labels, 2)[1])[0]
+
+    def _find_omitted(self, labels: torch.Tensor, is_labeled: torch.Tensor) -> torch.Tensor:
+        if self._applies_ignore_index and labels.shape[2] == 1:
+            return ~is_labeled & (labels[..., 0] != self._ignore_index)
+        return ~is_labeled
 
     def _read_logits(self, logits: torch.Tensor) -> torch.Tensor:
         if self._task == "multiclass":
@@ -93,7 +111,7 @@ def select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
             f"the {name} have {len(tensors)} tensors, and evaluation rounds need the {key}: "
             f"use a dictionary or a named tuple that has them under the name {key!r}"
         )
-    return tensors[0].detach()
+    return tensors[0]
 
 
 def _flatten_rows(tensor: torch.Tensor, name: str, row_count: int) -> torch.Tensor:

@@ -4,12 +4,14 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import nullcontext
+from functools import partial
 from typing import Any, NamedTuple
 
 import torch
 from torch.overrides import TorchFunctionMode, redispatch_function
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
+from pomona._predictions import PredictionReader, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
 
@@ -69,6 +71,8 @@ class SequentialRunner:
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
         self.device = next(iter(replica.parameters.values())).device
+        # In evaluation, it finds the rows that the loss function must not receive.
+        self.reader: PredictionReader | None = None
 
     def run_patient(
         self,
@@ -101,12 +105,27 @@ class SequentialRunner:
                 for pair, row_count in zip(pairs, row_counts, strict=True)
                 if not self.replica.is_training
             ]
-            losses = [self.replica.compute_loss(*pair) for pair in pairs]
+            if self.reader is not None:
+                labeled = map(partial(_select_labeled_rows, self.reader), pairs, row_counts)
+                pairs = [pair for pair in labeled if pair is not None]
+            losses = [self.replica.compute_loss(*pair) for pair in pairs] or [torch.zeros(())]
             loss = losses[0] if len(losses) == 1 else torch.stack(losses).mean()
         if self.replica.is_training:
             # Reentrant activation checkpointing does not support torch.autograd.grad.
             torch.autograd.backward(loss)
         return loss, calls
+
+
+def _select_labeled_rows(reader: PredictionReader, pair: Any, row_count: int) -> Any:
+    """Return the outputs and the targets of the rows that have a label, or None if there are none."""
+    is_omitted = reader.find_omitted_rows(pair[1], row_count)
+    if is_omitted.all():
+        return None
+    # An object of another class than PyTorch's containers cannot be rebuilt with fewer rows.
+    logits = select_tensor(pair[0], "outputs", "logits") if is_omitted.any() else None
+    if logits is None or not any(leaf is logits for leaf in tree_leaves(pair[0])):
+        return pair
+    return tree_map_only(torch.Tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item, pair)
 
 
 def _can_concatenate(trees: Sequence[Any]) -> bool:

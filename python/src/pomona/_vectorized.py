@@ -12,7 +12,9 @@ from collections.abc import Iterator, Mapping, Sequence
 from itertools import groupby
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch.func import vmap
 
 from pomona._clipping import Gradient, Segment
@@ -93,8 +95,12 @@ class BatchRunner(NamedTuple):
         rows: Rows,
         slot_counts: Sequence[int],
         streams: BatchStreams | None = None,
+        is_omitted: NDArray[np.bool_] | None = None,
     ) -> BatchResult:
-        """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills."""
+        """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills.
+
+        In evaluation, `is_omitted` marks the slots that only the model receives. Each patient must have another.
+        """
         sizes, rows_per_slot = (batch_format.batch_size, *batch_format.reduced_sizes), batch_format.rows_per_slot
         batch_size = min(size for size in sizes if size * rows_per_slot >= rows.row_count)
         columns = [_pad_tensor(torch.unflatten(item, 0, (-1, rows_per_slot)), batch_size) for item in rows.columns]
@@ -103,10 +109,13 @@ class BatchRunner(NamedTuple):
             shared = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
             expanded = [item.detach().expand(batch_size, *item.shape).requires_grad_() for item in shared.values()]
             outputs, interpreter = _run_slots(trace.model, expanded + columns[:input_count], shared, streams)
-        pair, segments = Rows(trace.pair_structure, outputs + columns[input_count:]), _find_segments(slot_counts)
+        pair, failures = Rows(trace.pair_structure, outputs + columns[input_count:]), interpreter.failures
+        if is_omitted is not None:
+            pair, slot_counts, failures = _omit_slots(pair, slot_counts, failures, torch.from_numpy(is_omitted))
+        segments = _find_segments(slot_counts)
         differentiated = [outputs[index] for index in trace.differentiated_indexes]
         output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiated]
-        losses, failures = [], interpreter.failures
+        losses = []
         for segment in segments:
             group_size = batch_format.loss_group_sizes[segment.slot_count]
             for part in _split_segment(segment, group_size):
@@ -147,6 +156,17 @@ class BatchRunner(NamedTuple):
         count = segment.patient_count
         failures = [Failure(cause, has_failed[:count]) for cause, has_failed in interpreter.failures]
         return LossResult(losses.detach()[:count].float(), [gradient[:count] for gradient in gradients], failures)
+
+
+def _omit_slots(
+    pair: Rows, slot_counts: Sequence[int], failures: Sequence[Failure], is_omitted: torch.Tensor
+) -> tuple[Rows, list[int], list[Failure]]:
+    """A failure in an omitted slot still fails its patient, as in a plain call."""
+    owners, slots = torch.repeat_interleave(torch.tensor(slot_counts)), (~is_omitted).nonzero().flatten()
+    remaining_failures = [
+        Failure(cause, torch.isin(owners[slots], owners[has_failed[: len(owners)]])) for cause, has_failed in failures
+    ]
+    return pair.select_rows(slots), owners[slots].bincount().tolist(), remaining_failures
 
 
 def _split_segment(segment: Segment, max_patient_count: int) -> Iterator[Segment]:

@@ -72,7 +72,12 @@ class RoundWorker:
         return self._total.get_values()
 
     def add_batch(
-        self, batch_format: BatchFormat, ledger_indexes: list[int], slot_counts: list[int], rows: Rows | TableRows
+        self,
+        batch_format: BatchFormat,
+        ledger_indexes: list[int],
+        slot_counts: list[int],
+        rows: Rows | TableRows,
+        is_omitted: NDArray[np.bool_] | None = None,
     ) -> Outcome:
         """No record makes a batch raise, so its time does not depend on how many of its patients fail.
 
@@ -84,7 +89,7 @@ class RoundWorker:
         # The format was checked with one intra-op thread.
         with use_one_thread():
             result = self.vectorized.run_batch(
-                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams
+                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams, is_omitted
             )
             counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
         return Outcome(zeroed_counts=counts + Counter(result.failure_counts))

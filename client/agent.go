@@ -6,10 +6,14 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
 
 // ErrStudyEnded means that the study is complete or stopped, and starts no further attempt.
 var ErrStudyEnded = agent.ErrStudyEnded
+
+// ErrRevoked means that 'pomona agent revoke' has revoked the study for the configuration that [LoadConfig] read.
+var ErrRevoked = approval.ErrRevoked
 
 // ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline. Nobody was charged.
 var ErrTrainerTooSlow = agent.ErrTrainerTooSlow
@@ -60,11 +64,11 @@ type Trainer func(ctx context.Context, model *Model, update *Update) error
 //
 // If trainer fails or is late, the error is logged and the agent drops out of that attempt. If the
 // study's sampling rate is below 1 it uploads noise instead, because a dropout could reveal who was
-// sampled. Calls of trainer never overlap, and the agent joins no attempt while one is running. If trainer keeps
-// failing, as a whole or for most patients, Run returns [ErrTrainerFailing].
+// sampled. Calls of trainer never overlap. If trainer keeps failing,
+// as a whole or for most patients, Run returns [ErrTrainerFailing].
 //
-// So that a late trainer spends no allowance, such a study requires [WithRehearsal], and an evaluator requires
-// [WithEvaluationRehearsal], unless the shortest training window leaves a second for each patient of the largest
+// A late trainer's patients are charged at a sampling rate below 1. So such a study requires [WithRehearsal], and an evaluator
+// requires [WithEvaluationRehearsal], unless the shortest training window leaves a second for each patient of the largest
 // likely sample. Otherwise Run returns [ErrRehearsalRequired] before it joins. No check reads a patient's records.
 //
 // Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last

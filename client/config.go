@@ -17,6 +17,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
 
 // Deployment is a consortium's verified manifest. It is safe for concurrent use.
@@ -98,7 +99,7 @@ type Config struct {
 
 // LoadConfig reads the TOML configuration file at path, or at $POMONA_CONFIG if path is empty.
 // An Agent or Ledger of the result writes each new manifest to the manifest's file, and reloads a
-// renewed certificate.
+// renewed certificate. An Agent fails with [ErrRevoked] for a study that 'pomona agent revoke' has revoked with that file.
 func LoadConfig(path string) (Config, error) {
 	loaded, err := config.Load(path)
 	if err != nil {
@@ -160,12 +161,17 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 	if config.RetryDelay < 0 {
 		return agent.Options{}, fmt.Errorf("Config.RetryDelay is %v, expected at least 0", config.RetryDelay)
 	}
+	var approvals *approval.Store
+	if source := config.Deployment.source; source != nil && source.Agent != nil && local == source.Identity {
+		approvals = approval.NewStore(source)
+	}
 	dialer := transport.NewDialer(local, config.Proxy)
 	return agent.Options{
-		Shared:   config.Deployment.shared,
-		Identity: local,
-		Dialer:   dialer,
-		Ledger:   ledgerclient.New(dialer, config.LedgerAddresses),
+		Approvals: approvals,
+		Shared:    config.Deployment.shared,
+		Identity:  local,
+		Dialer:    dialer,
+		Ledger:    ledgerclient.New(dialer, config.LedgerAddresses),
 		FollowIdentity: func(ctx context.Context, isCurrent func(uint64) bool) {
 			config.followIdentity(ctx, dialer, isCurrent)
 		},

@@ -140,9 +140,13 @@ type GetPatientPoliciesResponse struct {
 	// ascending order.
 	PatientIndexes []uint32 `protobuf:"fixed32,1,rep,packed,name=patient_indexes,json=patientIndexes,proto3" json:"patient_indexes,omitempty"`
 	// One per patient.
-	PolicyIds     []byte `protobuf:"bytes,2,opt,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PolicyIds []byte `protobuf:"bytes,2,opt,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
+	// The listed duplicates of merges, and the kept token of each. It omits one
+	// whose kept token's shard does not answer.
+	DuplicateIndexes []uint32 `protobuf:"fixed32,3,rep,packed,name=duplicate_indexes,json=duplicateIndexes,proto3" json:"duplicate_indexes,omitempty"`
+	KeptIndexes      []uint32 `protobuf:"fixed32,4,rep,packed,name=kept_indexes,json=keptIndexes,proto3" json:"kept_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPatientPoliciesResponse) Reset() {
@@ -185,6 +189,20 @@ func (x *GetPatientPoliciesResponse) GetPatientIndexes() []uint32 {
 func (x *GetPatientPoliciesResponse) GetPolicyIds() []byte {
 	if x != nil {
 		return x.PolicyIds
+	}
+	return nil
+}
+
+func (x *GetPatientPoliciesResponse) GetDuplicateIndexes() []uint32 {
+	if x != nil {
+		return x.DuplicateIndexes
+	}
+	return nil
+}
+
+func (x *GetPatientPoliciesResponse) GetKeptIndexes() []uint32 {
+	if x != nil {
+		return x.KeptIndexes
 	}
 	return nil
 }
@@ -596,11 +614,13 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x19GetPatientPoliciesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"d\n" +
+	"patientSet\"\xb4\x01\n" +
 	"\x1aGetPatientPoliciesResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\aR\x0epatientIndexes\x12\x1d\n" +
 	"\n" +
-	"policy_ids\x18\x02 \x01(\fR\tpolicyIds\"Q\n" +
+	"policy_ids\x18\x02 \x01(\fR\tpolicyIds\x12+\n" +
+	"\x11duplicate_indexes\x18\x03 \x03(\aR\x10duplicateIndexes\x12!\n" +
+	"\fkept_indexes\x18\x04 \x03(\aR\vkeptIndexes\"Q\n" +
 	"\x1aListHospitalBudgetsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

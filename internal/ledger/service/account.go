@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -85,7 +87,37 @@ func (service *Service) GetPatientPolicies(
 	}
 	query := &statev1.ShardQuery{Operation: operation}
 	result, err := service.router.QueryShard(router.WithLargeResult(ctx), request.Shard, query)
-	return result.GetPatientPolicies(), err
+	if err != nil {
+		return nil, err
+	}
+	service.addKeptIndexes(ctx, result)
+	return result.GetPatientPolicies(), nil
+}
+
+// keptReadTimeout keeps another shard's outage from delaying the registration of this shard's patients.
+const keptReadTimeout = 500 * time.Millisecond
+
+// addKeptIndexes adds to result.PatientPolicies the duplicates whose kept token it can read.
+func (service *Service) addKeptIndexes(ctx context.Context, result *statev1.ShardResult) {
+	ctx, cancel := context.WithTimeout(ctx, keptReadTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(parallelKeptReadCount)
+	var mutex sync.Mutex
+	response := result.GetPatientPolicies()
+	for number, position := range result.ForwardedPositions {
+		group.Go(func() error {
+			kept := &pomonav1.KeptBudget{}
+			if service.readKeptBudget(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize], kept) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				response.DuplicateIndexes = append(response.DuplicateIndexes, response.PatientIndexes[position])
+				response.KeptIndexes = append(response.KeptIndexes, kept.KeptIndex)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 }
 
 // GetUploadCharge implements LedgerService.

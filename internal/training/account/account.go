@@ -54,6 +54,9 @@ type Account struct {
 	// lifetime bounds the calls to the ledger, which may outlast the join that started them.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// These limit the queries for merges. store.mutex guards them.
+	nextMergeQueryTime   time.Time
+	mergeQueryEntryCount int
 }
 
 // Open loads an account, or creates an empty one.
@@ -66,7 +69,7 @@ func OpenContext(ctx context.Context, options Options) (*Account, error) {
 		return nil, fmt.Errorf("open account %s: %w", options.Path, err)
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Account{options, store, lifetime, cancel}, nil
+	return &Account{options: options, store: store, lifetime: lifetime, cancel: cancel}, nil
 }
 
 // Close cancels the calls to the ledger. Later use of the account fails.
@@ -113,11 +116,19 @@ func (account *Account) dividePatients(state *state, attempt Attempt, patients [
 		return selection{}, err
 	}
 	result := selection{allowed: make([]patient.Index, 0, len(patients)), costUnits: costUnits}
+	duplicates := state.groupDuplicates()
 	for position, stored := range state.entries.findEntries(patients) {
 		index := patients[position]
 		if stored == nil || stored.isRetired {
 			result.unknown = append(result.unknown, index)
 			continue
+		}
+		if len(state.keptIndexes) > 0 {
+			combined, isBounded := state.combineEntries(*stored, duplicates[index])
+			if _, isDuplicate := state.keptIndexes[index]; isDuplicate || !isBounded {
+				continue
+			}
+			stored = &combined
 		}
 		spentUnits := stored.settled.MaxUnits
 		if account.options.IsStrict {
@@ -135,7 +146,7 @@ func (account *Account) dividePatients(state *state, attempt Attempt, patients [
 }
 
 // SelectPatients returns those of patients, in order, who have the allowance for attempt. It calls the ledger only
-// for new patients and for uploads that attempt.LastCommit does not settle. Once ctx ends it stops waiting for the
+// for new patients, merges, and uploads that attempt.LastCommit does not settle. Once ctx ends it stops waiting for the
 // answers, and omits the patients who depend on them.
 func (account *Account) SelectPatients(
 	ctx context.Context, attempt Attempt, patients []patient.Index,
@@ -145,16 +156,20 @@ func (account *Account) SelectPatients(
 	}
 	var selected selection
 	var queried []*statev1.PendingUpload
+	var mergeCandidates []patient.Index
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 		selected, err = account.dividePatients(state, attempt, patients)
 		account.store.startJoin(attempt.ID)
 		queried = state.scheduleQueries(attempt.ID, selected.blocked, time.Now())
+		if account.isMergeQueryDue(time.Now(), state.entryCount+len(selected.unknown)) {
+			mergeCandidates = state.listMergeCandidates()
+		}
 		return nil, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := account.queryLedger(ctx, selected, queried); err != nil {
+	if err := account.queryLedger(ctx, selected, queried, mergeCandidates); err != nil {
 		return nil, err
 	}
 	if len(selected.blocked)+len(selected.unknown) > 0 {
@@ -220,7 +235,7 @@ func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hol
 		}
 		upload := &statev1.PendingUpload{
 			Id: hold.uploadID, Attempt: attempt.ID, Client: account.options.Client, RosterIndex: admission.RosterIndex,
-			WorstCaseUnits: selected.costUnits, TimeUnixMs: time.Now().UnixMilli(),
+			WorstCaseUnits: selected.costUnits, TimeUnixMs: time.Now().UnixMilli(), LedgerPolicyIds: state.ledgerPolicyIDs,
 		}
 		upload.BestCaseUnits, err = state.computeCosts(admission.MaxNoiseMultiplier, attempt.SamplingRate)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/csv"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -21,10 +22,12 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/account"
+	"github.com/pomona-consortium/pomona/internal/training/agent/daemon"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -220,5 +223,39 @@ func BenchmarkReconcileMillionPatients(b *testing.B) {
 	opened.Close()
 	for b.Loop() {
 		consortium.reconcileHospital(b, hospital)
+	}
+}
+
+func TestClientReadsMergesOfItsPatients(t *testing.T) {
+	consortium := startConsortium(t)
+	added := consortium.addHospital(t, "hospital-0", 2, "small")
+	kept, duplicate := sha256.Sum256(fmt.Append(nil, added.name, "small", 0)), sha256.Sum256(fmt.Append(nil, added.name, "small", 1))
+	consortium.runCommand(t, "admin", "patients", "merge", hex.EncodeToString(kept[:]), hex.EncodeToString(duplicate[:]))
+	response := testutil.Must(openLedger(t, added.config).GetPatientPolicies(t.Context(), &pomonav1.GetPatientPoliciesRequest{
+		Shard: patient.GetShard(added.patients[1]), PatientSet: patient.EncodeSet(patient.NewSet(added.patients...)),
+	}))
+	if !slices.Equal(response.DuplicateIndexes, added.patients[1:]) || !slices.Equal(response.KeptIndexes, added.patients[:1]) {
+		t.Errorf("response is %v, expected that the second of %v is a duplicate of the first", response, added.patients)
+	}
+}
+
+func TestLibraryLeavesRevokedStudy(t *testing.T) {
+	consortium := startConsortium(t)
+	added := consortium.addHospital(t, "hospital-0", 1, "large")
+	approval := testutil.Must(consortium.operator.SubmitStudy(t.Context(), &pomonav1.StudySpec{
+		Name: "revoked", RoundCount: 1, ClipNorm: 1, NoiseMultiplier: 10, MaxCohortSize: 1200, ClientCount: 3,
+		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
+	}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{4}}}))))
+	agent := testutil.Must(client.NewAgent(added.config))
+	defer agent.Close()
+	study := testutil.Must(agent.OpenStudy(t.Context(), approval))
+
+	store := testutil.Must(daemon.OpenApprovals(testutil.Must(config.Load(filepath.Join(added.directory, "agent.toml")))))
+	testutil.Must(store.ApproveStudy(approval.Study, approval.SpecHash, 1))
+	testutil.Must(store.RevokeStudy(approval.Study))
+	_, awaitErr := study.AwaitAttempt(t.Context())
+	_, openErr := agent.OpenStudy(t.Context(), approval)
+	if !errors.Is(awaitErr, client.ErrRevoked) || !errors.Is(openErr, client.ErrRevoked) {
+		t.Errorf("AwaitAttempt returned %v and OpenStudy %v, expected %v", awaitErr, openErr, client.ErrRevoked)
 	}
 }

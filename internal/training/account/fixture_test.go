@@ -64,7 +64,14 @@ func (ledger *mockLedger) GetPatientPolicies(
 	patients := testutil.Must(patient.DecodeSet(request.PatientSet))
 	patients.Remove(unenrolledIndex)
 	indexes := patients.ToArray()
-	return &pomonav1.GetPatientPoliciesResponse{PatientIndexes: indexes, PolicyIds: make([]byte, len(indexes))}, nil
+	response := &pomonav1.GetPatientPoliciesResponse{PatientIndexes: indexes, PolicyIds: make([]byte, len(indexes))}
+	for _, kept := range ledger.budgets.GetKeptBudgets() {
+		if patients.Contains(kept.DuplicateIndex) {
+			response.DuplicateIndexes = append(response.DuplicateIndexes, kept.DuplicateIndex)
+			response.KeptIndexes = append(response.KeptIndexes, kept.KeptIndex)
+		}
+	}
+	return response, nil
 }
 
 func (ledger *mockLedger) GetUploadCharge(

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,9 +56,15 @@ func waitForTask(ctx context.Context, result <-chan error) error {
 	}
 }
 
-// queryLedger registers the unknown patients and settles uploads. It waits only for the answers that can change
-// selected, and fails only if the hospital has not enrolled a patient.
-func (account *Account) queryLedger(ctx context.Context, selected selection, uploads []*statev1.PendingUpload) error {
+// queryLedger registers the unknown patients, settles uploads and reads merges. It waits only for the answers that can
+// add to selected, or that concern a new patient, and fails only if the hospital has not enrolled a patient.
+func (account *Account) queryLedger(ctx context.Context, selected selection, uploads []*statev1.PendingUpload, mergeCandidates []patient.Index) error {
+	if len(mergeCandidates) > 0 {
+		result := account.startTask(func(ctx context.Context) error { return account.fetchMerges(ctx, mergeCandidates) })
+		if len(selected.unknown) > 0 {
+			defer func() { _ = waitForTask(ctx, result) }()
+		}
+	}
 	if len(uploads) > 0 {
 		result := account.startTask(func(ctx context.Context) error { return account.settleFromLedger(ctx, uploads) })
 		if len(selected.blocked) > 0 {
@@ -69,7 +76,9 @@ func (account *Account) queryLedger(ctx context.Context, selected selection, upl
 		return nil
 	}
 	err := waitForTask(ctx, account.startTask(func(ctx context.Context) error {
-		return account.registerPatients(ctx, patient.NewSet(selected.unknown...))
+		return account.readPatientPolicies(ctx, selected.unknown, func(batch []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
+			return account.registerBatch(ctx, batch, response)
+		})
 	}))
 	if apierror.GetReason(err) == apierror.UnknownPatient {
 		return err
@@ -80,15 +89,23 @@ func (account *Account) queryLedger(ctx context.Context, selected selection, upl
 	return nil
 }
 
-// registerPatients records the policy of each of patients. A recorded policy never changes. The shards are
-// independent, so that one without a quorum delays only its own patients.
-func (account *Account) registerPatients(ctx context.Context, patients *patient.Set) error {
+// readPatientPolicies passes the response for each batch of patients to handleBatch. The shards are independent, so that
+// one without a quorum delays only its own patients.
+func (account *Account) readPatientPolicies(
+	ctx context.Context, patients []patient.Index, handleBatch func([]patient.Index, *pomonav1.GetPatientPoliciesResponse) error,
+) error {
 	var group errgroup.Group
-	for shard, members := range patient.SplitSet(patients) {
+	for shard, members := range patient.SplitSet(patient.NewSet(patients...)) {
 		indexes := members.ToArray()
 		group.Go(func() error {
 			for batch := range slices.Chunk(indexes, policyBatchLength) {
-				if err := account.registerBatch(ctx, shard, batch); err != nil {
+				request := &pomonav1.GetPatientPoliciesRequest{Shard: shard, PatientSet: patient.EncodeSet(patient.NewSet(batch...))}
+				response, err := account.options.Ledger.GetPatientPolicies(ctx, request)
+				// The only invalid argument that this call can have is a shard that does not exist.
+				if err != nil && apierror.GetReason(err) != apierror.InvalidArgument {
+					return err
+				}
+				if err := handleBatch(batch, response); err != nil {
 					return err
 				}
 			}
@@ -98,52 +115,31 @@ func (account *Account) registerPatients(ctx context.Context, patients *patient.
 	return group.Wait()
 }
 
-func (account *Account) registerBatch(ctx context.Context, shard uint32, patients []patient.Index) error {
-	request := &pomonav1.GetPatientPoliciesRequest{
-		Shard: shard, PatientSet: patient.EncodeSet(patient.NewSet(patients...)),
-	}
-	response, err := account.options.Ledger.GetPatientPolicies(ctx, request)
-	// The only invalid argument that this call can have is a shard that does not exist.
-	if err != nil && apierror.GetReason(err) != apierror.InvalidArgument {
-		return err
-	}
+// registerBatch records the policy of each of patients, who are of one shard. A patient's recorded policy never changes.
+func (account *Account) registerBatch(ctx context.Context, patients []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
 	policyIDs := response.GetPolicyIds()
 	if !slices.Equal(response.GetPatientIndexes(), patients) || len(policyIDs) != len(patients) {
 		return apierror.New(apierror.UnknownPatient,
 			"%d of %d patients of shard %d are not enrolled by the client's hospital",
-			len(patients)-len(policyIDs), len(patients), shard)
+			len(patients)-len(policyIDs), len(patients), patient.GetShard(patients[0]))
 	}
-	if err := account.registerPolicies(ctx, int(slices.Max(policyIDs))+1); err != nil {
-		return err
-	}
-	return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-		record := &statev1.AccountRecord{}
-		for position, index := range patients {
-			if state.entries.findEntry(index) == nil {
-				record.PatientIndexes = append(record.PatientIndexes, index)
-				record.PolicyIds = append(record.PolicyIds, policyIDs[position])
-			}
-		}
-		return record, nil
-	})
-}
-
-// registerPolicies records the ledger's new policies, unless the account has minPolicyCount already.
-func (account *Account) registerPolicies(ctx context.Context, minPolicyCount int) error {
-	var policyCount int
-	err := account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-		policyCount = len(state.policies)
-		return nil, nil
-	})
-	if err != nil || policyCount >= minPolicyCount {
-		return err
-	}
-	response, err := account.options.Ledger.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
+	// A restore may have reassigned any ID since the last call.
+	listed, err := account.options.Ledger.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
 	if err != nil {
 		return err
 	}
+	if maxID, count := int(slices.Max(policyIDs)), len(listed.GetPolicies()); maxID >= count {
+		return fmt.Errorf("a patient has policy ID %d, expected less than %d", maxID, count)
+	}
 	return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-		policies := response.GetPolicies()
-		return &statev1.AccountRecord{Policies: policies[min(len(state.policies), len(policies)):]}, nil
+		record, accountIDs := state.matchPolicies(listed.GetPolicies())
+		for position, index := range patients {
+			if state.entries.findEntry(index) == nil {
+				record.PatientIndexes = append(record.PatientIndexes, index)
+				record.PolicyIds = append(record.PolicyIds, accountIDs[policyIDs[position]])
+			}
+		}
+		state.addNewMerges(record, response)
+		return record, nil
 	})
 }

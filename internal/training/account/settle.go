@@ -32,9 +32,11 @@ func buildSettlement(
 	upload *statev1.PendingUpload, reportedUnits []uint64, isConfirmed bool,
 ) *statev1.UploadSettlement {
 	costUnits := slices.Clone(upload.WorstCaseUnits)
-	for id := range min(len(costUnits), len(reportedUnits), len(upload.BestCaseUnits)) {
-		minUnits := max(1, uint64(float64(upload.BestCaseUnits[id])*(1-roundingTolerance)))
-		costUnits[id] = min(max(reportedUnits[id], minUnits), costUnits[id])
+	for id := range min(len(costUnits), len(upload.BestCaseUnits)) {
+		if ledgerID := getLedgerPolicyID(upload.LedgerPolicyIds, id); ledgerID < len(reportedUnits) {
+			minUnits := max(1, uint64(float64(upload.BestCaseUnits[id])*(1-roundingTolerance)))
+			costUnits[id] = min(max(reportedUnits[ledgerID], minUnits), costUnits[id])
+		}
 	}
 	return &statev1.UploadSettlement{UploadId: upload.Id, CostUnits: costUnits, Confirmed: isConfirmed}
 }

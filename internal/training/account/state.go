@@ -1,6 +1,7 @@
 package account
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -65,10 +66,15 @@ type state struct {
 	// policies is indexed by ID.
 	policies []*pomonav1.Policy
 	entries  entryTable
-	uploads  map[uint64]*pendingUpload
+	// entryCount is the number of patients that records have added.
+	entryCount int
+	uploads    map[uint64]*pendingUpload
 	// indexesByToken has the latest index of each token digest.
 	indexesByToken map[uint64]patient.Index
-	generation     uint64
+	// keptIndexes has the kept token of each duplicate of a merge.
+	keptIndexes     map[patient.Index]patient.Index
+	ledgerPolicyIDs []byte
+	generation      uint64
 	// hasMovedSpend requires a snapshot, in which an agent that ignores token_digests also finds the moved spend.
 	hasMovedSpend bool
 	// observeUpload, if set, receives each upload that a record adds.
@@ -76,7 +82,7 @@ type state struct {
 }
 
 func newState() *state {
-	return &state{uploads: map[uint64]*pendingUpload{}, indexesByToken: map[uint64]patient.Index{}}
+	return &state{uploads: map[uint64]*pendingUpload{}, indexesByToken: map[uint64]patient.Index{}, keptIndexes: map[patient.Index]patient.Index{}}
 }
 
 // applyRecord retains parts of record. After an error, the caller must discard the state.
@@ -102,7 +108,10 @@ func (state *state) applyRecord(record *statev1.AccountRecord) error {
 		}
 	}
 	state.generation = max(state.generation, record.Generation)
-	return state.applyTokens(record)
+	if len(record.LedgerPolicyIds) > 0 {
+		state.ledgerPolicyIDs = record.LedgerPolicyIds
+	}
+	return errors.Join(state.applyTokens(record), state.applyMerges(record))
 }
 
 // validatePolicy requires that the capacity implies the epsilon and delta that the policy states.
@@ -143,6 +152,7 @@ func (state *state) addPatients(record *statev1.AccountRecord) error {
 		}
 		state.entries.addEntry(added)
 	}
+	state.entryCount += patientCount
 	return nil
 }
 
@@ -200,7 +210,10 @@ func (state *state) buildSnapshot() *statev1.AccountRecord {
 	for digest, index := range state.indexesByToken {
 		snapshot.TokenDigests, snapshot.TokenIndexes = append(snapshot.TokenDigests, digest), append(snapshot.TokenIndexes, index)
 	}
-	snapshot.Uploads = state.listUploads()
+	for duplicate, kept := range state.keptIndexes {
+		snapshot.DuplicateIndexes, snapshot.KeptIndexes = append(snapshot.DuplicateIndexes, duplicate), append(snapshot.KeptIndexes, kept)
+	}
+	snapshot.Uploads, snapshot.LedgerPolicyIds = state.listUploads(), state.ledgerPolicyIDs
 	return snapshot
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/account"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	// AccountDirectory, if set, holds the account of the patients' spend. See account.Options for IsAccountStrict.
 	AccountDirectory string
 	IsAccountStrict  bool
+	// Approvals, if set, ends the participation in a study that it shows as revoked.
+	Approvals *approval.Store
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -60,6 +63,7 @@ type Agent struct {
 	retryPolicy             transport.RetryPolicy
 	logger                  *slog.Logger
 	account                 *account.Account // nil without an AccountDirectory
+	approvals               *approval.Store  // may be nil
 	closeOnce               sync.Once
 
 	mutex sync.Mutex // guards keys
@@ -90,6 +94,7 @@ func New(options Options) (*Agent, error) {
 		shared:        options.Shared,
 		site:          options.Shared.acquireSite(options),
 		identity:      options.Identity,
+		approvals:     options.Approvals,
 		toAggregators: newConnections(aggregatorPeer, options),
 		toRelays:      newConnections(getRelayPeer(options), options),
 		retryPolicy:   transport.RetryPolicy{InitialDelay: options.RetryDelay, MaxDelay: options.RetryDelay},
@@ -117,6 +122,9 @@ func (agent *Agent) Close() {
 
 // OpenStudy returns a handle on the named study, if its specification has the approved hash.
 func (agent *Agent) OpenStudy(ctx context.Context, name string, approvedHash secagg.Hash) (*Study, error) {
+	if err := agent.approvals.CheckRevocation(name); err != nil {
+		return nil, err
+	}
 	feed, err := agent.site.openFeed(ctx, name)
 	if err == nil && feed.study.SpecificationHash != approvedHash {
 		// A restored ledger may have another study of this name than the cached one.

@@ -79,7 +79,7 @@ func (study *Study) Connect(ctx context.Context) error {
 // AwaitAttempt blocks until a new attempt is open for joining, and the trainer is not stalled.
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.awaitJoinableAttempt(ctx)
-	if err != nil {
+	if err := cmp.Or(err, study.agent.approvals.CheckRevocation(study.feed.study.Name)); err != nil {
 		return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
 	}
 	return attempt, nil
@@ -249,6 +249,9 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	}
 	admitted := admittedMask.AppendSelected(make([]patient.Index, 0, len(patients)), patients)
 	if err := attempt.addNeighborKeys(ctx, key.client, assignment.Neighbors); err != nil {
+		return nil, err
+	}
+	if err := attempt.checkRevocation(); err != nil {
 		return nil, err
 	}
 	if err := runGuard(ctx, Guard.CheckAdmission); err != nil {

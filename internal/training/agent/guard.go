@@ -24,3 +24,7 @@ func runGuard(ctx context.Context, check func(Guard) error) error {
 	}
 	return nil
 }
+
+func (attempt *Attempt) checkRevocation() error {
+	return attempt.agent.approvals.CheckRevocation(attempt.feed.study.Name)
+}

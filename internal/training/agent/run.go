@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -108,10 +109,10 @@ func (agent *Agent) Run(
 	}
 }
 
-// IsPermanent reports whether the service refuses this client or its patients in every attempt.
+// IsPermanent reports whether the service refuses this client or its patients in every attempt, or the study is revoked.
 func IsPermanent(err error) bool {
 	reason := apierror.GetReason(err)
-	return reason == apierror.PermissionDenied || reason == apierror.UnknownPatient
+	return reason == apierror.PermissionDenied || reason == apierror.UnknownPatient || errors.Is(err, approval.ErrRevoked)
 }
 
 // ContributeUpdate runs every stage of a training round's attempt.

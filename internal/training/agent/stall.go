@@ -38,11 +38,16 @@ func isCallRunning(returned <-chan struct{}) bool {
 	}
 }
 
-// recordDeadline takes the state of an attempt's call at its training deadline.
-func (monitor *stallMonitor) recordDeadline(returned <-chan struct{}, hasSucceeded bool) {
+// recordDeadline takes the state of an attempt's call at its training deadline. A call that is delayed, because it started
+// while a late one was running, had only part of its window. So its failure continues that stall.
+func (monitor *stallMonitor) recordDeadline(returned <-chan struct{}, hasSucceeded, isDelayed bool) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if hasSucceeded || !isCallRunning(monitor.returned) {
+	switch {
+	case !hasSucceeded && isCallRunning(monitor.returned):
+	case !hasSucceeded && isDelayed:
+		monitor.returned = returned
+	default:
 		monitor.returned, monitor.attemptCount, monitor.score = returned, 0, 0
 	}
 	monitor.attemptCount++

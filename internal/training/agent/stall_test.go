@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -80,6 +81,32 @@ func TestOneStallDoesNotEndParticipation(t *testing.T) {
 	if _, err := fixture.runLateRounds(1); err != nil {
 		t.Errorf("error is %v after the call returned, expected a join", err)
 	}
+}
+
+// A call that blocks for 25 s ends in the middle of the third window of 10 s, whose own call needs 7 s.
+func TestStallThatEndsInsideAWindowIncludesThatRound(t *testing.T) {
+	fixture := newFixture(t, 0.5)
+	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.RoundCount = 20 })
+	study := fixture.openStudy()
+	var updates []*Update
+	for round := range uint64(3) {
+		fixture.announceRound(study, round+1, nil)
+		updates = append(updates, testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), nil)))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		stallEndTime := time.Now().Add(25 * time.Second)
+		for position, update := range updates {
+			update.trainingDeadline = time.Now().Add(10 * time.Second)
+			mustSucceed(t, update.Train(t.Context(), nil, func(context.Context, *model.Model, *Update) error {
+				time.Sleep(time.Until(stallEndTime) + time.Duration(position/2)*7*time.Second)
+				return nil
+			}))
+			if _, isStalled := study.stall.getCall(); isStalled != (position > 0) {
+				t.Errorf("round %d: isStalled is %t, expected that only the first round counts toward leaving", position+1, isStalled)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestRepeatedStallsEndParticipation(t *testing.T) {

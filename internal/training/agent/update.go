@@ -233,7 +233,8 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 		return update.attempt.wrapError("train", err)
 	}
 
-	returned := make(chan struct{})
+	earlierCall, _ := update.attempt.stall.getCall()
+	returned, isDelayed := make(chan struct{}), isCallRunning(earlierCall)
 	result := startCall(func() error {
 		defer close(returned)
 		return trainer(trainerCtx, model, update)
@@ -246,7 +247,7 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	case trainerErr = <-result:
 	default:
 	}
-	update.attempt.stall.recordDeadline(returned, trainerErr == nil)
+	update.attempt.stall.recordDeadline(returned, trainerErr == nil, isDelayed)
 
 	update.mutex.Lock()
 	defer update.mutex.Unlock()

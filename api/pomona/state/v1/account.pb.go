@@ -48,8 +48,15 @@ type AccountRecord struct {
 	TokenIndexes []uint32 `protobuf:"fixed32,12,rep,packed,name=token_indexes,json=tokenIndexes,proto3" json:"token_indexes,omitempty"`
 	// Set only in a snapshot.
 	RetiredIndexes []uint32 `protobuf:"fixed32,13,rep,packed,name=retired_indexes,json=retiredIndexes,proto3" json:"retired_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Duplicates of merges, and the kept token of each.
+	DuplicateIndexes []uint32 `protobuf:"fixed32,14,rep,packed,name=duplicate_indexes,json=duplicateIndexes,proto3" json:"duplicate_indexes,omitempty"`
+	KeptIndexes      []uint32 `protobuf:"fixed32,15,rep,packed,name=kept_indexes,json=keptIndexes,proto3" json:"kept_indexes,omitempty"`
+	// If set, it replaces the earlier value. By the account's policy ID: that of
+	// a policy with the same order in the ledger, which a restore can reassign.
+	// Beyond its length, the two are equal.
+	LedgerPolicyIds []byte `protobuf:"bytes,16,opt,name=ledger_policy_ids,json=ledgerPolicyIds,proto3" json:"ledger_policy_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccountRecord) Reset() {
@@ -173,6 +180,27 @@ func (x *AccountRecord) GetRetiredIndexes() []uint32 {
 	return nil
 }
 
+func (x *AccountRecord) GetDuplicateIndexes() []uint32 {
+	if x != nil {
+		return x.DuplicateIndexes
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetKeptIndexes() []uint32 {
+	if x != nil {
+		return x.KeptIndexes
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetLedgerPolicyIds() []byte {
+	if x != nil {
+		return x.LedgerPolicyIds
+	}
+	return nil
+}
+
 // PendingUpload is written before a client may upload to an attempt.
 type PendingUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -188,8 +216,10 @@ type PendingUpload struct {
 	BestCaseUnits  []uint64 `protobuf:"varint,6,rep,packed,name=best_case_units,json=bestCaseUnits,proto3" json:"best_case_units,omitempty"`
 	WorstCaseUnits []uint64 `protobuf:"varint,7,rep,packed,name=worst_case_units,json=worstCaseUnits,proto3" json:"worst_case_units,omitempty"`
 	TimeUnixMs     int64    `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in AccountRecord.
+	LedgerPolicyIds []byte `protobuf:"bytes,9,opt,name=ledger_policy_ids,json=ledgerPolicyIds,proto3" json:"ledger_policy_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingUpload) Reset() {
@@ -278,6 +308,13 @@ func (x *PendingUpload) GetTimeUnixMs() int64 {
 	return 0
 }
 
+func (x *PendingUpload) GetLedgerPolicyIds() []byte {
+	if x != nil {
+		return x.LedgerPolicyIds
+	}
+	return nil
+}
+
 // UploadSettlement ends a PendingUpload.
 type UploadSettlement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +391,7 @@ var File_pomona_state_v1_account_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\xa3\x04\n" +
+	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\x9f\x05\n" +
 	"\rAccountRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x12'\n" +
@@ -372,7 +409,10 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rtoken_digests\x18\v \x03(\x06R\ftokenDigests\x12#\n" +
 	"\rtoken_indexes\x18\f \x03(\aR\ftokenIndexes\x12'\n" +
-	"\x0fretired_indexes\x18\r \x03(\aR\x0eretiredIndexes\"\xa1\x02\n" +
+	"\x0fretired_indexes\x18\r \x03(\aR\x0eretiredIndexes\x12+\n" +
+	"\x11duplicate_indexes\x18\x0e \x03(\aR\x10duplicateIndexes\x12!\n" +
+	"\fkept_indexes\x18\x0f \x03(\aR\vkeptIndexes\x12*\n" +
+	"\x11ledger_policy_ids\x18\x10 \x01(\fR\x0fledgerPolicyIds\"\xcd\x02\n" +
 	"\rPendingUpload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
@@ -382,7 +422,8 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\x0fbest_case_units\x18\x06 \x03(\x04R\rbestCaseUnits\x12(\n" +
 	"\x10worst_case_units\x18\a \x03(\x04R\x0eworstCaseUnits\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
-	"timeUnixMs\"\x84\x01\n" +
+	"timeUnixMs\x12*\n" +
+	"\x11ledger_policy_ids\x18\t \x01(\fR\x0fledgerPolicyIds\"\x84\x01\n" +
 	"\x10UploadSettlement\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1d\n" +
 	"\n" +

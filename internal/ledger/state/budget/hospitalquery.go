@@ -26,16 +26,26 @@ func (shard *Shard) getPatientPolicies(query *statev1.GetPatientPolicies) *state
 	}
 	enrolled := shard.getHospitalPatients(query.Hospital)
 	response := &pomonav1.GetPatientPoliciesResponse{}
+	result := &statev1.ShardResult{PatientPolicies: response}
 	var buffer []patient.Index
 	for batch := range requested.IterateBatches(&buffer) {
 		for _, index := range batch {
 			if enrolled.Contains(index) {
+				shard.appendForwarded(result, index, len(response.PatientIndexes))
 				response.PatientIndexes = append(response.PatientIndexes, index)
 				response.PolicyIds = append(response.PolicyIds, shard.policyIDs[patient.GetSlot(index)])
 			}
 		}
 	}
-	return &statev1.ShardResult{PatientPolicies: response}
+	return result
+}
+
+// appendForwarded adds position to ForwardedPositions, and the kept token to ForwardedDigests, if index is a duplicate.
+func (shard *Shard) appendForwarded(result *statev1.ShardResult, index patient.Index, position int) {
+	if keptDigest := shard.readKeptDigest(index); len(keptDigest) > 0 {
+		result.ForwardedPositions = append(result.ForwardedPositions, uint32(position))
+		result.ForwardedDigests = append(result.ForwardedDigests, keptDigest...)
+	}
 }
 
 // listHospitalBudgets reports the duplicates of merges in ForwardedPositions and ForwardedDigests.
@@ -46,10 +56,7 @@ func (shard *Shard) listHospitalBudgets(query *statev1.ListHospitalBudgets) *sta
 	result := &statev1.ShardResult{HospitalBudgets: response}
 	for offset, policyID := range page.PolicyIds {
 		if index := patient.MakeIndex(shard.id, query.FirstSlot+uint32(offset)); enrolled.Contains(index) {
-			if keptDigest := shard.readKeptDigest(index); len(keptDigest) > 0 {
-				result.ForwardedPositions = append(result.ForwardedPositions, uint32(len(response.PatientIndexes)))
-				result.ForwardedDigests = append(result.ForwardedDigests, keptDigest...)
-			}
+			shard.appendForwarded(result, index, len(response.PatientIndexes))
 			response.PatientIndexes = append(response.PatientIndexes, index)
 			response.PolicyIds = append(response.PolicyIds, policyID)
 			response.RemainingUnits = append(response.RemainingUnits, page.RemainingUnits[offset])

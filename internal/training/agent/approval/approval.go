@@ -22,6 +22,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 )
 
 // A study's record is the file STUDY.approval: one JSON object with "format_version", the fields
@@ -38,6 +39,8 @@ const (
 var (
 	// ErrNotApproved means that the study was never approved, is revoked, or is approved under another hash.
 	ErrNotApproved = errors.New("not approved")
+	// ErrRevoked is the ErrNotApproved of a study that was revoked.
+	ErrRevoked = fmt.Errorf("was revoked, and is %w", ErrNotApproved)
 	// ErrRoundLimit means that the agent has joined all the rounds that were approved.
 	ErrRoundLimit = errors.New("all approved rounds are used")
 )
@@ -103,14 +106,21 @@ func encodeRecord(file recordFile) []byte {
 }
 
 // Store is a directory of records. It is safe for concurrent use.
-type Store struct{ directory string }
+type Store struct{ directory, markerPrefix string }
 
-// OpenStore creates directory if it is missing.
-func OpenStore(directory string) (*Store, error) {
-	if err := config.CreatePrivateDirectory(directory); err != nil {
-		return nil, fmt.Errorf("agent.data_directory: %w", err)
+// NewStore returns the store of a client's configuration, which has the table [agent]. It accesses no file.
+func NewStore(loaded *config.Config) *Store {
+	principal := loaded.Identity.GetPrincipal()
+	accountPath := account.BuildPath(loaded.Agent.AccountDirectory, loaded.Identity.GetManifest().DeploymentID, principal.Hospital)
+	return &Store{loaded.Agent.DataDirectory, accountPath + "." + principal.Name + "."}
+}
+
+// CreateDirectory must precede the first change.
+func (store *Store) CreateDirectory() error {
+	if err := config.CreatePrivateDirectory(store.directory); err != nil {
+		return fmt.Errorf("agent.data_directory: %w", err)
 	}
-	return &Store{directory}, nil
+	return nil
 }
 
 // readRecord fails with ErrNotApproved if study has no record.
@@ -136,6 +146,11 @@ func (store *Store) readRecord(study string) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("%s: %w", path, err)
 	}
+	if !stored.IsRevoked {
+		if stored.IsRevoked, err = store.hasRevocationMarker(study); err != nil {
+			return Record{}, err
+		}
+	}
 	stored.IsSuspended = stored.FormatVersion == formatVersion && stored.FileID != fileID && !stored.IsRevoked
 	return stored.Record, nil
 }
@@ -144,7 +159,7 @@ func (store *Store) readRecord(study string) (Record, error) {
 func (store *Store) FindApproval(study string) (Record, error) {
 	record, err := store.readRecord(study)
 	if err == nil && record.IsRevoked {
-		return Record{}, fmt.Errorf("study %q was revoked, and is %w", study, ErrNotApproved)
+		return Record{}, fmt.Errorf("study %q %w", study, ErrRevoked)
 	}
 	if record.IsSuspended {
 		return Record{}, fmt.Errorf("the approval of study %q is a copy, which may lack a revocation or used rounds, so it is %w "+
@@ -181,13 +196,19 @@ func (store *Store) ListRecords() ([]Record, error) {
 	return records, nil
 }
 
-// UpgradeRecords rewrites each approval that is in force, which gives one of format_version 1 its file_id.
-// A record that fails does not stop the others.
+// UpgradeRecords rewrites each record that is not suspended, which gives one of format_version 1 its file_id, and a
+// revocation its marker. A record that fails does not stop the others.
 func (store *Store) UpgradeRecords() error {
 	entries, err := os.ReadDir(store.directory)
 	for _, entry := range entries {
 		if study, isRecord := strings.CutSuffix(entry.Name(), fileSuffix); isRecord {
-			_, writeErr := store.replaceRecord(func() (Record, error) { return store.FindApproval(study) })
+			_, writeErr := store.replaceRecord(func() (Record, error) {
+				record, err := store.readRecord(study)
+				if record.IsSuspended {
+					return Record{}, ErrNotApproved
+				}
+				return record, err
+			})
 			if !errors.Is(writeErr, ErrNotApproved) {
 				err = errors.Join(err, writeErr)
 			}
@@ -264,11 +285,15 @@ func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record,
 	}
 	record.IsSuspended = false
 	path := filepath.Join(store.directory, record.Study+fileSuffix)
-	return record, config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
+	err = config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
 		fileID, err := getFileID(file)
 		if err == nil {
 			_, err = file.Write(encodeRecord(recordFile{formatVersion, record, fileID}))
 		}
 		return err
 	})
+	if err != nil {
+		return Record{}, err
+	}
+	return record, store.updateRevocationMarker(record)
 }

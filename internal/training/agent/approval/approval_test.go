@@ -21,7 +21,8 @@ func expectError(t *testing.T, err, expected error) {
 }
 
 func openApprovedStore(t *testing.T, roundLimit uint64) *Store {
-	store, err := OpenStore(filepath.Join(t.TempDir(), "data"))
+	store := &Store{filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "account", "agent.")}
+	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	_, err = store.ApproveStudy("heart", testHash, roundLimit)
 	expectError(t, err, nil)
@@ -33,7 +34,8 @@ func TestRoundLimitSurvivesReopeningAndRevocation(t *testing.T) {
 	for _, round := range []uint64{3, 3, 7, 7} {
 		expectError(t, store.UseRound("heart", testHash, round), nil)
 	}
-	store, err := OpenStore(store.directory)
+	store = &Store{store.directory, store.markerPrefix}
+	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	expectError(t, store.UseRound("heart", testHash, 8), ErrRoundLimit)
 	expectError(t, store.UseRound("heart", testHash, 3), ErrRoundLimit)
@@ -116,7 +118,7 @@ func TestCopiedApprovalIsSuspendedUntilApprovedAgain(t *testing.T) {
 	expectError(t, store.UseRound("heart", testHash, 2), ErrNotApproved)
 	_, err = store.ApproveStudy("heart", testHash, 2)
 	expectError(t, err, nil)
-	moved := &Store{store.directory + "-moved"}
+	moved := &Store{directory: store.directory + "-moved", markerPrefix: store.markerPrefix}
 	expectError(t, os.Rename(store.directory, moved.directory), nil)
 	expectError(t, moved.UseRound("heart", testHash, 2), nil)
 	expectError(t, moved.UseRound("heart", testHash, 3), ErrRoundLimit)
@@ -140,7 +142,7 @@ func TestCorruptRecordDoesNotStopUpgrade(t *testing.T) {
 }
 
 // A hard link keeps the file's identity, as a block-level snapshot does.
-func TestSnapshotOrFirstVersionCopyRevivesApproval(t *testing.T) {
+func TestSnapshotOrFirstVersionCopyRevivesNoApproval(t *testing.T) {
 	store := openApprovedStore(t, 2)
 	path := filepath.Join(store.directory, "heart"+fileSuffix)
 	expectError(t, os.Link(path, path+".snapshot"), nil)
@@ -149,9 +151,34 @@ func TestSnapshotOrFirstVersionCopyRevivesApproval(t *testing.T) {
 		_, err := store.RevokeStudy("heart")
 		expectError(t, err, nil)
 		expectError(t, os.Rename(path+suffix, path), nil)
-		if err := store.CheckRound("heart", testHash, 1); err != nil {
-			t.Fatalf("%s: error is %v: if the bug is fixed, make this the expected result and delete the known issue", suffix, err)
-		}
+		expectError(t, store.CheckRound("heart", testHash, 1), ErrNotApproved)
+		expectError(t, store.UpgradeRecords(), nil)
+		expectError(t, store.CheckRound("heart", testHash, 1), ErrNotApproved)
+		_, err = store.ApproveStudy("heart", testHash, 2)
+		expectError(t, err, nil)
+		expectError(t, store.CheckRound("heart", testHash, 1), nil)
+	}
+}
+
+func TestUpgradeProtectsFirstVersionRevocation(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "heart"+fileSuffix)
+	revoked := recordFile{FormatVersion: 1, Record: Record{Study: "heart", Hash: testHash, RoundLimit: 2, IsRevoked: true}}
+	expectError(t, os.WriteFile(path, encodeRecord(revoked), 0o600), nil)
+	expectError(t, store.UpgradeRecords(), nil)
+	expectError(t, os.WriteFile(path, encodeFirstVersion("heart"), 0o600), nil)
+	expectError(t, store.CheckRound("heart", testHash, 1), ErrNotApproved)
+}
+
+// This test shows an open bug, and is expected to fail: a snapshot of both directories is the state before the revocation.
+func TestSnapshotOfBothDirectoriesRevivesApproval(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "heart"+fileSuffix)
+	expectError(t, os.Link(path, path+".snapshot"), nil)
+	_, err := store.RevokeStudy("heart")
+	expectError(t, errors.Join(err, os.Rename(path+".snapshot", path), os.Remove(store.buildMarkerPath("heart"))), nil)
+	if err := store.CheckRound("heart", testHash, 1); err != nil {
+		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
 	}
 	t.Skip("expected failure: the revoked approval is in force again")
 }

@@ -55,7 +55,8 @@ func OpenApprovals(loaded *config.Config) (*approval.Store, error) {
 	if loaded.Agent == nil {
 		return nil, fmt.Errorf("%s: table [agent] is missing: add it, with a data_directory", loaded.Path)
 	}
-	return approval.OpenStore(loaded.Agent.DataDirectory)
+	store := approval.NewStore(loaded)
+	return store, store.CreateDirectory()
 }
 
 // Run serves the socket until ctx ends. It starts whether or not the cluster is reachable.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 )
 
 // The caller sends one request at a time, and gets one response for each. Both are frames:
@@ -35,7 +37,12 @@ type request struct {
 	TrainingSeconds float64 `json:"training_seconds"`
 	ReportMisses    bool    `json:"report_misses"`
 	payload         []byte
+	// fieldErr refuses a request with an unknown or missing field, or a surplus payload. The connection stays open.
+	fieldErr error
 }
+
+// requiredFields has, by operation, the field whose default would be a valid value.
+var requiredFields = map[string]string{"start": "patient_count", "add_clipped_sum": "patient_count", "add_gradient": "patient"}
 
 type response struct {
 	// header marshals to a JSON object. Nil is the empty one.
@@ -57,12 +64,30 @@ func readRequest(reader io.Reader) (*request, error) {
 	if _, err := io.CopyN(&frame, reader, int64(lengths.Header)+int64(lengths.Payload)); err != nil {
 		return nil, err
 	}
-	parsed := &request{}
-	if err := json.Unmarshal(frame.Next(int(lengths.Header)), parsed); err != nil {
+	parsed, header := &request{}, frame.Next(int(lengths.Header))
+	if err := json.Unmarshal(header, parsed); err != nil {
 		return nil, fmt.Errorf("request header: %w", err)
 	}
 	parsed.payload = frame.Bytes()
+	parsed.fieldErr = parsed.checkFields(header)
 	return parsed, nil
+}
+
+// checkFields requires that parsed is the decoded header.
+func (parsed *request) checkFields(header []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(header))
+	decoder.DisallowUnknownFields()
+	var fields map[string]any
+	if err := errors.Join(decoder.Decode(&request{}), json.Unmarshal(header, &fields)); err != nil {
+		return fmt.Errorf("request header: %w", err)
+	}
+	if name, isRequired := requiredFields[parsed.Operation]; isRequired && fields[name] == nil {
+		return fmt.Errorf("operation %q requires the field %s", parsed.Operation, name)
+	}
+	if len(parsed.payload) > 0 && slices.Contains([]string{"open", "next", "finish"}, parsed.Operation) {
+		return fmt.Errorf("operation %q has a payload of %d bytes, expected none", parsed.Operation, len(parsed.payload))
+	}
+	return nil
 }
 
 func writeFrame(writer io.Writer, header any, payload []byte) error {

@@ -2,10 +2,30 @@ package daemon
 
 import (
 	"bytes"
+	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
+
+func TestRequestWithUnknownOrMissingFieldIsRefused(t *testing.T) {
+	for _, testCase := range []struct{ header, payload, expectedMessage string }{
+		{`{"operation":"start","patientCount":1}`, "", `unknown field "patientCount"`},
+		{`{"operation":"start"}`, "", "requires the field patient_count"},
+		{`{"operation":"add_clipped_sum","patient_count":null}`, "", "requires the field patient_count"},
+		{`{"operation":"add_gradient"}`, "", "requires the field patient"},
+		{`{"operation":"finish"}`, "data", "payload of 4 bytes, expected none"},
+		{`{"operation":"add_gradient","patient":0}`, "data", "out of order"},
+	} {
+		var frame bytes.Buffer
+		testutil.RequireNoError(t, writeFrame(&frame, json.RawMessage(testCase.header), []byte(testCase.payload)))
+		_, err := new(session).handleRequest(testutil.Must(readRequest(&frame)))
+		if err == nil || !strings.Contains(err.Error(), testCase.expectedMessage) {
+			t.Errorf("%s: error is %v, expected %q", testCase.header, err, testCase.expectedMessage)
+		}
+	}
+}
 
 func FuzzReadRequest(f *testing.F) {
 	var frame bytes.Buffer

@@ -100,6 +100,8 @@ func newErrorResponse(err error) response {
 func (session *session) handleRequest(request *request) (response, error) {
 	isIdle := session.study != nil && session.runner == nil
 	switch operation := request.Operation; {
+	case request.fieldErr != nil:
+		return response{}, request.fieldErr
 	case operation == "open" && session.study == nil:
 		return session.openStudy(request)
 	case operation == "resolve" && isIdle:

@@ -1,0 +1,104 @@
+package account
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// As in the ledger, a merge is final: the duplicate is never selected again, and the kept token bears the spend of both.
+
+// mergeQueryInterval is how often an agent asks for the merges of its account's patients. It also asks when it
+// registers a patient, who may be the kept token of one.
+const mergeQueryInterval = time.Hour
+
+func (state *state) applyMerges(record *statev1.AccountRecord) error {
+	if len(record.KeptIndexes) != len(record.DuplicateIndexes) {
+		return fmt.Errorf("kept_indexes has %d values, expected one for each of %d duplicate_indexes",
+			len(record.KeptIndexes), len(record.DuplicateIndexes))
+	}
+	for position, duplicate := range record.DuplicateIndexes {
+		state.keptIndexes[duplicate] = record.KeptIndexes[position]
+	}
+	return nil
+}
+
+// addNewMerges adds to record the merges of response that state lacks.
+func (state *state) addNewMerges(record *statev1.AccountRecord, response *pomonav1.GetPatientPoliciesResponse) {
+	duplicates, keptIndexes := response.GetDuplicateIndexes(), response.GetKeptIndexes()
+	for position := range min(len(duplicates), len(keptIndexes)) {
+		if recorded, found := state.keptIndexes[duplicates[position]]; !found || recorded != keptIndexes[position] {
+			record.DuplicateIndexes = append(record.DuplicateIndexes, duplicates[position])
+			record.KeptIndexes = append(record.KeptIndexes, keptIndexes[position])
+		}
+	}
+}
+
+// groupDuplicates returns the entries of the duplicates, by kept token.
+func (state *state) groupDuplicates() map[patient.Index][]*entry {
+	groups := map[patient.Index][]*entry{}
+	for duplicate, kept := range state.keptIndexes {
+		if stored := state.entries.findEntry(duplicate); stored != nil && !stored.isRetired {
+			groups[kept] = append(groups[kept], stored)
+		}
+	}
+	return groups
+}
+
+// combineEntries returns kept with the spend and the holds of duplicates. A cost at one order bounds that at a lower
+// order. Without such a bound it returns false.
+func (state *state) combineEntries(kept entry, duplicates []*entry) (combined entry, isBounded bool) {
+	for _, duplicate := range duplicates {
+		if state.policies[duplicate.policyID].Order < state.policies[kept.policyID].Order &&
+			(duplicate.settled.MaxUnits > 0 || duplicate.heldUnits > 0) {
+			return entry{}, false
+		}
+		kept.settled.addSpend(duplicate.settled)
+		kept.heldUnits = addUnits(kept.heldUnits, duplicate.heldUnits)
+	}
+	return kept, true
+}
+
+// isMergeQueryDue reports true once in each mergeQueryInterval, and when entryCount reaches a new maximum.
+func (account *Account) isMergeQueryDue(now time.Time, entryCount int) bool {
+	if now.Before(account.nextMergeQueryTime) && entryCount <= account.mergeQueryEntryCount {
+		return false
+	}
+	account.nextMergeQueryTime, account.mergeQueryEntryCount = now.Add(mergeQueryInterval), entryCount
+	return true
+}
+
+// listMergeCandidates returns every current patient, or nil if none of them has spend or a hold.
+func (state *state) listMergeCandidates() (patients []patient.Index) {
+	entries := state.entries.listEntries()
+	if !slices.ContainsFunc(entries, func(stored *entry) bool { return stored.settled != (Spend{}) || stored.heldUnits > 0 }) {
+		return nil
+	}
+	for _, stored := range entries {
+		if !stored.isRetired {
+			patients = append(patients, stored.index)
+		}
+	}
+	return patients
+}
+
+// fetchMerges records the merges of which one of patients is the duplicate.
+func (account *Account) fetchMerges(ctx context.Context, patients []patient.Index) error {
+	return account.readPatientPolicies(ctx, patients, func(_ []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
+		if len(response.GetDuplicateIndexes()) == 0 {
+			return nil
+		}
+		return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
+			record := &statev1.AccountRecord{}
+			if state.addNewMerges(record, response); len(record.DuplicateIndexes) == 0 {
+				return nil, nil
+			}
+			return record, nil
+		})
+	})
+}

@@ -13,6 +13,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from pomona._keywords import restore_keywords
 from pomona._loss_agreement import check_loss_agreement
 from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
@@ -71,7 +72,7 @@ class _OriginRecorder(TorchFunctionMode):
         return self._origins.setdefault(id(tensor), (tensor, _Origin()))[1]
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        return self.record_call(function, arguments, keywords or {})
+        return self.record_call(function, arguments, restore_keywords(function, keywords))
 
     def record_call(self, function: Any, arguments: Any, keywords: Any) -> Any:
         if self._is_in_call:
@@ -106,6 +107,10 @@ class _OperatorRecorder(TorchDispatchMode):
     def __init__(self, recorder: _OriginRecorder) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._recorder = recorder
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # True would import torch._dynamo, which takes seconds.
 
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         return self._recorder.record_call(function, arguments, keywords or {})

@@ -8,6 +8,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
+from pomona._keywords import restore_keywords
 from pomona._predictions import EvaluationError, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
@@ -36,7 +37,7 @@ class _LossRecorder(TorchFunctionMode):
         self.calls: list[_LossCall] = []
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        keywords = keywords or {}
+        keywords = restore_keywords(function, keywords)
         if (function in _CLASS_LOSSES or function in _BINARY_THRESHOLDS) and id(arguments[1]) in self._dependents:
             self._record_loss(function, arguments[0], arguments[1], keywords.get("ignore_index"))
         result = function(*arguments, **keywords)

@@ -15,6 +15,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from pomona._decompositions import call_decomposed, is_fused
+from pomona._keywords import restore_keywords
 from pomona._predictions import EvaluationError
 from pomona._replica import RestorationError
 from pomona._rows import Layout, Rows, collate_items, concatenate_rows, generate_rows
@@ -122,7 +123,7 @@ class _StorageRecorder(TorchFunctionMode):
         self.storages: dict[int, torch.UntypedStorage] = {}
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        keywords = keywords or {}
+        keywords = restore_keywords(function, keywords)
         result = call_decomposed(self, function, types, arguments, keywords) if is_fused(function) else NotImplemented
         if result is NotImplemented:
             result = function(*arguments, **keywords)

@@ -15,6 +15,7 @@ import torch
 from torch import nn
 from torch.overrides import TorchFunctionMode
 
+from pomona._keywords import restore_keywords
 from pomona._randomness import global_generator_lock, seed_generators
 from pomona._references import GENERATOR_TYPES, ObjectGraph
 from pomona._state import StateSnapshot
@@ -30,7 +31,7 @@ class _CallDetector(TorchFunctionMode):
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         self.has_call = True
-        return function(*arguments, **keywords or {})
+        return function(*arguments, **restore_keywords(function, keywords))
 
 
 class Replica:

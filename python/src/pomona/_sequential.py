@@ -11,6 +11,7 @@ import torch
 from torch.overrides import TorchFunctionMode, redispatch_function
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
+from pomona._keywords import restore_keywords
 from pomona._predictions import PredictionReader, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
@@ -52,7 +53,7 @@ class _Guard(TorchFunctionMode):
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         if time.monotonic() > self._deadline and time.thread_time() > self._cpu_deadline:
             raise TimeoutError("the patient exceeded the time limit")
-        keywords = keywords or {}
+        keywords = restore_keywords(function, keywords)
         for argument in (*arguments, *keywords.values()):
             for value in argument if isinstance(argument, list | tuple) else (argument,):
                 if id(value) in self._stale_names:

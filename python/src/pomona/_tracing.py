@@ -29,6 +29,7 @@ from pomona._allowlist import (
     VectorizationError,
 )
 from pomona._decompositions import call_decomposed, is_fused
+from pomona._keywords import restore_keywords
 from pomona._randomness import detect_entropy_use, hash_generators
 from pomona._references import is_program_code
 from pomona._replica import Replica, has_gradient_hooks
@@ -146,7 +147,7 @@ class _Tracer(TorchFunctionMode):
         return result
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        keywords = keywords or {}
+        keywords = restore_keywords(function, keywords)
         if self.rejections or function in METADATA_FUNCTIONS:
             return function(*arguments, **keywords)
         self.call_depth += 1

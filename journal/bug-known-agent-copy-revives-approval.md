@@ -5,9 +5,13 @@ Found by a model tester. After the directory was restored from a copy, the agent
 **Cause.** The agent trusted any well-formed record.
 
 **Fix.** A record has the inode number and birth time of its own file, which every change replaces. One that does not match is suspended until
-`agent approve` is repeated.
+`agent approve` is repeated. A block-level snapshot and a copy from before the upgrade pass that test, so a revocation is also a file in
+the account's directory.
 
-**Cost.** Approvals have format version 2. Moving a data directory to another file system suspends them. A block-level snapshot, or a copy
-from before the upgrade, is not detected.
+**Cost.** Approvals have format version 2. Moving a data directory to another file system suspends them.
 
-**Test.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain`.
+**Open.** A snapshot of both directories restores every byte that the agent has, so only a record on another machine could show it. The ledger
+has no record of approvals. A snapshot of the data directory also restores its count of used rounds.
+
+**Tests.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain` and `TestSnapshotOrFirstVersionCopyRevivesNoApproval`.
+`TestSnapshotOfBothDirectoriesRevivesApproval` is expected to fail.

@@ -11,4 +11,9 @@ rounds show the stall, or one call has outlasted five attempts. The daemon waits
 **Cost.** A suspended program is charged for two rounds instead of one, and for up to five if its sample is small. A stall of five attempts is
 still visible, as a crash is. Without that limit, a small sample would be charged until the study ends.
 
+**No rule can hide a stall.** An agent must stop charging for a stalled trainer within a few rounds, and must keep joining for a healthy one. So the
+rosters distinguish the two with a probability near 1, whatever noise the rule has. Likewise an agent must leave over its trainer's dropouts and
+outlast the network's. Only keeping one patient from stalling or failing the trainer makes that safe, which `AddGradients` and `train_model`
+do except for a [blocked read](bug-python-blocked-read-loses-sum.md).
+
 **Tests.** `testLateProgram` and `TestStalledTrainerJoinsUntilNoisedCountsShowIt`. `TestLongStallIsVisibleWithoutNoise` shows what remains.

@@ -4,8 +4,9 @@ Found by a model tester. A branch that resized a NumPy array raised `Restoration
 
 **Cause.** Only an array's values were restored. With one element they were broadcast, so the new length reached later patients.
 
-**Fix.** The shape is restored too. A view outside the copied model that gets a gradient function in place still ends training, because
-PyTorch cannot detach it and later patients would see it.
+**Fix.** The shape is restored too. A patient who leaves state that cannot be restored, such as a gradient function on a view,
+counts as zero, and their [worker process is replaced](bug-python-blocked-read-loses-sum.md). Without worker processes, as on a GPU, training
+still ends, because later patients would see the state.
 
-**Test.** `test_array_that_some_patients_resize_is_restored`. `test_patient_whose_state_cannot_be_restored_does_not_end_training` is
-expected to fail.
+**Tests.** `test_array_that_some_patients_resize_is_restored` and `test_patient_whose_state_cannot_be_restored_does_not_end_training`, which is
+expected to fail without processes.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
@@ -53,7 +54,8 @@ func (cluster *testCluster) expectFirstAgentUncharged(t *testing.T, study string
 }
 
 func (cluster *testCluster) testRoundLimitBeforeNextSlot(t *testing.T) {
-	spec := &pomonav1.StudySpec{Name: "daily", RoundCount: 2, Period: durationpb.New(24 * time.Hour)}
+	// With the default start_time, no attempt opens in the last tenth of a day.
+	spec := &pomonav1.StudySpec{Name: "daily", RoundCount: 2, Period: durationpb.New(24 * time.Hour), StartTime: timestamppb.Now()}
 	hash := cluster.createStudy(t, spec, testTimeout, 2*testTimeout)
 	testutil.Must(cluster.agents[0].approvals.ApproveStudy("daily", hash, 1))
 	sessions := cluster.startSessions(t, "daily")

@@ -7,6 +7,7 @@ Found by a model tester. A hashed record number and a two-line address, or a tra
 **Fix.** A row with several lines is refused if two of them are complete rows with a token. A hash in a row with blank surplus cells is accepted if all rows
 have such cells. Given a column of hashes, the property test also found that a literal quote could move a hash into the token's cell, which is now refused.
 
-**Cost.** `"said "no, never" today"` is still refused. If every line of a file is two joined rows that differ from `TOKEN,HASH,` in no way, it is read as that.
+**Cost.** The parts of `"said "no, never" today"` are joined only if that alone gives the row the header's width, and hides no token.
+If every line of a file is two joined rows that differ from `TOKEN,HASH,` in no way, it is read as that.
 
-**Test.** `TestScanAcceptsExportVariants` and `TestScanReadsEveryRowOrRefusesFile`.
+**Test.** `TestScanAcceptsExportVariants`, `TestScanAcceptsDelimiterBetweenUnescapedInnerQuotes` and `TestScanReadsEveryRowOrRefusesFile`.

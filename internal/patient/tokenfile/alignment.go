@@ -29,6 +29,31 @@ func containsToken(text string, encoding identity.TokenEncoding) bool {
 
 func isNumber(field string) bool { return numberPattern.MatchString(unwrapCell(field)) }
 
+// joinQuotedCells returns the cells of row. A delimiter between unescaped inner quotes, as in `"said "no, never" today"`,
+// splits a cell. Its parts are joined if the row has surplus cells, only that join removes them all, and it hides no token.
+func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncoding) []string {
+	fields, surplusCount := row.fields, len(row.fields)-len(header.names)
+	if surplusCount <= 0 || len(row.lines) > 1 || isBlankRow(fields[len(header.names):]) {
+		return fields
+	}
+	var joined []string
+	for start := range header.names {
+		end := start + surplusCount + 1
+		cell := strings.TrimSpace(strings.Join(fields[start:end], string(rune(header.delimiter))))
+		if !strings.HasPrefix(cell, `"`) || !strings.HasSuffix(cell, `"`) || strings.Count(cell, `"`)%2 == 1 {
+			continue
+		}
+		if joined != nil || containsToken(cell, encoding) {
+			return fields
+		}
+		joined = slices.Concat(fields[:start], []string{cell[1 : len(cell)-1]}, fields[end:])
+	}
+	if joined == nil {
+		return fields
+	}
+	return joined
+}
+
 // checkRowBounds refuses a row that may contain other rows, or whose cells do not fit the header.
 func (header *header) checkRowBounds(row rawRow, encoding identity.TokenEncoding) error {
 	fields, delimiter := row.fields, string(rune(header.delimiter))

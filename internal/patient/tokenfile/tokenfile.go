@@ -110,6 +110,7 @@ func scanFields(input io.Reader, options Options, visit func(header *header, row
 		if line = raw.firstLine; line > MaxLineCount {
 			return fmt.Errorf("the file has more than %d lines: split it", MaxLineCount)
 		}
+		raw.fields = header.joinQuotedCells(raw, options.Encoding)
 		row, err := header.parseRow(raw, options)
 		switch {
 		case err == nil && problems.count == 0:

@@ -265,10 +265,25 @@ func BenchmarkValidate(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
 }
 
-// This test shows an open bug, and is expected to fail: a cell ends at the first delimiter after an even number of quotes.
 func TestScanAcceptsDelimiterBetweenUnescapedInnerQuotes(t *testing.T) {
-	if _, err := readRows(expandTokens("token,note\n$A,\"said \"no, never\" today\"\n"), hexOptions); err == nil {
-		t.Fatal("the file is accepted: if the bug is fixed, make this the expected result and delete the known issue")
+	const note = `"said "no, never" today"`
+	for _, text := range []string{
+		"token,note,prior_spend\n$A," + note + ",0.5\n",
+		"note,token,prior_spend\n" + note + ",$A,0.5\n",
+		"token,prior_spend,note\n$A,0.5," + `"said "no, never, ever""` + "\n",
+	} {
+		rows, err := readRows(expandTokens(text), hexOptions)
+		if err != nil || len(rows) != 1 || rows[0].PriorSpendUnits != 5e14 {
+			t.Errorf("%q gives rows %+v and error %v, expected one with a prior spend of 0.5", text, rows, err)
+		}
 	}
-	t.Skip("expected failure: the row is refused for a surplus cell")
+	// The join would hide a token, or the surplus cell of a decimal comma.
+	for _, text := range []string{
+		"token,note\n$A," + `"said "no,$B,never" today"` + "\n",
+		"token,prior_spend,name,note\n$A,0,5," + note + "\n",
+	} {
+		if rows, err := readRows(expandTokens(text), hexOptions); err == nil {
+			t.Errorf("%q gives rows %+v, expected an error", text, rows)
+		}
+	}
 }

@@ -158,7 +158,9 @@ def test_released_sum_matches_plain_loop(cluster: DevCluster, name: str) -> None
         socket_path = cluster.get_socket_path(hospital)
         if hospital == 0:
             return train_model(study, model, dataset, tokens, loss_function, socket_path=socket_path)
-        with pomona.open_study(study, [], socket_path=socket_path) as rounds:
+        # A round needs patients at three hospitals. These add no gradient.
+        cluster.enroll_patients(hospital, other_tokens := generate_tokens(1), "large")
+        with pomona.open_study(study, other_tokens, socket_path=socket_path) as rounds:
             return list(rounds)
 
     run_hospitals(train_hospital)

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,9 @@ import (
 
 // roundingTolerance is the relative difference that is allowed between two machines' results of package accounting.
 const roundingTolerance = 1e-9
+
+// blockedHoldTimeout bounds the part of the training window that HoldAllowance waits for the ledger.
+const blockedHoldTimeout = time.Second
 
 // Options configure an Account.
 type Options struct {
@@ -223,13 +227,35 @@ func (hold Hold) WaitUntilDurable() error {
 // have taken it since SelectPatients, which must precede the join. It omits the patients of other clients' uploads to
 // the same attempt, because k updates in one sum cost k² times as much as one. The write to disk overlaps the caller's training.
 func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hold, error) {
+	hold, blocking, err := account.tryHold(attempt, admission, true)
+	if len(blocking) == 0 {
+		return hold, err
+	}
+	// The ledger has admitted the blocked patients, so it has probably ended those uploads at a lower cost.
+	ctx, cancel := context.WithTimeout(account.lifetime, blockedHoldTimeout)
+	defer cancel()
+	_ = waitForTask(ctx, account.startTask(func(ctx context.Context) error { return account.settleFromLedger(ctx, blocking) }))
+	hold, _, err = account.tryHold(attempt, admission, false)
+	return hold, err
+}
+
+// tryHold with canDefer holds nothing if pending uploads block an admitted patient, and returns those uploads.
+func (account *Account) tryHold(attempt Attempt, admission Admission, canDefer bool) (_ Hold, blocking []*statev1.PendingUpload, err error) {
 	hold := Hold{account: account, uploadID: rand.Uint64()}
-	err := account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
+	err = account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
 		patients, err := account.store.omitRepeatedPatients(attempt.ID, account.options.Client, admission.Patients)
 		if err != nil {
 			return nil, err
 		}
 		selected, err := account.dividePatients(state, attempt, patients)
+		for _, upload := range state.uploads {
+			if canDefer && slices.ContainsFunc(selected.blocked, upload.hasPatient) {
+				blocking = append(blocking, upload.PendingUpload)
+			}
+		}
+		if len(blocking) > 0 {
+			return nil, nil
+		}
 		if hold.Patients = selected.allowed; len(hold.Patients) == 0 {
 			return nil, err
 		}
@@ -246,9 +272,9 @@ func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hol
 		return &statev1.AccountRecord{Settlements: settlements, Uploads: []*statev1.PendingUpload{upload}}, err
 	})
 	if err != nil || len(hold.Patients) == 0 {
-		return Hold{}, err
+		return Hold{}, blocking, err
 	}
 	hold.syncOnce = sync.OnceValue(account.store.syncFile)
 	go func() { _ = hold.WaitUntilDurable() }()
-	return hold, nil
+	return hold, nil, nil
 }

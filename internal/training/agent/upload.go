@@ -89,6 +89,9 @@ func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt,
 	if request.ContentLength <= maxSmallUploadBytes {
 		defer server.vectors.acquireSmallUploadLock(ctx, server.address, upload.attempt.GetUploadDeadline())()
 	}
+	if err := upload.attempt.checkRevocation(); err != nil {
+		return nil, err
+	}
 	if err := runGuard(ctx, Guard.CheckUpload); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ Found by a model tester. On one processor, a call that ignored its context made 
 The margin of the rehearsal absorbs four of them. A patient gets no new call until the previous one has returned.
 
 **Cost.** On a machine with few processors, more gradients are in memory at once. More than four patients whose calls ignore their context and
-keep computing can still make others late; only separate processes could prevent that.
+keep computing can still make others late; only separate processes could prevent that. Timeouts that grow with the number of abandoned calls
+would make one patient's inclusion depend on others' records.
 
 **Tests.** `TestAbandonedCallLeavesOthersTheirTime` and `TestPatientHasAtMostOneAbandonedCall`.

@@ -530,7 +530,7 @@ type Evaluation struct {
 	PatientCount float64 `protobuf:"fixed64,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
 	// The approximate standard deviation of the noise in accuracy, and in loss
 	// divided by max_loss. Except for the operator and auditors, it is estimated
-	// from the specification, times the power of √2 that brings it within 19%.
+	// from the specification, and does not depend on the roster.
 	Noise         float64 `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

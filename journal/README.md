@@ -68,6 +68,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Rounds on disks that are too slow](slow-disks.md)
 - [Retries while a group is down](retry-throttle.md)
 - [Bounding connections, memory and warnings at every server](server-limits.md)
+- [Shares of shared limits](shared-limits.md)
 - [Noticing a connection that the network has dropped](silent-connections.md)
 
 ## Rounds
@@ -115,6 +116,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Simulating the ledger](ledger-simulation.md)
 - [An independent check of the promises](independent-check.md)
 - [Failures known from similar systems](known-failures.md)
+- [The caveats of the second release](caveats.md)
 - [Injecting faults from outside](fault-injection.md)
 - [What the benchmark records, and how it stays small](benchmark-history.md)
 - [Missing evidence in the benchmark](benchmark-evidence.md)

@@ -6,4 +6,4 @@ Found by a model tester. The original report was not kept; this entry follows th
 
 **Fix.** `NewAgent` refuses it.
 
-**Test.** See the tests of [the strict account's other bug](bug-clients-strict-account-pays-without-upload.md), which was fixed with it.
+**Test.** None covers this refusal.

@@ -6,4 +6,4 @@ Found by a model tester. The original report was not kept; this entry follows th
 
 **Fix.** `NewAgent` refuses it.
 
-**Test.** None covers this refusal.
+**Test.** `TestStrictAccountDoesNotPayForUnsealedUpdate` starts with that refusal.

@@ -207,11 +207,11 @@ func TestEarlierCopyExposesRewriteAndRollback(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	transactions := ledger.outcomesByGroup[1]
 	ledger.outcomesByGroup[1] = append(transactions, transactions[0])
-	testutil.RequireNoError(t, verifier.CompareWithCluster(t.Context(), ledger))
+	testutil.RequireNoError(t, verifyContinuation(t, verifier, ledger))
 	transactions[1].ChargedCount++
-	expectErrorText(t, verifier.CompareWithCluster(t.Context(), ledger), "decision group 1 was rewritten")
+	expectErrorText(t, verifyContinuation(t, verifier, ledger), "decision group 1 was rewritten")
 	ledger.outcomesByGroup[1] = transactions[:2]
-	expectErrorText(t, verifier.CompareWithCluster(t.Context(), ledger), "decision group 1 was rolled back")
+	expectErrorText(t, verifyContinuation(t, verifier, ledger), "decision group 1 was rolled back")
 }
 
 func (ledger *fakeLedger) encodeReceipt(outcome *pomonav1.Outcome) []byte {
@@ -257,4 +257,43 @@ func FuzzVerify(f *testing.F) {
 			t.Errorf("an edited receipt verifies as %v", verified)
 		}
 	})
+}
+
+// forkedLedger answers from rewritten until a caller has read its last record, and from original afterwards.
+type forkedLedger struct {
+	original, rewritten *fakeLedger
+	isFullyRead         bool
+}
+
+func (ledger *forkedLedger) ListAuditRecords(
+	ctx context.Context, request *pomonav1.ListAuditRecordsRequest,
+) (*pomonav1.ListAuditRecordsResponse, error) {
+	if ledger.isFullyRead {
+		return ledger.original.ListAuditRecords(ctx, request)
+	}
+	page, err := ledger.rewritten.ListAuditRecords(ctx, request)
+	ledger.isFullyRead = request.DecisionGroup == 1 && request.FirstPosition+uint64(len(page.Records)) == page.Head.RecordCount
+	return page, err
+}
+
+func TestCopyIsComparedWithTheVerifiedRecords(t *testing.T) {
+	original := newFakeLedger(t)
+	verifier, _, err := original.verifyLines(exportLines(t, original))
+	testutil.RequireNoError(t, err)
+	transactions := original.outcomesByGroup[1]
+	for expectedText, outcomes := range map[string][]*pomonav1.Outcome{
+		"decision group 1 was rewritten":   {transactions[1], transactions[0], transactions[2]},
+		"decision group 1 was rolled back": transactions[:2],
+	} {
+		rewritten := *original
+		rewritten.outcomesByGroup = [][]*pomonav1.Outcome{original.outcomesByGroup[0], outcomes}
+		expectErrorText(t, verifyContinuation(t, verifier, &forkedLedger{original: original, rewritten: &rewritten}), expectedText)
+	}
+	original.outcomesByGroup = original.outcomesByGroup[:1]
+	expectErrorText(t, verifyContinuation(t, verifier, original), "has 1 decision groups, and the copy has 2")
+}
+
+func verifyContinuation(t *testing.T, copyVerifier *audit.Verifier, ledger audit.Ledger) error {
+	_, err := copyVerifier.VerifyContinuation(t.Context(), ledger)
+	return err
 }

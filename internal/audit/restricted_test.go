@@ -100,12 +100,12 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 		testutil.RequireNoError(t, expected.CheckAccess(identity.RoleHospital))
 	}
 	// A ledger that has erased its log can give the same answers as this one gives a hospital.
-	expectErrorText(t, earlierCopy.CompareWithCluster(t.Context(), hospital), "cannot be compared: it has 3 records")
+	expectErrorText(t, verifyContinuation(t, earlierCopy, hospital), "cannot be compared: it has 3 records")
 	expectErrorText(t, audit.Summary{RestrictedCount: 6}.CheckAccess(identity.RoleAuditor), "withheld 6 records")
-	testutil.RequireNoError(t, earlierCopy.CompareWithCluster(t.Context(), auditor))
+	testutil.RequireNoError(t, verifyContinuation(t, earlierCopy, auditor))
 	laterCopy, _, err := hospital.verifyLines(exportLines(t, hospital))
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, laterCopy.CompareWithCluster(t.Context(), hospital))
+	testutil.RequireNoError(t, verifyContinuation(t, laterCopy, hospital))
 	lines := exportLines(t, hospital)
 	_, _, err = hospital.verifyLines(slices.Concat(lines[:1], lines[2:]))
 	expectErrorText(t, err, "found position 7, expected 6")
@@ -117,7 +117,7 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 	hospital.outcomesByGroup = hospital.outcomesByGroup[:1]
 	otherCopy, _, err := hospital.verifyLines(exportLines(t, hospital.fakeLedger))
 	testutil.RequireNoError(t, err)
-	expectErrorText(t, otherCopy.CompareWithCluster(t.Context(), auditor), "was rewritten: its record 3")
+	expectErrorText(t, verifyContinuation(t, otherCopy, auditor), "was rewritten: its record 3")
 }
 
 func TestReleaseOfAnUnsaltedChargeRestrictsNoFurtherRecord(t *testing.T) {

@@ -247,41 +247,38 @@ func (verifier *Verifier) Finish() (Summary, error) {
 	return verifier.summary, nil
 }
 
-// CompareWithCluster checks that the cluster still has the last record of each
-// verified group. Together with [VerifyCluster], that shows that the cluster's
-// log continues this one, and was neither rewritten nor rolled back. It fails
-// if that record is restricted, because the ledger's own comparison proves nothing.
-func (verifier *Verifier) CompareWithCluster(ctx context.Context, ledger Ledger) error {
-	for _, head := range verifier.heads {
-		if head.RecordCount == 0 {
-			continue
-		}
-		if err := compareHead(ctx, ledger, head); err != nil {
+// VerifyContinuation is [VerifyCluster], and also checks that the cluster's log continues the copy that verifier has
+// finished. Both checks use one traversal, because a ledger could answer a second one from another log.
+func (verifier *Verifier) VerifyContinuation(ctx context.Context, ledger Ledger) (Summary, error) {
+	live := NewVerifier(verifier.manifest)
+	if err := FetchLog(ctx, ledger, func(line *pomonav1.AuditLine) error {
+		if err := live.VerifyLine(line); err != nil {
 			return err
 		}
+		return verifier.compareLine(live.heads[len(live.heads)-1], line)
+	}); err != nil {
+		return Summary{}, err
 	}
-	return nil
+	return live.Finish()
 }
 
-func compareHead(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead) error {
-	group, lastPosition := head.DecisionGroup, head.RecordCount-1
-	request := &pomonav1.ListAuditRecordsRequest{
-		DecisionGroup: group, FirstPosition: lastPosition, Limit: 1, SkipRestricted: true,
+// compareLine compares the copy with a verified line of liveHead's group. It fails if the copy's last record is
+// restricted, because the ledger's own comparison proves nothing.
+func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomonav1.AuditLine) error {
+	if groupCount := int(liveHead.DecisionGroupCount); groupCount != len(verifier.heads) {
+		return fmt.Errorf("the cluster has %d decision groups, and the copy has %d", groupCount, len(verifier.heads))
 	}
-	page, err := ledger.ListAuditRecords(ctx, request)
-	if err != nil {
-		return err
-	}
-	if restrictedCount := page.Head.GetRestrictedCount(); lastPosition < restrictedCount {
+	group := liveHead.DecisionGroup
+	switch head, record := verifier.heads[group], line.GetRecord(); {
+	case head.RecordCount == 0:
+	case head.RecordCount <= liveHead.RestrictedCount:
 		return fmt.Errorf("the copy of decision group %d cannot be compared: it has %d records, and the ledger restricts the first %d "+
-			"to auditors. Have an auditor run this command", group, head.RecordCount, restrictedCount)
-	}
-	if len(page.Records) == 0 {
+			"to auditors. Have an auditor run this command", group, head.RecordCount, liveHead.RestrictedCount)
+	case head.RecordCount > liveHead.RecordCount:
 		return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d",
-			group, page.Head.GetRecordCount(), head.RecordCount)
-	}
-	if hash := sha256.Sum256(page.Records[0]); !bytes.Equal(hash[:], head.LastSha256) {
-		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, lastPosition)
+			group, liveHead.RecordCount, head.RecordCount)
+	case record != nil && record.Position == head.RecordCount-1 && !bytes.Equal(line.Sha256, head.LastSha256):
+		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, record.Position)
 	}
 	return nil
 }

@@ -66,30 +66,28 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 		if err != nil {
 			return err
 		}
-		var copyVerifier *audit.Verifier
-		if len(arguments) == 1 {
-			var summary audit.Summary
+		var summary audit.Summary
+		conclusion := "The cluster's log is intact."
+		if len(arguments) == 0 {
+			summary, err = audit.VerifyCluster(ctx, session, manifest)
+		} else {
+			var copyVerifier *audit.Verifier
 			if copyVerifier, summary, err = verifyAuditFile(arguments[0], manifest); err != nil {
 				return err
 			}
 			if !isLive {
 				return app.printAuditSummary("The copy is intact.", summary)
 			}
+			conclusion = "The cluster's log is intact, and continues the copy."
+			summary, err = copyVerifier.VerifyContinuation(ctx, session)
 		}
-		summary, err := audit.VerifyCluster(ctx, session, manifest)
 		if err == nil {
 			err = summary.CheckAccess(session.principal.Role)
 		}
 		if err != nil {
 			return err
 		}
-		if copyVerifier == nil {
-			return app.printAuditSummary("The cluster's log is intact.", summary)
-		}
-		if err := copyVerifier.CompareWithCluster(ctx, session); err != nil {
-			return err
-		}
-		return app.printAuditSummary("The cluster's log is intact, and continues the copy.", summary)
+		return app.printAuditSummary(conclusion, summary)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 && !isLive {

@@ -63,6 +63,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No aggregator runs the studies of {{ $labels.group }}"}
 
+      - alert: PomonaTrusteeQuorumLost
+        # The hospitals run the trustees, so the operator sees them only through the aggregators.
+        expr: >
+          increase(pomona_attempts_total{result="no_trustee_quorum"}[5m]) > 0
+          unless ignoring (result) increase(pomona_attempts_total{result="released"}[5m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Attempts at {{ $labels.instance }} lack a quorum of trustees, and it releases no round"}
+
       - alert: PomonaRoundNotUnmasked
         expr: increase(pomona_attempts_total{result="unmask_failed"}[1h]) > 0
         labels: {severity: critical}

@@ -92,6 +92,9 @@ tests:
       - {series: 'pomona_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 1296000x30}
       - {series: 'pomona_attempts_total{instance="failed",result="unmask_failed"}', values: 0x10 1x20}
       - {series: 'pomona_attempts_total{instance="healthy",result="released"}', values: 0+1x30}
+      - {series: 'pomona_attempts_total{instance="healthy",result="no_trustee_quorum"}', values: 0x10 1x20}
+      - {series: 'pomona_attempts_total{instance="no-quorum",result="released"}', values: 0+1x5 5x24}
+      - {series: 'pomona_attempts_total{instance="no-quorum",result="no_trustee_quorum"}', values: 0x5 1+1x24}
       - {series: 'pomona_admission_refusals_total{instance="busy",method="OpenAttempt",resource="disk"}', values: 0+1x30}
       - {series: 'pomona_admission_refusals_total{instance="healthy",method="GetModel",resource="cpu"}', values: 0x17 9x12}
       - {series: 'up{job="pomona",instance="down"}', values: 0x30}
@@ -105,6 +108,7 @@ tests:
           - {labels: '{alertname="PomonaDiskFilling",instance="filling"}', value: 1}
           - {labels: '{alertname="PomonaCertificateExpiring",instance="expiring"}', value: 1}
           - {labels: '{alertname="PomonaRoundNotUnmasked",instance="failed"}', value: 1}
+          - {labels: '{alertname="PomonaTrusteeQuorumLost",instance="no-quorum"}', value: 1}
           - {labels: '{alertname="PomonaOverloaded",instance="busy"}', value: 1}
           - {labels: '{alertname="PomonaProcessDown",instance="down"}', value: 1}
           - {labels: '{alertname="PomonaProcessDown",instance="recovering"}', value: 1}

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -45,6 +46,8 @@ type leaseHolder struct {
 	joins       pomonav1connect.JoinBatchServiceClient
 	polls       flight.Flight[*pomonav1.AwaitAttemptResponse]
 	connections flight.Flight[*pomonav1.ConnectStudyResponse]
+	// wasIdle is set if the answer to the latest poll had no attempt.
+	wasIdle atomic.Bool
 }
 
 // AwaitAttempt implements pomonav1connect.AggregatorServiceHandler.
@@ -150,7 +153,8 @@ func (study *study) pollHolder(ctx context.Context, holder *leaseHolder, known *
 		return &pomonav1.AwaitAttemptResponse{Announcement: latest.announcement}, nil
 	}
 	request := &pomonav1.AwaitAttemptRequest{Study: study.name}
-	if known != nil {
+	// After a restore, a new study can have the name of a lost one, and so attempts that precede known.
+	if wasIdle := holder.wasIdle.Swap(false); known != nil && !wasIdle {
 		request.After = known.id
 	}
 	var response *pomonav1.AwaitAttemptResponse
@@ -160,11 +164,15 @@ func (study *study) pollHolder(ctx context.Context, holder *leaseHolder, known *
 	})
 	announcement := response.GetAnnouncement()
 	if announcement == nil {
+		holder.wasIdle.Store(err == nil)
 		return response, err
 	}
 	if id := announcement.GetAttempt(); id.GetStudy() != study.name || roundwire.CompareAttempts(id, request.GetAfter()) <= 0 {
 		return nil, apierror.New(apierror.Unavailable, "the aggregator announced %s, expected an attempt of study %q after %v",
 			roundwire.FormatAttemptID(id), study.name, request.GetAfter())
+	}
+	if known != nil && roundwire.CompareAttempts(announcement.GetAttempt(), known.id) < 0 {
+		study.clearAttempts(known)
 	}
 	if superseded := study.addAttempt(holder, announcement); superseded != nil {
 		// Its clients learn that it has ended from the answer to their sum, and can join the new one.
@@ -191,14 +199,19 @@ func (study *study) addAttempt(holder *leaseHolder, announcement *pomonav1.Attem
 		study.expiry.Stop()
 	}
 	study.expiry = time.AfterFunc(retentionFactor*announcement.GetUploadTimeLeft().AsDuration()+minRetention, func() {
-		study.mutex.Lock()
-		defer study.mutex.Unlock()
-		if study.latest == added {
-			study.latest, study.previous = nil, nil
-			study.model.freeFile()
-		}
+		study.clearAttempts(added)
 	})
 	return study.previous
+}
+
+// clearAttempts has no effect unless expectedLatest is still the latest attempt.
+func (study *study) clearAttempts(expectedLatest *attempt) {
+	study.mutex.Lock()
+	defer study.mutex.Unlock()
+	if study.latest == expectedLatest {
+		study.latest, study.previous = nil, nil
+		study.model.freeFile()
+	}
 }
 
 // listAttempts returns the known attempts of the named study, latest first.

@@ -129,3 +129,20 @@ func TestPollLeavesANodeThatIsCutOff(t *testing.T) {
 	}
 	checkEqual(t, "sequence at the isolated node", getManifestSequence(t, cluster, 2), 1)
 }
+
+func TestUpgradedNodesAcceptAnExcuseBeforeTheirManifestIsVerified(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+	cluster.StopNodes(3)
+	restartWithoutCopies(t, cluster, 1, 2)
+	for _, nodeID := range []uint64{1, 2} {
+		testutil.WaitUntil(t, "the node reports its unverified manifest", func() bool {
+			err := listPoliciesBriefly(t, cluster, "researcher/ada", nodeID)
+			return err != nil && strings.Contains(err.Error(), "neither a peer nor the catalog")
+		})
+	}
+	operator := cluster.NewClient("operator/admin", 1)
+	testutil.RequireNoError(t, getError(operator.GetStatus(t.Context(), &pomonav1.GetStatusRequest{})))
+	testutil.RequireNoError(t, getError(operator.ExcuseNode(t.Context(), &pomonav1.ExcuseNodeRequest{NodeId: 3})))
+	testutil.WaitUntil(t, "node 1 serves", func() bool { return listPoliciesBriefly(t, cluster, "researcher/ada", 1) == nil })
+}

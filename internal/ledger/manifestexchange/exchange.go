@@ -64,7 +64,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 	exchange.quorum.Router = router
 	if config.IsMissingFile(getCopyPath(configuration)) {
 		exchange.copiedManifest = nil
-		exchange.refusal.Store(new("neither a peer nor the catalog has verified its manifest since the upgrade"))
+		exchange.refusal.Store(new(unverifiedRefusal))
 	}
 	return exchange
 }

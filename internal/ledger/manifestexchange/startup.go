@@ -5,10 +5,14 @@ import (
 	"net/http"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
+
+// unverifiedRefusal is the refusal of a node that has had no answer from the catalog.
+const unverifiedRefusal = "neither a peer nor the catalog has verified its manifest since the upgrade"
 
 // synchronizeManifest adopts what the node missed while it was down, and ends the wait in WrapHandler. The polls report errors.
 func (exchange *Exchange) synchronizeManifest(ctx context.Context) {
@@ -18,7 +22,8 @@ func (exchange *Exchange) synchronizeManifest(ctx context.Context) {
 }
 
 // WrapHandler delays the public API until Run has asked each peer once, for at most pushTimeout, so that a node
-// that missed a publication serves no revoked principal. With an unverified manifest, it serves only the calls that supply one.
+// that missed a publication serves no revoked principal. With an unverified manifest, it serves only the calls that supply one,
+// and those that give the catalog a leader.
 func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 	initial := exchange.getManifest()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -40,10 +45,18 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 			if exchange.isIsolated.Load() {
 				ledgerclient.MarkIsolated(writer.Header())
 			}
+		case refusal != nil && *refusal == unverifiedRefusal && isRecoveryCall(request):
 		case refusal != nil && path != pomonav1connect.LedgerServicePublishManifestProcedure:
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %s", exchange.nodeID, *refusal))
 			return
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// isRecoveryCall reports whether request is one with which the operator finds and excuses a lost node.
+func isRecoveryCall(request *http.Request) bool {
+	path := request.URL.Path
+	return (path == pomonav1connect.LedgerServiceGetStatusProcedure || path == pomonav1connect.LedgerServiceExcuseNodeProcedure) &&
+		transport.GetPrincipal(request.Context()).Role == identity.RoleOperator
 }

@@ -88,7 +88,13 @@ func TestLogVerifiesAcrossTheSaltKey(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	// Round 2 is released after the key is set, and its record repeats the unsalted digests.
 	auditor.applyCommands(&statev1.SetSaltKey{Key: make([]byte, decision.SaltKeySize)}, release)
+	headOnlyCopy, summary, err := hospital.verifyLines(exportLines(t, hospital))
+	if err != nil || summary != (audit.Summary{RestrictedCount: 6}) {
+		t.Fatalf("summary is %+v, %v; expected only restricted records", summary, err)
+	}
+	testutil.RequireNoError(t, verifyContinuation(t, headOnlyCopy, hospital))
 	auditor.applyCommands(auditor.chargeRound(3))
+	testutil.RequireNoError(t, verifyContinuation(t, headOnlyCopy, hospital))
 
 	for ledger, expected := range map[*groupLedger]audit.Summary{
 		auditor:  {RecordCount: 8, ChargedRoundCount: 3, ReleasedModelCount: 3},

@@ -262,8 +262,8 @@ func (verifier *Verifier) VerifyContinuation(ctx context.Context, ledger Ledger)
 	return live.Finish()
 }
 
-// compareLine compares the copy with a verified line of liveHead's group. It fails if the copy's last record is
-// restricted, because the ledger's own comparison proves nothing.
+// compareLine compares the copy with a verified line of liveHead's group. It fails if the ledger now restricts the
+// last record that the copy contains, because the ledger's own comparison proves nothing.
 func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomonav1.AuditLine) error {
 	if groupCount := int(liveHead.DecisionGroupCount); groupCount != len(verifier.heads) {
 		return fmt.Errorf("the cluster has %d decision groups, and the copy has %d", groupCount, len(verifier.heads))
@@ -271,14 +271,15 @@ func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomona
 	group := liveHead.DecisionGroup
 	switch head, record := verifier.heads[group], line.GetRecord(); {
 	case head.RecordCount == 0:
-	case head.RecordCount <= liveHead.RestrictedCount:
+	case head.RestrictedCount < head.RecordCount && head.RecordCount <= liveHead.RestrictedCount:
 		return fmt.Errorf("the copy of decision group %d cannot be compared: it has %d records, and the ledger restricts the first %d "+
 			"to auditors. Have an auditor run this command", group, head.RecordCount, liveHead.RestrictedCount)
 	case head.RecordCount > liveHead.RecordCount:
 		return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d",
 			group, liveHead.RecordCount, head.RecordCount)
-	case record != nil && record.Position == head.RecordCount-1 && !bytes.Equal(line.Sha256, head.LastSha256):
-		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, record.Position)
+	case record != nil && record.Position == head.RecordCount-1 && !bytes.Equal(line.Sha256, head.LastSha256),
+		head.RecordCount == liveHead.RestrictedCount && !bytes.Equal(liveHead.LastRestrictedSha256, head.LastSha256):
+		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, head.RecordCount-1)
 	}
 	return nil
 }

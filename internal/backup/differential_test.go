@@ -17,7 +17,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-var seedCount = flag.Int("seed-count", 4, "histories of TestRestoredLedgerNeverExceedsLostLedger")
+var (
+	seedCount = flag.Uint64("seed-count", 4, "histories of TestRestoredLedgerNeverExceedsLostLedger")
+	firstSeed = flag.Uint64("first-seed", 0, "seed of the first history")
+)
 
 // differentialPolicies conflict in capacity and order. The last one is created in a gap.
 var differentialPolicies = []*pomonav1.Policy{
@@ -314,7 +317,7 @@ func (history *history) runGap() {
 }
 
 func TestRestoredLedgerNeverExceedsLostLedger(t *testing.T) {
-	for seed := range uint64(*seedCount) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			topology := localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 2, AggregatorCount: 1}

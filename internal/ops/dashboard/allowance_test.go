@@ -32,6 +32,8 @@ type ledgerFixture struct {
 	address           string
 	weights           []byte
 	patientCount      int
+	// roundCount is that of the next study.
+	roundCount uint64
 }
 
 func startLedgerFixture(t *testing.T) *ledgerFixture {
@@ -39,7 +41,7 @@ func startLedgerFixture(t *testing.T) *ledgerFixture {
 	model := testutil.Must(client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{4}}}))
 	return &ledgerFixture{
 		t: t, admin: cluster.NewClient("operator/admin"), aggregator: cluster.NewClient("aggregator/first"),
-		address: cluster.Addresses[0], weights: model.EncodeSafetensors(),
+		address: cluster.Addresses[0], weights: model.EncodeSafetensors(), roundCount: 10,
 	}
 }
 
@@ -74,7 +76,7 @@ func (fixture *ledgerFixture) createNamedStudy(name string, noiseMultiplier floa
 	hash := sha256.Sum256(fixture.weights)
 	spec := &pomonav1.StudySpec{
 		Name: name, Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}},
-		InitialWeightsSha256: hash[:], RoundCount: 10, ClipNorm: 1, NoiseMultiplier: noiseMultiplier,
+		InitialWeightsSha256: hash[:], RoundCount: fixture.roundCount, ClipNorm: 1, NoiseMultiplier: noiseMultiplier,
 		MaxCohortSize: 1000, ClientCount: 10, Period: durationpb.New(studyPeriod),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
 	}
@@ -82,18 +84,22 @@ func (fixture *ledgerFixture) createNamedStudy(name string, noiseMultiplier floa
 	testutil.Must(fixture.admin.CreateStudy(fixture.t.Context(), request))
 }
 
-// runRound returns the outcome of a round once it is released and the shards have settled it.
 func (fixture *ledgerFixture) runRound(indexes []uint32) *pomonav1.Outcome {
+	return fixture.runStudyRound("heart", chargedNoiseMultiplier, indexes)
+}
+
+// runStudyRound returns the outcome of a round once it is released and the shards have settled it.
+func (fixture *ledgerFixture) runStudyRound(study string, noiseMultiplier float64, indexes []uint32) *pomonav1.Outcome {
 	ctx, ledger, hash := fixture.t.Context(), fixture.aggregator, sha256.Sum256(fixture.weights)
 	testutil.Must(ledger.RenewLease(ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1, Address: fixture.address}))
-	opening := &pomonav1.OpenAttemptRequest{Study: "heart", Incarnation: 1, RequestId: 1, Slot: 1}
+	opening := &pomonav1.OpenAttemptRequest{Study: study, Incarnation: 1, RequestId: 1, Slot: 1}
 	attempt := testutil.Must(ledger.OpenAttempt(ctx, opening)).Attempt
 	testutil.Must(ledger.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{
 		Attempt: attempt, PatientSet: patient.EncodeSet(patient.NewSet(indexes...)),
 	}))
 	outcome := testutil.Must(ledger.CommitAttempt(ctx, &pomonav1.CommitAttemptRequest{
 		Attempt: attempt, Certificate: &pomonav1.SurvivorCertificate{Digest: []byte("digest")},
-		Mechanism:         &pomonav1.Mechanism{NoiseMultiplier: chargedNoiseMultiplier},
+		Mechanism:         &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier},
 		RosterClientCount: 1, Survivors: []string{"hospital-0/a"},
 		SealedSum: &pomonav1.SealedSum{
 			MaskedSum: make([]byte, 20), UnmaskingRecord: []byte("record"),
@@ -162,6 +168,36 @@ func TestUnapprovedAndStoppedStudiesChangeNoCountOrForecast(t *testing.T) {
 		testutil.Must(fixture.admin.SetStudyState(t.Context(), &pomonav1.SetStudyStateRequest{Study: name, State: state}))
 	}
 	checkEqual(t, "exhausted patients with a stopped study", fixture.collectSnapshot().Allowance[0].ExhaustedCount, expected.ExhaustedCount)
+}
+
+func TestEndedStudiesWithReleasesChangeNoCountOrForecast(t *testing.T) {
+	t.Parallel()
+	fixture := startLedgerFixture(t)
+	policy := fixture.createPolicy("standard")
+	reservedUnits := testutil.Must(accounting.ComputeCostUnits(reservedNoiseMultiplier, 1, int(policy.Order)))
+	indexes := append(fixture.enrollPatients(policy, 20, reservedUnits-1), fixture.enrollPatients(policy, 100, policy.CapacityUnits)...)
+	// Their rounds cost a quarter of that of the running study, so the first 20 patients can still pay for one.
+	for name, roundCount := range map[string]uint64{"complete": 1, "stopped": 10} {
+		fixture.roundCount = roundCount
+		fixture.createNamedStudy(name, 2*reservedNoiseMultiplier)
+		checkEqual(t, "patients of study "+name, fixture.runStudyRound(name, 2*chargedNoiseMultiplier, indexes).ChargedCount, 120)
+	}
+	testutil.Must(fixture.admin.SetStudyState(t.Context(),
+		&pomonav1.SetStudyStateRequest{Study: "stopped", State: pomonav1.StudyState_STUDY_STATE_STOPPED}))
+	checkEqual(t, "forecast without a running study", fixture.collectSnapshot().Allowance[0].Forecast, []forecastRow{})
+
+	fixture.roundCount = 10
+	fixture.createNamedStudy("unapproved", 2*reservedNoiseMultiplier)
+	fixture.createStudy()
+	outcome := fixture.runRound(indexes)
+	total := fixture.collectSnapshot().Allowance[0]
+	checkEqual(t, "exhausted and denied patients", []uint64{total.ExhaustedCount, outcome.NamedCount - outcome.AdmittedCount}, []uint64{20, 20})
+	token := makeToken(60)
+	median := testutil.Must(fixture.admin.GetBudget(t.Context(), &pomonav1.GetBudgetRequest{Token: token[:]}))
+	expectedSeconds := float64(median.RemainingUnits) / float64(outcome.CostUnits[0]) * studyPeriod.Seconds()
+	if seconds := total.Forecast[1].AverageSeconds; seconds > expectedSeconds || seconds < 0.98*expectedSeconds {
+		t.Errorf("forecast is %g s, expected 98 to 100%% of %g s", seconds, expectedSeconds)
+	}
 }
 
 func TestForecastUsesEachPolicysOwnCharges(t *testing.T) {

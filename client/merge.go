@@ -20,12 +20,13 @@ func (ledger *Ledger) MergePatients(
 ) (*pomonav1.MergePatientsResponse, error) {
 	content, readErr := receipt.NewMerge(request), ledger.checkEnrolled(ctx, request.GetKeptToken(), request.GetDuplicateToken())
 	content.Details.IsUnverified = readErr != nil
+	// The merge's own rejection names the field.
+	content.Details.IsUnsent = readErr != nil && !receipt.IsRejection(readErr)
 	pending := ledger.receipts.startReceipt(content)
 	if err := pending.checkStored(); err != nil {
 		return nil, err
 	}
-	// The merge's own rejection names the field.
-	if readErr != nil && !receipt.IsRejection(readErr) {
+	if content.Details.IsUnsent {
 		return nil, readErr
 	}
 	for isFirstCall := true; ; isFirstCall = false {

@@ -69,22 +69,23 @@ func (ledger *Ledger) SetStudyState(
 func (ledger *Ledger) UpdatePolicy(
 	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
 ) (*pomonav1.UpdatePolicyResponse, error) {
+	pending := ledger.receipts.startReceipt(receipt.NewUnansweredPolicyUpdate(request))
 	response, err := ledger.LedgerServiceClient.UpdatePolicy(ctx, request)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		pending.content.Details, pending.isStored = receipt.NewPolicyUpdate(response.Policy).Details, false
 	}
-	return response, ledger.receipts.startReceipt(receipt.NewPolicyUpdate(response.Policy)).finishCall(nil)
+	return response, pending.finishCall(err)
 }
 
-// UpdateNodes changes the ledger's nodes. It writes a receipt of added ones, so that a restore expects their own receipts.
+// UpdateNodes changes the ledger's nodes. It writes a receipt of added and removed ones, from which a restore finds the members.
 // A failure to write it is only logged, because it must not block the repair of a cluster.
 func (ledger *Ledger) UpdateNodes(
 	ctx context.Context, request *pomonav1.UpdateNodesRequest,
 ) (*pomonav1.UpdateNodesResponse, error) {
 	response, err := ledger.LedgerServiceClient.UpdateNodes(ctx, request)
-	if len(request.GetAddedNodes()) > 0 && !receipt.IsRejection(err) {
-		if writeErr := ledger.receipts.startReceipt(receipt.NewNodeAddition(request)).writeErr; writeErr != nil {
-			slog.Warn("the added nodes have no receipt in receipt_directory: take a backup", "error", writeErr)
+	if content, isNeeded := receipt.NewNodeAddition(request, err); isNeeded {
+		if writeErr := ledger.receipts.startReceipt(content).writeErr; writeErr != nil {
+			slog.Warn("the change of the nodes has no receipt in receipt_directory: take a backup", "error", writeErr)
 		}
 	}
 	return response, err

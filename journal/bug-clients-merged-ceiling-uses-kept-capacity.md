@@ -11,3 +11,6 @@ exactly when that duplicate would have been denied, for a transaction and for a 
 **Cost.** One patient set for each such policy on a shard. A merge of version 2 gets the rule when it is repeated.
 
 **Test.** `TestMergedPersonKeepsTheStricterCeiling` and `TestKeptTokenIsDeniedWithoutACostUnderItsDuplicatesPolicy`.
+
+A model tester found that no upgrade step gave a person merged by version 2 both ceilings. The changelog now has the operator repeat each
+merge of tokens with different policies.

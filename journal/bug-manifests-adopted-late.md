@@ -9,7 +9,10 @@ manifest file accepted revoked callers until its first poll was answered. A proc
 to another node.
 
 **What remains.** A server whose ledger does not answer within 2 s starts with its file, as a running one keeps its manifest during an outage. No round runs without the ledger.
+A local copy cannot show a publication that the server missed. Waiting would leave a running server's exposure as it is, and a trustee could no longer tell `status`
+that it cannot reach the ledger.
 
 **Cost.** Such a start takes 2 s longer. An idle node sends one more query every 2 s.
 
 **Tests.** `TestServerAdoptsTheLedgersManifestBeforeItServes` and `TestPollLeavesANodeThatIsCutOff`.
+`TestServerUsesNoEarlierManifestWhileTheLedgerIsDown` is expected to fail.

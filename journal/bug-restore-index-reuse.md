@@ -8,6 +8,6 @@ Found by a model tester. All 20 cached indexes named other patients, and two mod
 restore.
 
 **Cost.** An applied restore that charged too much cannot be prepared again. A restore by the previous release is known only once a new
-backup follows it.
+backup follows it, so until then [`prepare` asks](bug-restore-ignores-second-version-restore.md).
 
 **Test.** `TestRestoresFormOneChain` and `TestRestoredLedgerNeverExceedsLostLedger`.

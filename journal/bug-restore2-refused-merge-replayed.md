@@ -7,9 +7,9 @@ Found by a model tester. A merge failed in an outage, and its repetition was ref
 **Fix.** A receipt shows that, and a refusal is a receipt too. A restore omits an unanswered merge that a later refusal or the opposite merge refutes, or that is an hour older than the backup.
 
 The library also reads both tokens before it sends a merge, and the receipt shows if that failed. A restore omits such a merge if it knows
-one of the tokens from nowhere, unless the access log shows a merge of an unnamed patient.
+one of the tokens from nowhere, unless the access log shows a merge of an unnamed patient. A node's receipt of an API call has the same mark.
 
-**Cost.** Two reads and one more synced write for each merge. A node's receipt of an unanswered API call has no such mark, so a mistyped
-token in it still denies the other one: it looks like a patient of the gap without a receipt.
+**Cost.** Two reads and one more synced write for each merge.
 
-**Test.** `TestRestoreOmitsRefutedMerges`, `TestRestoreOmitsAnUnansweredMergeOfAMistypedToken` and `TestOnlyAnUnansweredMergeExpires`.
+**Test.** `TestRestoreOmitsRefutedMerges`, `TestRestoreOmitsAnUnansweredMergeOfAMistypedToken`,
+`TestRestoreOmitsAnUnansweredAPIMergeOfAMistypedToken` and `TestOnlyAnUnansweredMergeExpires`.

@@ -23,3 +23,5 @@ record has the same bytes as a write that a power loss tore. And once that relea
 **Tests.** `TestDamagedFileStopsNodeOrIsHarmless` deletes, truncates and inverts every kind of file at four offsets, and truncates the manifest every 128 bytes.
 `TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestOpenRefusesDamageBeforeTheManifestsLastRecord` inverts a bit of each byte, and tears the file at each.
 `TestChainStaysValidUnderEarlierRelease` covers a rollback.
+`TestDamagedMetadataFileStopsNodeOrIsHarmless` damages every other file of a node's data directory.
+`TestOpenRefusesDamageToTheManifestsLastRecord` is expected to fail.

@@ -1,13 +1,16 @@
 package backup_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -22,6 +25,13 @@ func (cluster *fixture) openAPICaller(name string) pomonav1connect.LedgerService
 	caller := ledgerclient.New(configuration.NewDialer().WithVersion(clusterversion.First), configuration.LedgerAddresses)
 	cluster.t.Cleanup(caller.Close)
 	return caller
+}
+
+// openNodeCaller is like openAPICaller, but sends each call once, to address.
+func (cluster *fixture) openNodeCaller(name, address string) pomonav1connect.LedgerServiceClient {
+	dialer := clustertest.LoadConfig(cluster.t, cluster.Cluster, name).NewDialer().WithVersion(clusterversion.First)
+	return pomonav1connect.NewLedgerServiceClient(
+		dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}), transport.FormatURL(address), transport.NewClientOptions())
 }
 
 func TestNodeKeepsReceiptOfARetriedEnrollment(t *testing.T) {
@@ -78,9 +88,7 @@ func TestStandbyRefusesAnAPIWithdrawal(t *testing.T) {
 	topology.StandbyNodeCount = 1
 	cluster, tokens := startFixture(t, topology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)
-	dialer := clustertest.LoadConfig(t, cluster.Cluster, "hospital-0").NewDialer().WithVersion(clusterversion.First)
-	standby := pomonav1connect.NewLedgerServiceClient(
-		dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}), transport.FormatURL(cluster.LedgerNodes[1].Address), transport.NewClientOptions())
+	standby := cluster.openNodeCaller("hospital-0", cluster.LedgerNodes[1].Address)
 	_, err := standby.WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
 	testutil.RequireErrorText(t, err, "node 2 is not a member")
 }
@@ -113,4 +121,74 @@ func TestRestoreKeepsAPICallsWhoseReceiptsAreLost(t *testing.T) {
 		t.Fatalf("budget is %v: if the bug is fixed, make this the expected result and delete the known issue", budget)
 	}
 	t.Skip("expected failure: the withdrawal is undone, and the patient has the policy of the later import")
+}
+
+func TestAPIWithdrawalFailsWhileTheReceiptStorageIsDetached(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	withdrawConsent := func() error {
+		_, err := cluster.openNodeCaller("hospital-0", cluster.LedgerNodes[0].Address).WithdrawConsent(
+			t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
+		return err
+	}
+	// The parent stays writable, like an empty mount point.
+	directory := filepath.Join(cluster.Directory, "receipts", "_ledger-1")
+	testutil.RequireNoError(t, os.Rename(directory, directory+".detached"))
+	testutil.RequireErrorText(t, withdrawConsent(), "did not store its receipt")
+	cluster.killProcesses(cluster.LedgerNodes...)
+	cluster.startProcesses(cluster.LedgerNodes...)
+	cluster.waitForRecovery()
+	testutil.RequireErrorText(t, withdrawConsent(), "did not store its receipt")
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Rename(directory+".detached", directory))
+	testutil.RequireNoError(t, withdrawConsent())
+}
+
+func TestSecondRestoreReportsANodesRecreatedReceiptDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	directory := filepath.Join(cluster.Directory, "receipts")
+	cluster.createBackup()
+	cluster.destroyLedger()
+	// The restored node is on a new machine.
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	cluster.destroyLedger()
+	if nodeIDs := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).NodesWithoutReceipts; nodeIDs != nil {
+		t.Errorf("nodes_without_receipts is %v for the directory of the node's first start, expected none", nodeIDs)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, receipt.CreateNodeDirectory(directory, "_ledger-1", time.Now()))
+	if nodeIDs := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).NodesWithoutReceipts; !slices.Equal(nodeIDs, []uint64{1}) {
+		t.Errorf("nodes_without_receipts is %v for a recreated directory, expected node 1", nodeIDs)
+	}
+}
+
+// failingUpdateClient reports a failure after the ledger has applied UpdatePolicy.
+type failingUpdateClient struct {
+	pomonav1connect.LedgerServiceClient
+}
+
+func (caller failingUpdateClient) UpdatePolicy(
+	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
+) (*pomonav1.UpdatePolicyResponse, error) {
+	testutil.Must(caller.LedgerServiceClient.UpdatePolicy(ctx, request))
+	return nil, context.DeadlineExceeded
+}
+
+func TestRestoreKeepsTheCeilingOfAnUnansweredUpdate(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.createBackup()
+	caller := cluster.openLedger("admin")
+	caller.LedgerServiceClient = failingUpdateClient{caller.LedgerServiceClient}
+	_, err := caller.UpdatePolicy(t.Context(), &pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.01})
+	testutil.RequireErrorText(t, err, "deadline exceeded")
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	if share := cluster.getBudget(tokens[0]).Policy.MaxAllowanceShare; share != 0.01 {
+		t.Errorf("max_allowance_share is %v, expected 0.01", share)
+	}
 }

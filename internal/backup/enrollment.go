@@ -269,7 +269,7 @@ func (state *preparation) planGap(number uint32) budget.Gap {
 	}
 	hasUnnamedPatients := state.worstCase.NewPatientCount > 0 || usedSlotCount > slotCount+len(gap.LostPatients)
 	gap.Record = charges.buildRecord(highestUnits, shareBillionths, hasUnnamedPatients)
-	gap.EndSlot = usedSlotCount + state.worstCase.boundSlotCount(uint32(len(state.shards))) + len(movedDigests)
+	gap.EndSlot = min(patient.MaxSlotCount, usedSlotCount+state.worstCase.boundSlotCount(uint32(len(state.shards)))+len(movedDigests))
 	spentUnits := accounting.AddUnitLists(gap.UnitsByPolicy, highestUnits)
 	slices.SortFunc(movedDigests, func(first, second patient.Digest) int { return bytes.Compare(first[:], second[:]) })
 	for _, digest := range movedDigests {
@@ -291,4 +291,17 @@ func countRecordedSlots(enrolled *patient.Set, shard uint32) int {
 		return 0
 	}
 	return int(patient.GetSlot(highest)) + 1
+}
+
+// checkFreeSlots refuses a count of unrecorded patients that the lost ledger cannot have enrolled.
+func (state *preparation) checkFreeSlots() error {
+	freeSlotCount := 0
+	for _, shard := range state.shards {
+		freeSlotCount += patient.MaxSlotCount - shard.backup.CountSlots()
+	}
+	if count := state.worstCase.NewPatientCount; int(count) > freeSlotCount {
+		return fmt.Errorf("--unrecorded-patients is %d, expected at most the backup's %d free indexes, of which it retires that many for good",
+			count, freeSlotCount)
+	}
+	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -96,4 +98,19 @@ func TestBackupStartsByTheSlowestClock(t *testing.T) {
 	if startTime := clock.getStartTime(); clock.localStartTime.Sub(startTime) < time.Hour {
 		t.Errorf("the start is %v, expected an hour before %v", startTime, clock.localStartTime)
 	}
+}
+
+func TestMarginOfUnrecordedPatientsEndsAtTheSlotLimit(t *testing.T) {
+	shard := &shardEvidence{backup: &budget.Directory{}}
+	state := &preparation{
+		shards: []*shardEvidence{shard, shard}, access: testutil.Must(readAccessLogs(nil, time.Unix(0, 0))),
+		charges:   gapCharges{policies: []*pomonav1.Policy{{Order: 2, CapacityUnits: 1024}}},
+		worstCase: WorstCase{NewPatientCount: 2*patient.MaxSlotCount - 2},
+	}
+	testutil.RequireNoError(t, state.checkFreeSlots())
+	if endSlot := state.planGap(0).EndSlot; endSlot != patient.MaxSlotCount {
+		t.Errorf("EndSlot is %d, expected the limit %d", endSlot, patient.MaxSlotCount)
+	}
+	state.worstCase.NewPatientCount += 3
+	testutil.RequireErrorText(t, state.checkFreeSlots(), "--unrecorded-patients is 33554433")
 }

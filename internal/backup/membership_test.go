@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -89,6 +90,26 @@ func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
 	}
 }
 
+func TestPrepareAsksWhetherARestoreOfSecondVersionWasApplied(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
+	backupID := cluster.createBackup()
+	cluster.destroyLedger()
+	source := cluster.openRepository()
+	index := testutil.Must(source.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
+	// Version 2 wrote neither these fields nor a record of the nodes that applied a restore.
+	index.Manifest, index.LostNodes = nil, nil
+	testutil.Must(source.NewWriter(index, nil).Commit(ctx))
+	for _, sourceID := range []string{index.Id, backupID} {
+		_, err := cluster.prepareRestore("--unrecorded-share=0")
+		testutil.RequireErrorText(t, err, "version 2 prepared the restore "+index.Id)
+		report := testutil.Must(cluster.prepareRestore(sourceID, "--unrecorded-share=0"))
+		if report.BackupID != sourceID || report.PrecedesNodeReceipts != (sourceID == index.Id) {
+			t.Errorf("report is %+v, expected source %s, and precedes_node_receipts only for the restore", report, sourceID)
+		}
+	}
+}
+
 func TestPrepareRefusesAPausedNode(t *testing.T) {
 	cluster := startFixture(t, singleNodeTopology)
 	cluster.createBackup()
@@ -119,4 +140,52 @@ func TestApplyAsRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestRestoreAcceptsAReplacementNode(t *testing.T) {
+	for name, testCase := range map[string]struct{ isInGap, isUnlisted bool }{
+		"in the gap":                     {isInGap: true},
+		"in the gap and unlisted":        {isInGap: true, isUnlisted: true},
+		"before the backup and unlisted": {isUnlisted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			topology := singleNodeTopology
+			topology.StandbyNodeCount = 1
+			cluster := startFixture(t, topology)
+			replacement := cluster.LedgerNodes[1]
+			cluster.createBackup()
+			testutil.Must(cluster.runCommand("admin", "node", "replace", "1", "2="+replacement.Address))
+			if !testCase.isInGap {
+				testutil.Must(cluster.runOnRepository(replacement.Name, "backup", "create"))
+			}
+			// "pomona init" omits a machine that has left the description, and keeps its replacement a standby.
+			if testCase.isUnlisted {
+				var file config.File
+				testutil.RequireNoError(t, config.DecodeTOML(testutil.Must(os.ReadFile(replacement.ConfigPath)), &file))
+				file.Ledger.Nodes, file.Ledger.Placement = file.Ledger.Nodes[1:], nil
+				testutil.RequireNoError(t, os.WriteFile(replacement.ConfigPath, testutil.Must(file.EncodeTOML()), 0o600))
+			}
+			// The second restore starts from a backup whose placement has never had node 1.
+			for range 2 {
+				cluster.destroyLedger()
+				cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, replacement)
+				testutil.Must(cluster.runOnRepository(replacement.Name, "backup", "create"))
+			}
+		})
+	}
+}
+
+func TestPrepareRefusesOnePausedNodeOfAnUnreplicatedLedger(t *testing.T) {
+	t.Parallel()
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	cluster := startFixture(t, topology)
+	testutil.Must(cluster.runCommand("admin", "node", "add", "2="+cluster.LedgerNodes[1].Address))
+	cluster.createBackup()
+	cluster.destroyLedger()
+	listener := testutil.Must(net.Listen("tcp", cluster.LedgerNodes[0].Address))
+	defer listener.Close()
+	_, err := cluster.prepareRestore("--unrecorded-share=0")
+	testutil.RequireErrorText(t, err, "accepted a connection but did not answer")
 }

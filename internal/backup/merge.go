@@ -81,6 +81,10 @@ func (state *preparation) joinPersons(restored *catalog.Catalog) error {
 	missingCounts, isCounted := make([]int, len(state.shards)), map[patient.Digest]bool{}
 	for _, stored := range state.selectMerges() {
 		kept, duplicate := stored.GetDigest(0), stored.GetDigest(1)
+		// No ledger has checked this direction, and spend at a lower order has no bound at a higher one.
+		if order := state.findOrder(duplicate); stored.Details.IsUnsent && order > 0 && order < state.findOrder(kept) {
+			kept, duplicate = duplicate, kept
+		}
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		for _, digest := range []patient.Digest{kept, duplicate} {
 			if !isCounted[digest] && !state.hasKnownIndex(digest) {

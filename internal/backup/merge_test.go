@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -108,5 +109,41 @@ func TestRestoreOmitsAnUnansweredMergeOfAMistypedToken(t *testing.T) {
 	cluster.destroyLedger()
 	if count := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).UnfinishedMergeCount; count != 0 {
 		t.Errorf("unfinished_merge_count is %d, expected 0", count)
+	}
+}
+
+func TestRestoreOmitsAnUnansweredAPIMergeOfAMistypedToken(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators})
+	tokens, caller := makeTokens("patient", 2), cluster.openNodeCaller("admin", cluster.LedgerNodes[0].Address)
+	cluster.enrollTokens("standard", tokens[:1])
+	cluster.createBackup()
+	cluster.killProcesses(cluster.LedgerNodes[1:]...)
+	_, err := caller.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[1]))
+	paths := testutil.Must(filepath.Glob(filepath.Join(cluster.Directory, "receipts", "_ledger-1", "*.json")))
+	if err == nil || len(paths) == 0 {
+		t.Fatalf("the merge returned %v and left receipts %v, expected an error and a receipt", err, paths)
+	}
+	cluster.destroyLedger()
+	if count := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).UnfinishedMergeCount; count != 0 {
+		t.Errorf("unfinished_merge_count is %d, expected 0", count)
+	}
+}
+
+func TestRestoreKeepsTheLowerOrderOfAnUnsentMerge(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	testutil.Must(cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
+		Name: "high-order", Delta: 1e-5, Order: 8, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits},
+	}))
+	cluster.enrollTokens("standard", tokens[:1], 5)
+	cluster.enrollTokens("high-order", tokens[1:])
+	cluster.createBackup()
+	cluster.leaveUnansweredMerge(tokens[1], tokens[0])
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	response, err := cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[1]))
+	if response.GetBudget().GetRemainingUnits() == 0 {
+		t.Errorf("the merge into the lower order returned %v, %v; expected a remaining allowance", response, err)
 	}
 }

@@ -1,27 +1,86 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// selectRestoredNodes returns settings, unless its ledger.nodes is that of the lost cluster before a node was replaced.
-// Nobody updates that list, so the result then has the members of lostNodes instead.
-func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNode) (*config.Ledger, error) {
-	var members []config.LedgerNode
-	isOutdated := false
-	for _, lost := range lostNodes {
-		listed, isListed := settings.FindNode(lost.Id)
-		if lost.State == pomonav1.NodeState_NODE_STATE_ACTIVE || lost.State == pomonav1.NodeState_NODE_STATE_DRAINING {
-			members = append(members, config.LedgerNode{ID: lost.Id, Address: lost.Address, Zone: lost.Zone})
-		} else if isListed && !listed.IsStandby && listed.Address == lost.Address {
-			isOutdated = true
+// replayNodeUpdates changes LostNodes from the backup's nodes to those at the loss, and checks that those have stopped too.
+// It follows the receipts.
+func (state *preparation) replayNodeUpdates(ctx context.Context, configuration *config.Config, restored *catalog.Catalog) error {
+	nodes := state.prepared.LostNodes
+	slices.SortStableFunc(state.nodeReceipts, func(first, second receipt.Receipt) int { return first.Time.Compare(second.Time) })
+	for _, stored := range state.nodeReceipts {
+		// An earlier update is in the backup, or belongs to a ledger that a restore has replaced.
+		if stored.Time.Before(state.getBackupTime()) {
+			continue
+		}
+		var request pomonav1.UpdateNodesRequest
+		if err := proto.Unmarshal(stored.Details.NodeAddition.AcceptedRequest, &request); err != nil {
+			return fmt.Errorf("a receipt's accepted_request: %w", err)
+		}
+		nodes = applyNodeUpdate(nodes, &request)
+	}
+	if len(state.nodeReceipts) > 0 {
+		if err := state.checkNodesStopped(ctx, configuration, nodes); err != nil {
+			return err
 		}
 	}
+	for _, node := range nodes {
+		if node.State == placement.Removing {
+			node.State = placement.Removed
+		}
+	}
+	state.prepared.LostNodes = restored.InheritRemovedNodes(nodes)
+	return nil
+}
+
+// applyNodeUpdate returns nodes with the additions and removals of request, which it may already have.
+func applyNodeUpdate(nodes []*pomonav1.LedgerNode, request *pomonav1.UpdateNodesRequest) []*pomonav1.LedgerNode {
+	var replacedZone string
+	for _, nodeID := range request.RemovedNodeIds {
+		if node := placement.FindNode(nodes, nodeID); node != nil {
+			node.State, replacedZone = max(node.State, placement.Removing), node.Zone
+		}
+	}
+	for _, added := range request.AddedNodes {
+		node := placement.FindNode(nodes, added.Id)
+		if node == nil {
+			node = &pomonav1.LedgerNode{Id: added.Id, State: placement.Active}
+			nodes = append(nodes, node)
+		}
+		node.Address, node.Zone = added.Address, cmp.Or(added.Zone, node.Zone, replacedZone)
+	}
+	return nodes
+}
+
+// selectRestoredNodes returns settings, unless its ledger.nodes does not show that a node of the lost cluster was replaced:
+// it lists that node, or has the replacement as a standby. The result then has the members of lostNodes instead.
+func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNode) (*config.Ledger, error) {
+	var members []config.LedgerNode
+	var listsRemovedNode, hasStandbyMember bool
+	for _, lost := range lostNodes {
+		listed, isListed := settings.FindNode(lost.Id)
+		isListed = isListed && listed.Address == lost.Address
+		if lost.State == pomonav1.NodeState_NODE_STATE_ACTIVE || lost.State == pomonav1.NodeState_NODE_STATE_DRAINING {
+			members = append(members, config.LedgerNode{ID: lost.Id, Address: lost.Address, Zone: lost.Zone})
+			hasStandbyMember = hasStandbyMember || isListed && listed.IsStandby
+		} else if isListed && !listed.IsStandby {
+			listsRemovedNode = true
+		}
+	}
+	isOutdated := listsRemovedNode || hasStandbyMember && len(members) < len(lostNodes)
 	// An operator who has edited the list for new machines has also stated the nodes.
 	isEdited := slices.ContainsFunc(settings.ListInitialNodes(), func(listed config.LedgerNode) bool {
 		return !slices.ContainsFunc(lostNodes, func(lost *pomonav1.LedgerNode) bool {
@@ -29,6 +88,10 @@ func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNo
 		})
 	})
 	if !isOutdated || isEdited {
+		if listed, _ := settings.FindNode(settings.NodeID); listed.IsStandby {
+			return nil, fmt.Errorf("node %d is a standby in ledger.nodes: delete its standby key in every node's file to restore it, "+
+				"or start it empty after the restore, and run 'pomona node add'", settings.NodeID)
+		}
 		return settings, nil
 	}
 	restored := *settings
@@ -37,6 +100,6 @@ func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNo
 		return nil, fmt.Errorf("node %d was not a member of the lost cluster, whose nodes are restored: %v. "+
 			"Give it a new ID, and add it afterwards with 'pomona node add'", settings.NodeID, members)
 	}
-	slog.Warn("ledger.nodes lists a removed node, so the lost cluster's members are restored instead", "nodes", members)
+	slog.Warn("ledger.nodes does not show the removal of a node, so the lost cluster's members are restored instead", "nodes", members)
 	return &restored, nil
 }

@@ -23,6 +23,8 @@ func TestRestoredNodesFollowAReplacement(t *testing.T) {
 	}{
 		{2, []config.LedgerNode{first, second}, "23"},
 		{3, []config.LedgerNode{first, second, standby}, "23"},
+		{2, []config.LedgerNode{second, standby}, "23"},
+		{3, []config.LedgerNode{second, standby}, "23"},
 		{1, []config.LedgerNode{first, second}, ""},
 		{2, []config.LedgerNode{second}, "2"},
 		{1, []config.LedgerNode{first, {ID: 2, Address: "new"}}, "12"},

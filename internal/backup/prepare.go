@@ -76,11 +76,14 @@ type preparation struct {
 	shards       []*shardEvidence
 	// appliedNodeIDs are the nodes that applied the backup, if that is a prepared restore.
 	appliedNodeIDs []uint64
+	// hasSoleVoter is set if a group of the backup has one voter.
+	hasSoleVoter bool
 	// The next fields are from the receipts. recentWithdrawals is by party.
 	receiptPolicies   []*pomonav1.Policy
+	unansweredUpdates []*pomonav1.Policy
 	mergeReceipts     []receipt.Receipt
 	stoppedStudies    []receipt.Details
-	addedNodeIDs      []uint64
+	nodeReceipts      []receipt.Receipt
 	recentWithdrawals map[string][]patient.Digest
 
 	reportMutex sync.Mutex // guards report
@@ -136,6 +139,7 @@ func writeRestore(
 			return err
 		},
 		func() error { return state.backup.visitGroups(ctx, kindShard, state.loadDirectory) },
+		state.checkFreeSlots,
 		func() error { return state.prepareCatalog(ctx, configuration, evidence) },
 		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
 		func() error { return state.backup.visitGroups(ctx, kindShard, state.prepareShard) },
@@ -185,6 +189,11 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		if err != nil {
 			return err
 		}
+		placed, err := readPlacement(opened)
+		if err != nil {
+			return err
+		}
+		state.hasSoleVoter = slices.ContainsFunc(placed.GetGroups(), func(group *statev1.GroupPlacement) bool { return len(group.Voters) == 1 })
 		policies, lostNodes := opened.PrepareRestore()
 		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
 		index := state.backup.index
@@ -192,14 +201,18 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 			// The source is a prepared restore.
 			state.prepared.LostNodes = index.LostNodes
 		}
-		state.report.PrecedesNodeReceipts = index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
+		state.report.PrecedesNodeReceipts = isSecondVersionRestore(index) ||
+			index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
 		if state.appliedNodeIDs, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
 			return err
 		}
-		if err := checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
+		if err := state.checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
 			return err
 		}
 		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
+			return err
+		}
+		if err := state.replayNodeUpdates(ctx, configuration, opened); err != nil {
 			return err
 		}
 		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
@@ -208,7 +221,7 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 }
 
 // checkNodesStopped refuses to copy a ledger that still runs, which would give each patient two allowances.
-func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
+func (state *preparation) checkNodesStopped(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
 	addresses, memberCount := slices.Clone(configuration.LedgerAddresses), 0
 	for _, node := range nodes {
 		if node.State == placement.Removed {
@@ -240,7 +253,7 @@ func checkNodesStopped(ctx context.Context, configuration *config.Config, nodes 
 	}
 	// One node of several is no majority of a replicated group.
 	if pausedAddresses = slices.DeleteFunc(pausedAddresses, func(address string) bool { return address == "" }); len(pausedAddresses) > 1 ||
-		len(pausedAddresses) == 1 && memberCount == 1 {
+		len(pausedAddresses) == 1 && (memberCount == 1 || state.hasSoleVoter) {
 		return fmt.Errorf("%s accepted a connection but did not answer, as a paused or slow ledger node does: "+
 			"end each process, or disconnect its machine, before a restore", strings.Join(pausedAddresses, ", "))
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -38,8 +40,10 @@ func (state *preparation) listParties(manifest *identity.Manifest) []string {
 // listServingNodes returns the sorted IDs of the nodes that may have answered calls in the gap. It follows the receipts.
 func (state *preparation) listServingNodes() []uint64 {
 	isServing := map[uint64]bool{}
-	for _, nodeID := range state.addedNodeIDs {
-		isServing[nodeID] = true
+	for _, stored := range state.nodeReceipts {
+		for _, nodeID := range stored.Details.NodeAddition.NodeIDs {
+			isServing[nodeID] = true
+		}
 	}
 	for _, node := range state.prepared.LostNodes {
 		isServing[node.Id] = node.State != placement.Removed
@@ -77,14 +81,20 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 	return nil
 }
 
-// hasNodeReceipts reports whether one of directories has a subdirectory of the node that covers the whole gap. A node
-// that the backup's placement lacks has created its subdirectory in the gap.
+// hasNodeReceipts reports whether one of directories has a subdirectory of the node that covers all its time in the gap.
 func (state *preparation) hasNodeReceipts(directories []string, nodeID uint64) bool {
-	isPlaced := state.backup.index.SourceId == "" &&
-		slices.ContainsFunc(state.prepared.LostNodes, func(node *pomonav1.LedgerNode) bool { return node.Id == nodeID })
+	isPlaced := slices.Contains(state.appliedNodeIDs, nodeID) ||
+		state.backup.index.SourceId == "" && placement.FindNode(state.prepared.LostNodes, nodeID) != nil
 	return slices.ContainsFunc(directories, func(directory string) bool {
 		creationTime, found := receipt.ReadCreationTime(directory, receipt.FormatNodeParty(nodeID))
-		return found && (!isPlaced || !creationTime.After(state.getBackupTime()))
+		if !found || !creationTime.After(state.getBackupTime()) {
+			return found
+		}
+		// A node runs, and so has its subdirectory, before it is added.
+		return !isPlaced && !slices.ContainsFunc(state.nodeReceipts, func(stored receipt.Receipt) bool {
+			addition := stored.Details.NodeAddition
+			return len(addition.AcceptedRequest) > 0 && slices.Contains(addition.NodeIDs, nodeID) && stored.Time.Before(creationTime)
+		})
 	})
 }
 
@@ -104,7 +114,14 @@ func (state *preparation) addReceipt(party string, stored receipt.Receipt) error
 		}
 	case stored.Details.NodeAddition != nil:
 		if party == receipt.OperatorParty && state.isRecentReceipt(stored) {
-			state.addedNodeIDs = append(state.addedNodeIDs, stored.Details.NodeAddition.NodeIDs...)
+			state.nodeReceipts = append(state.nodeReceipts, stored)
+		}
+	case stored.Details.IsUnanswered && stored.Details.Enrollment != nil:
+		// The backup decides an earlier update of a policy.
+		if party == receipt.OperatorParty && stored.Time.After(state.getBackupTime().Add(-clockMargin)) {
+			update := new(pomonav1.Policy)
+			state.unansweredUpdates = append(state.unansweredUpdates, update)
+			return proto.Unmarshal(stored.Details.Enrollment.Policy, update)
 		}
 	default:
 		return state.addDeclarations(stored)
@@ -151,6 +168,10 @@ func (state *preparation) restorePolicies(restored *catalog.Catalog) error {
 		}
 		state.charges.policies = append(state.charges.policies, policy)
 		state.report.RestoredPolicies = append(state.report.RestoredPolicies, policy.Name)
+	}
+	for _, update := range state.unansweredUpdates {
+		update.UpdateCount = state.findPolicy(update.Name).GetUpdateCount() + 1
+		restored.RestoreCeiling(update)
 	}
 	return nil
 }

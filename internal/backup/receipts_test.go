@@ -36,7 +36,7 @@ func TestServingNodesIncludeThoseThatTheBackupLacks(t *testing.T) {
 		appliedNodeIDs: []uint64{3},
 	}
 	for nodeID, age := range map[uint64]time.Duration{1: 0, 4: 0, 5: 2 * maxReceiptAge} {
-		stored := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: nodeID}}})
+		stored, _ := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: nodeID}}}, nil)
 		stored.Time = time.Now().Add(-age)
 		testutil.RequireNoError(t, state.addReceipt(receipt.FormatNodeParty(2), stored))
 	}
@@ -53,6 +53,21 @@ func TestOnlyAnUnansweredMergeExpires(t *testing.T) {
 		}
 		if selected := state.selectMerges(); (len(selected) == 0) != isUnanswered {
 			t.Errorf("with unanswered %v, the selected merges are %v", isUnanswered, selected)
+		}
+	}
+}
+
+func TestAddedNodesReceiptDirectoryMustPrecedeItsAddition(t *testing.T) {
+	stored, _ := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: 4}}}, nil)
+	stored.Time = time.Unix(100, 0)
+	state := &preparation{
+		backup: snapshot{index: &statev1.BackupIndex{}}, prepared: &statev1.BackupIndex{}, nodeReceipts: []receipt.Receipt{stored},
+	}
+	for creationSeconds, expected := range map[int64]bool{99: true, 101: false} {
+		directory := t.TempDir()
+		testutil.RequireNoError(t, receipt.CreateNodeDirectory(directory, receipt.FormatNodeParty(4), time.Unix(creationSeconds, 0)))
+		if actual := state.hasNodeReceipts([]string{directory}, 4); actual != expected {
+			t.Errorf("a directory of time %d covers an addition at 100: %v, expected %v", creationSeconds, actual, expected)
 		}
 	}
 }

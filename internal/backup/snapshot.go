@@ -88,12 +88,11 @@ func (snapshot snapshot) checkLayout(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		query := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetPlacement{GetPlacement: &statev1.GetPlacement{}}}
-		var result statev1.CatalogResult
-		if err := proto.Unmarshal(opened.Query(statestore.Marshal(query)), &result); err != nil {
+		placed, err := readPlacement(opened)
+		if err != nil {
 			return err
 		}
-		if placedCount := len(result.Placement.GetGroups()); placedCount > len(snapshot.index.Groups) {
+		if placedCount := len(placed.GetGroups()); placedCount > len(snapshot.index.Groups) {
 			return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups, because ledger.shard_count or "+
 				"ledger.decision_group_count in the configuration of 'backup create' is not the cluster's",
 				repository.ErrCorrupt, len(snapshot.index.Groups), placedCount)
@@ -127,4 +126,12 @@ func (snapshot snapshot) openAllGroups(ctx context.Context) (uint64, error) {
 		}
 	}
 	return patientCount.Load(), nil
+}
+
+// readPlacement returns nil for the catalog of a prepared restore.
+func readPlacement(opened *catalog.Catalog) (*statev1.Placement, error) {
+	query := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetPlacement{GetPlacement: &statev1.GetPlacement{}}}
+	var result statev1.CatalogResult
+	err := proto.Unmarshal(opened.Query(statestore.Marshal(query)), &result)
+	return result.Placement, err
 }

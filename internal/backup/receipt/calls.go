@@ -61,13 +61,17 @@ func NewStop(study string, caller identity.Principal) Receipt {
 	return Receipt{Details: details}
 }
 
-// NewNodeAddition returns the receipt of the nodes that request adds.
-func NewNodeAddition(request *pomonav1.UpdateNodesRequest) Receipt {
+// NewNodeAddition returns the receipt of a call that returned callErr. isNeeded is false unless it may have changed the members.
+func NewNodeAddition(request *pomonav1.UpdateNodesRequest, callErr error) (receipt Receipt, isNeeded bool) {
 	addition := new(NodeAddition)
+	if callErr == nil {
+		addition.AcceptedRequest = statestore.Marshal(request)
+	}
 	for _, node := range request.GetAddedNodes() {
 		addition.NodeIDs = append(addition.NodeIDs, node.GetId())
 	}
-	return Receipt{Details: Details{NodeAddition: addition}}
+	isNeeded = len(addition.NodeIDs)+len(request.GetRemovedNodeIds()) > 0 && !IsRejection(callErr)
+	return Receipt{Details: Details{NodeAddition: addition}}, isNeeded
 }
 
 // NewEnrollment returns the receipt of request, for hospital. It has only the name of a policy that policies lacks.
@@ -98,6 +102,13 @@ func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, pol
 // NewPolicyUpdate returns the receipt of a change of policy's ceiling, which is an enrollment of no token.
 func NewPolicyUpdate(policy *pomonav1.Policy) Receipt {
 	return NewEnrollment(&pomonav1.EnrollPatientsRequest{Policy: policy.GetName()}, "", []*pomonav1.Policy{policy})
+}
+
+// NewUnansweredPolicyUpdate returns the receipt of request, which may have taken effect although it has no response.
+func NewUnansweredPolicyUpdate(request *pomonav1.UpdatePolicyRequest) Receipt {
+	receipt := NewPolicyUpdate(&pomonav1.Policy{Name: request.GetName(), MaxAllowanceShare: request.GetMaxAllowanceShare()})
+	receipt.Details.IsUnanswered = true
+	return receipt
 }
 
 // AddResponse records the indexes and the conflicts. A conflict of a token without prior spend is one of policy.

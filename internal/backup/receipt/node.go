@@ -1,7 +1,9 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,19 +16,75 @@ import (
 // subdirectory creates an empty one, which a restore must not take for the complete record.
 const creationFileName = ".created"
 
+// These files are in a node's data directory, because the receipts' storage cannot report its own outage.
+const (
+	// locationFileName has the path of the subdirectory that the node has created.
+	locationFileName = "receipts.location"
+	// firstStartFileName exists from the initialization of the node's replicas until its first start.
+	firstStartFileName = "receipts.first-start"
+)
+
+// NodeWriter writes the receipts of a ledger node. It is safe for concurrent use.
+type NodeWriter struct {
+	directory, party, locationPath string
+	// IsRequired is set if the subdirectory has ever existed, so that a restore would not miss one of its receipts.
+	IsRequired bool
+}
+
+// MarkFirstStart records that the node of dataDirectory has answered no call of its new or restored ledger.
+func MarkFirstStart(dataDirectory string) error {
+	return config.WriteSyncedFile(filepath.Join(dataDirectory, firstStartFileName), nil, 0o600)
+}
+
+// OpenNodeWriter creates the node's subdirectory, unless it has done so before: a missing one may be on storage that
+// is not mounted, and that would hide the new one at its return. The writer is usable even with an error.
+func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
+	dataDirectory := configuration.Server.DataDirectory
+	writer := NodeWriter{
+		directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID),
+		locationPath: filepath.Join(dataDirectory, locationFileName), IsRequired: true,
+	}
+	location, err := filepath.Abs(filepath.Join(writer.directory, writer.party))
+	if stored, _ := os.ReadFile(writer.locationPath); err != nil || string(stored) == location {
+		return writer, errors.Join(err, writer.checkDirectory())
+	}
+	creationTime := time.Now()
+	if os.Remove(filepath.Join(dataDirectory, firstStartFileName)) == nil && config.SyncDirectory(dataDirectory) == nil {
+		creationTime = time.Time{}
+	}
+	err = CreateNodeDirectory(writer.directory, writer.party, creationTime)
+	if writer.IsRequired = writer.checkDirectory() == nil; writer.IsRequired {
+		err = errors.Join(err, config.WriteSyncedFile(writer.locationPath, []byte(location), 0o600))
+	}
+	return writer, err
+}
+
+// WriteReceipt fails unless the node's own subdirectory is present before and after the write.
+func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
+	return cmp.Or(writer.checkDirectory(), WriteReceipt(MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
+}
+
+func (writer NodeWriter) checkDirectory() error {
+	if _, found := ReadCreationTime(writer.directory, writer.party); !found {
+		return fmt.Errorf("cannot read %s: attach its storage or, if that is lost, delete any %s and restart the node",
+			filepath.Join(writer.directory, writer.party, creationFileName), writer.locationPath)
+	}
+	return nil
+}
+
 // CreateNodeDirectory creates the subdirectory of a node's party, unless it exists.
-func CreateNodeDirectory(directory, party string) error {
+func CreateNodeDirectory(directory, party string, creationTime time.Time) error {
 	if err := config.CreatePrivateDirectory(filepath.Join(directory, party)); err != nil {
 		return err
 	}
-	creationTime := time.Now().UTC().Format(time.RFC3339Nano)
-	if err := config.CreateSyncedFile(filepath.Join(directory, party, creationFileName), []byte(creationTime), 0o600); !errors.Is(err, fs.ErrExist) {
+	encodedTime := creationTime.UTC().Format(time.RFC3339Nano)
+	if err := config.CreateSyncedFile(filepath.Join(directory, party, creationFileName), []byte(encodedTime), 0o600); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
 }
 
-// ReadCreationTime returns the time of the first [CreateNodeDirectory] for the subdirectory.
+// ReadCreationTime returns the creationTime of the first [CreateNodeDirectory] for the subdirectory.
 func ReadCreationTime(directory, party string) (creationTime time.Time, found bool) {
 	encoded, err := os.ReadFile(filepath.Join(directory, party, creationFileName))
 	found = err == nil && creationTime.UnmarshalText(encoded) == nil

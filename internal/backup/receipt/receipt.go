@@ -74,10 +74,12 @@ type Details struct {
 	Enrollment   *Enrollment `json:"enrollment,omitempty"`
 	// Researcher is the principal that asked for the stop, unless the operator did. The ledger obeys only the study's owner.
 	Researcher string `json:"researcher,omitempty"`
-	// IsUnanswered is set for a merge that got no response, and that the ledger may therefore have refused.
+	// IsUnanswered is set for a merge or policy update that got no response, and that the ledger may therefore have refused.
 	IsUnanswered bool `json:"unanswered,omitempty"`
-	// IsUnverified is set for an unanswered merge whose caller could not read both tokens first, so one may be mistyped.
+	// IsUnverified is set for an unanswered merge whose caller or node could not read both tokens first, so one may be mistyped.
 	IsUnverified bool `json:"unverified,omitempty"`
+	// IsUnsent is set for an unverified merge that never reached the catalog. An earlier call may have.
+	IsUnsent bool `json:"unsent,omitempty"`
 	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.
 	RefusedMerge string        `json:"refused_merge,omitempty"`
 	NodeAddition *NodeAddition `json:"node_addition,omitempty"`
@@ -88,6 +90,8 @@ type Details struct {
 // NodeAddition names the ledger nodes that the operator added, and whose receipts a restore therefore expects.
 type NodeAddition struct {
 	NodeIDs []uint64 `json:"node_ids"`
+	// AcceptedRequest is the marshalled pomona.v1.UpdateNodesRequest, with its removals. It is empty if the call failed.
+	AcceptedRequest []byte `json:"accepted_request,omitempty"`
 }
 
 // Enrollment describes every token of an enrollment, with or without prior spend.

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
@@ -21,18 +23,18 @@ import (
 )
 
 // NewReceiptInterceptor writes the receipts of callers who keep none, which are those of the API and of earlier releases,
-// before they get an answer. It also writes those of stops and added nodes, whose callers a restore cannot list.
+// before they get an answer. It also writes those of stops and changes of nodes, whose callers a restore cannot list.
 //
-// A node without a writable directory only logs that, because a restore misses its directory. A restore cannot miss one
+// A node that has never had a directory only logs that, because a restore misses it. A restore cannot miss one
 // receipt of an existing directory, so that call then fails, although it has taken effect.
 func NewReceiptInterceptor(
 	configuration *config.Config, policies *policycache.Cache, placements *placementcache.Cache, logger *slog.Logger,
 ) connect.UnaryInterceptorFunc {
-	directory, party := configuration.GetReceiptDirectory(), receipt.FormatNodeParty(configuration.Ledger.NodeID)
 	reportFailure := func(err error) {
 		logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
 	}
-	if err := receipt.CreateNodeDirectory(directory, party); err != nil {
+	writer, err := receipt.OpenNodeWriter(configuration)
+	if err != nil {
 		reportFailure(err)
 	}
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
@@ -56,9 +58,9 @@ func NewReceiptInterceptor(
 				return response, err
 			}
 			content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
-			if writeErr := receipt.WriteReceipt(receipt.MakePath(directory, party), content); writeErr != nil {
+			if writeErr := writer.WriteReceipt(content); writeErr != nil {
 				reportFailure(writeErr)
-				if _, isListed := receipt.ReadCreationTime(directory, party); isListed && err == nil && !keepsOwnReceipt {
+				if writer.IsRequired && err == nil && !keepsOwnReceipt {
 					return nil, apierror.New(apierror.Unavailable,
 						"the ledger applied the call, but node %d did not store its receipt: repeat the call", configuration.Ledger.NodeID)
 				}
@@ -112,14 +114,18 @@ func buildReceipt(
 	case *pomonav1.MergePatientsRequest:
 		content = receipt.NewMerge(request)
 		content.Details.IsUnanswered = callErr != nil
+		content.Details.IsUnverified = errors.As(callErr, new(coordinator.UnverifiedTokensError))
+		content.Details.IsUnsent = content.Details.IsUnverified
 		return content, true
 	case *pomonav1.SetStudyStateRequest:
 		return receipt.NewStop(request.Study, caller), request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
 	case *pomonav1.UpdateNodesRequest:
-		return receipt.NewNodeAddition(request), len(request.AddedNodes) > 0
+		return receipt.NewNodeAddition(request, callErr)
 	case *pomonav1.UpdatePolicyRequest:
-		response, _ := result.(*pomonav1.UpdatePolicyResponse)
-		return receipt.NewPolicyUpdate(response.GetPolicy()), response != nil
+		if response, isAnswered := result.(*pomonav1.UpdatePolicyResponse); isAnswered {
+			return receipt.NewPolicyUpdate(response.GetPolicy()), true
+		}
+		return receipt.NewUnansweredPolicyUpdate(request), true
 	case *pomonav1.EnrollPatientsRequest:
 		response, _ := result.(*pomonav1.EnrollPatientsResponse)
 		content = receipt.NewEnrollment(request, cmp.Or(caller.Hospital, request.Hospital), policies.GetPolicies())

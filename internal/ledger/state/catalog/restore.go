@@ -26,16 +26,16 @@ func (catalog *Catalog) PrepareRestore() (policies []*pomonav1.Policy, lostNodes
 		policies = append(policies, created.Policy)
 	}
 	if lostNodes = catalog.record.Placement.GetNodes(); len(lostNodes) > 0 {
-		lostNodes = catalog.inheritRemovedNodes(lostNodes)
+		lostNodes = catalog.InheritRemovedNodes(lostNodes)
 	}
 	catalog.record.Placement = nil
 	catalog.saveRecord()
 	return policies, lostNodes
 }
 
-// inheritRemovedNodes appends the stored nodes that nodes lacks, and stores the removed ones of the result. A restored
+// InheritRemovedNodes appends the stored nodes that nodes lacks, and stores the removed ones of the result. A restored
 // placement has none, but ledger.nodes may still list them at the next restore.
-func (catalog *Catalog) inheritRemovedNodes(nodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
+func (catalog *Catalog) InheritRemovedNodes(nodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
 	var removed statev1.Placement
 	if encoded, _ := catalog.store.Get([]byte(removedNodesKey)); proto.Unmarshal(encoded, &removed) != nil {
 		panic("the record of removed nodes in the catalog is corrupt")

@@ -47,3 +47,18 @@ func TestRedactedKeyKeepsItsOutcome(t *testing.T) {
 		}
 	}
 }
+
+// This test shows an open bug, and is expected to fail: only the lost group had the key of its redactions.
+func TestRedactedKeyOutlivesABackupWithoutASaltKey(t *testing.T) {
+	lost := newGroupAtVersion(t, 2)
+	restored := lost.takeBackup()
+	lost.mustApply(makeSetSaltKey(1))
+	versioned.WriteVersion(lost.store, clusterversion.Third)
+	open, commit := lost.reserveAsActor(strings.Repeat("5f", 32), "")
+	lost.mustApply(commit)
+	restored.restoreFrom(t, lost)
+	if restored.mustApply(open).Outcome.GetState() == stateCommitted {
+		t.Fatal("the retry returned the commit: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the retry opens a second transaction")
+}

@@ -23,8 +23,8 @@ import (
 // storageFilePattern matches the files that TestDamagedFileStopsNodeOrIsHarmless of package replication damages.
 var storageFilePattern = regexp.MustCompile(`^(MANIFEST-.*|OPTIONS-.*|LOCK|marker\..*|values\.dat|.*\.(log|sst|blob|raftlog))$`)
 
+// The node's many starts keep the process busy, so the test does not run beside those that have timeouts.
 func TestDamagedMetadataFileStopsNodeOrIsHarmless(t *testing.T) {
-	t.Parallel()
 	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
 	operator, token := cluster.NewClient("operator/admin", 1), patient.Token{1, 2, 3}
 	testutil.Must(operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{

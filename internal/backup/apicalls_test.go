@@ -93,6 +93,16 @@ func TestStandbyRefusesAnAPIWithdrawal(t *testing.T) {
 	testutil.RequireErrorText(t, err, "node 2 is not a member")
 }
 
+func TestStandbyRefusesItsOwnAddition(t *testing.T) {
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	cluster := startFixture(t, topology)
+	address := cluster.LedgerNodes[1].Address
+	_, err := cluster.openNodeCaller("admin", address).UpdateNodes(t.Context(),
+		&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: 2, Address: address}}})
+	testutil.RequireErrorText(t, err, "node 2 is not a member")
+}
+
 func TestAPIWithdrawalFailsIfItsReceiptIsNotStored(t *testing.T) {
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)

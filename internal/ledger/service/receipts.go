@@ -43,7 +43,8 @@ func NewReceiptInterceptor(
 			if keepsOwnReceipt && !isStopOrNodeUpdate(request.Any()) {
 				return next(ctx, request)
 			}
-			if !keepsOwnReceipt && changesPatients(request.Any()) {
+			update, _ := request.Any().(*pomonav1.UpdateNodesRequest)
+			if len(update.GetAddedNodes()) > 0 || !keepsOwnReceipt && changesPatients(request.Any()) {
 				if err := checkMembership(placements.GetPlacement(), configuration.Ledger.NodeID); err != nil {
 					return nil, err
 				}

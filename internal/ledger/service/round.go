@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -342,7 +343,17 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, study.group, &staging,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: release}})
-	return &pomonav1.ReleaseModelResponse{Outcome: result.GetOutcome()}, err
+	if err != nil {
+		return nil, err
+	}
+	// The first release wins. Its aggregator may have had another version, or other settings for its noise check, and
+	// the reason determines the optimizer state. After a success, the caller serves and trains from its own result.
+	outcome := result.GetOutcome()
+	if !bytes.Equal(outcome.GetModelSha256(), weightsHash[:]) || outcome.GetReason() != request.RejectionReason {
+		return nil, apierror.New(apierror.Conflict, "round %d is already released, with other weights or another rejection_reason",
+			request.Attempt.GetRound())
+	}
+	return &pomonav1.ReleaseModelResponse{Outcome: outcome}, nil
 }
 
 // copyNoiseCheck keeps the unknown fields of check, which may be nil, out of the log.

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,7 +18,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
-const reasonUnmaskFailed = "the sum does not unmask with any subset of the trustees' shares"
+const (
+	reasonUnmaskFailed      = "the sum does not unmask with any subset of the trustees' shares"
+	reasonUnreleasedWeights = "the round trained from weights that the ledger did not release"
+)
 
 // transferTimeout bounds a call that carries a charged round's sum or its version. A release has up to three times the
 // bytes of its commit, and must finish on any link that carried the commit.
@@ -48,8 +50,16 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err != nil {
 		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
 	}
-	if err := runner.checkModelHash(record.Context.WeightsHash[:]); err != nil {
-		return fmt.Errorf("commit of round %d: %w", id.GetRound(), err)
+	if trainedHash := record.Context.WeightsHash; runner.latestModel.hash != trainedHash {
+		// Either the cache is out of date, or an aggregator of cluster version 2 served weights of its own.
+		version := runner.latestModel.metadata.GetVersion()
+		if runner.latestModel, err = runner.readModel(ctx, version, true); err != nil {
+			return err
+		}
+		if releasedHash := runner.latestModel.hash; releasedHash != trainedHash {
+			return runner.failRound(ctx, log, id, reasonUnreleasedWeights,
+				fmt.Errorf("the weights had SHA-256 %x, expected %x of version %d", trainedHash, releasedHash, version))
+		}
 	}
 	maskedSum, err := roundwire.DecodeWords(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
 	if err != nil {
@@ -100,15 +110,9 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	release.Weights, release.OptimizerState, release.Timings = next.file, next.optimizerState, log.buildTimings()
 	releaseCtx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	released, err := runner.aggregator.ledger.ReleaseModel(releaseCtx, release)
-	if err != nil {
+	// If a different release came first, the call fails, and the next step reads the ledger's version.
+	if _, err := runner.aggregator.ledger.ReleaseModel(releaseCtx, release); err != nil {
 		return fmt.Errorf("release version %d: %w", id.GetRound(), err)
-	}
-	// The first release wins, and another may have had other settings for its noise check. The reason determines the
-	// optimizer state. The next step reads the ledger's version.
-	if outcome := released.GetOutcome(); !bytes.Equal(outcome.GetModelSha256(), next.hash[:]) || outcome.GetReason() != release.RejectionReason {
-		log.logger.Warn("another release of the round came first")
-		return nil
 	}
 	// Clients can fetch latestModel, so it changes only once the version is readable in the ledger.
 	runner.latestModel = next

@@ -3,7 +3,9 @@ package aggregator
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // releaseInterceptor passes each release to interceptRelease.
@@ -46,6 +49,81 @@ func TestAggregatorServesTheReleaseThatCameFirst(t *testing.T) {
 	released := requireValue(cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: "second"}))(t)
 	if !bytes.Equal(second.GetModelFile(), released.GetWeights()) || second.GetAttempt().GetAttempt() != 1 {
 		t.Errorf("%v has weights %x, expected attempt 1 with the ledger's %x", second.GetAttempt(), second.GetModelFile(), released.GetWeights())
+	}
+}
+
+// An aggregator of cluster version 2 keeps its own result unless the call fails.
+func TestLedgerRefusesADifferentSecondRelease(t *testing.T) {
+	t.Parallel()
+	cluster, results := startCluster(t), make(chan error, 4)
+	cluster.startAggregator(t, "only", func(started *aggregator) {
+		started.ledger = releaseInterceptor{started.ledger, func(
+			ctx context.Context, ledger pomonav1connect.LedgerServiceClient, request *pomonav1.ReleaseModelRequest,
+		) error {
+			otherWeights, otherReason := proto.CloneOf(request), proto.CloneOf(request)
+			otherWeights.Weights[len(request.Weights)-4]++
+			otherReason.RejectionReason = "noise"
+			for _, sent := range []*pomonav1.ReleaseModelRequest{request, request, otherWeights, otherReason} {
+				_, err := ledger.ReleaseModel(ctx, sent)
+				results <- err
+			}
+			return nil
+		}}
+	})
+	cluster.createStudy(t, "twice", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 }).runAttempt(nil)
+	if firstErr, retryErr := <-results, <-results; firstErr != nil || retryErr != nil {
+		t.Errorf("a release and its retry have errors %v and %v, expected none", firstErr, retryErr)
+	}
+	checkError(t, <-results, apierror.Conflict, "already released")
+	checkError(t, <-results, apierror.Conflict, "already released")
+}
+
+// divergentModelLedger alters the weights that the aggregator reads, and fails each release.
+type divergentModelLedger struct {
+	pomonav1connect.LedgerServiceClient
+	alteredHash  [sha256.Size]byte
+	hasCommitted atomic.Bool
+}
+
+func (ledger *divergentModelLedger) GetModel(ctx context.Context, request *pomonav1.GetModelRequest) (*pomonav1.GetModelResponse, error) {
+	response, err := ledger.LedgerServiceClient.GetModel(ctx, request)
+	if weights := response.GetWeights(); len(weights) > 0 {
+		weights[len(weights)-4]++
+		ledger.alteredHash = sha256.Sum256(weights)
+	}
+	return response, err
+}
+
+func (ledger *divergentModelLedger) OpenAttempt(
+	ctx context.Context, request *pomonav1.OpenAttemptRequest,
+) (*pomonav1.OpenAttemptResponse, error) {
+	response, err := ledger.LedgerServiceClient.OpenAttempt(ctx, request)
+	if err == nil {
+		response.Model.Sha256 = ledger.alteredHash[:]
+	}
+	return response, err
+}
+
+func (ledger *divergentModelLedger) ReleaseModel(context.Context, *pomonav1.ReleaseModelRequest) (*pomonav1.ReleaseModelResponse, error) {
+	ledger.hasCommitted.Store(true)
+	return nil, apierror.New(apierror.Unavailable, "the ledger is unreachable")
+}
+
+func TestRoundThatTrainedFromUnreleasedWeightsFails(t *testing.T) {
+	t.Parallel()
+	cluster, ledger := startCluster(t), &divergentModelLedger{}
+	stopFirst := cluster.startAggregator(t, "first", func(started *aggregator) {
+		ledger.LedgerServiceClient, started.ledger = started.ledger, ledger
+	})
+	study := cluster.createStudy(t, "divergent", threeHospitals, smallParameterCount, nil)
+	announced, _ := study.runAttempt(nil)
+	if stopFirst(); !ledger.hasCommitted.Load() {
+		t.Fatal("the first aggregator stopped before its commit")
+	}
+	cluster.startAggregator(t, "second", nil)
+	outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_FAILED)
+	if outcome.GetReason() != reasonUnreleasedWeights {
+		t.Errorf("reason is %q, expected %q", outcome.GetReason(), reasonUnreleasedWeights)
 	}
 }
 

@@ -123,7 +123,7 @@ func (store *Store) CreateDirectory() error {
 	return nil
 }
 
-// readRecord fails with ErrNotApproved if study has no record.
+// readRecord fails with ErrNotApproved if study has no record, or with ErrRevoked if it has only a marker.
 func (store *Store) readRecord(study string) (Record, error) {
 	if err := studyspec.ValidateName(study); err != nil {
 		return Record{}, err
@@ -131,6 +131,11 @@ func (store *Store) readRecord(study string) (Record, error) {
 	path := filepath.Join(store.directory, study+fileSuffix)
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if hasMarker, err := store.hasRevocationMarker(study); err != nil {
+			return Record{}, err
+		} else if hasMarker {
+			return Record{}, fmt.Errorf("study %q %w", study, ErrRevoked)
+		}
 		return Record{}, fmt.Errorf("study %q is %w", study, ErrNotApproved)
 	}
 	if err != nil {
@@ -233,10 +238,18 @@ func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Re
 	})
 }
 
-// RevokeStudy ends an approval, and is safe to repeat.
+// RevokeStudy ends an approval, and is safe to repeat. A Go program needs no approval, so a study without a record gets a
+// marker. The result is still ErrNotApproved, because a mistyped name must not look like a success.
 func (store *Store) RevokeStudy(study string) (Record, error) {
 	return store.replaceRecord(func() (Record, error) {
 		record, err := store.readRecord(study)
+		if errors.Is(err, ErrNotApproved) {
+			if err := store.updateRevocationMarker(Record{Study: study, IsRevoked: true}); err != nil {
+				return Record{}, err
+			}
+			return Record{}, fmt.Errorf("study %q is now revoked for Go programs with this configuration, but was %w: check its name",
+				study, ErrNotApproved)
+		}
 		record.IsRevoked = true
 		return record, err
 	})

@@ -160,6 +160,20 @@ func TestSnapshotOrFirstVersionCopyRevivesNoApproval(t *testing.T) {
 	}
 }
 
+func TestStudyWithoutApprovalIsRevoked(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	expectError(t, store.CheckRevocation("lung"), nil)
+	for range 2 {
+		_, err := store.RevokeStudy("lung")
+		expectError(t, err, ErrNotApproved)
+		expectError(t, store.CheckRevocation("lung"), ErrRevoked)
+	}
+	expectError(t, store.CheckRevocation("heart"), nil)
+	_, err := store.ApproveStudy("lung", testHash, 2)
+	expectError(t, err, nil)
+	expectError(t, store.CheckRevocation("lung"), nil)
+}
+
 func TestUpgradeProtectsFirstVersionRevocation(t *testing.T) {
 	store := openApprovedStore(t, 2)
 	path := filepath.Join(store.directory, "heart"+fileSuffix)

@@ -39,7 +39,7 @@ func (store *Store) updateRevocationMarker(record Record) error {
 	return config.WriteSyncedFile(path, nil, 0o600)
 }
 
-// CheckRevocation fails with ErrRevoked if study was revoked. A study without a record passes, as does any if store is nil.
+// CheckRevocation fails with ErrRevoked if study was revoked. It requires no approval, and any study passes if store is nil.
 func (store *Store) CheckRevocation(study string) error {
 	if store == nil {
 		return nil

@@ -27,6 +27,8 @@ type stallMonitor struct {
 	// score is of the charged rounds that the call has outlasted. With earlier failures in it, the next join would
 	// show without noise whether one call is late.
 	score float64
+	// isDelayed is true if the latest attempt's call started while a late one was running.
+	isDelayed bool
 }
 
 func isCallRunning(returned <-chan struct{}) bool {
@@ -51,13 +53,15 @@ func (monitor *stallMonitor) recordDeadline(returned <-chan struct{}, hasSucceed
 		monitor.returned, monitor.attemptCount, monitor.score = returned, 0, 0
 	}
 	monitor.attemptCount++
+	monitor.isDelayed = isDelayed
 }
 
-// getCall returns the call's channel, and whether the call has outlasted more than one training deadline.
+// getCall returns the call's channel, and whether a call of an earlier attempt took time from the latest one. Patients can
+// then be late even if the trainer succeeds.
 func (monitor *stallMonitor) getCall() (returned <-chan struct{}, isStalled bool) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	return monitor.returned, monitor.attemptCount > 1
+	return monitor.returned, monitor.attemptCount > 1 || monitor.isDelayed
 }
 
 // addScore ignores increment unless returned is the channel of the current call.

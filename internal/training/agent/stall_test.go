@@ -109,6 +109,21 @@ func TestStallThatEndsInsideAWindowIncludesThatRound(t *testing.T) {
 	})
 }
 
+// AddGradients succeeds even if its call starts so late that every patient times out.
+func TestDelayedCallThatSucceedsBelongsToTheStall(t *testing.T) {
+	var monitor stallMonitor
+	lateCall, returnedCall := make(chan struct{}), make(chan struct{})
+	close(returnedCall)
+	monitor.recordDeadline(lateCall, false, false)
+	close(lateCall)
+	for _, isDelayed := range []bool{true, false} {
+		monitor.recordDeadline(returnedCall, true, isDelayed)
+		if _, isStalled := monitor.getCall(); isStalled != isDelayed {
+			t.Errorf("isStalled is %t after a success with isDelayed %t, expected the same value", isStalled, isDelayed)
+		}
+	}
+}
+
 func TestRepeatedStallsEndParticipation(t *testing.T) {
 	fixture := newStallFixture(t)
 	for range 3 {

@@ -12,11 +12,13 @@ import (
 type bodyGuard struct {
 	mutex     sync.Mutex // guards isRevoked, and is held during each read
 	isRevoked bool
+	// recordProgress is called after each read that returns bytes.
+	recordProgress func()
 }
 
 // guardBody wraps the body of request, and each one that its GetBody returns.
-func guardBody(request *http.Request) *bodyGuard {
-	guard, getBody := &bodyGuard{}, request.GetBody
+func guardBody(request *http.Request, recordProgress func()) *bodyGuard {
+	guard, getBody := &bodyGuard{recordProgress: recordProgress}, request.GetBody
 	request.Body = guardedBody{request.Body, guard}
 	request.GetBody = func() (io.ReadCloser, error) {
 		body, err := getBody()
@@ -44,5 +46,9 @@ func (body guardedBody) Read(buffer []byte) (int, error) {
 		// A transport reads once more after the last byte, and any other error would cost it the connection.
 		return 0, io.EOF
 	}
-	return body.ReadCloser.Read(buffer)
+	byteCount, err := body.ReadCloser.Read(buffer)
+	if byteCount > 0 {
+		body.guard.recordProgress()
+	}
+	return byteCount, err
 }

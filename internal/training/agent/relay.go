@@ -22,6 +22,8 @@ const (
 	// the default join window for joining directly.
 	relayFailureTimeout = 1500 * time.Millisecond
 	relayProbeDelay     = 250 * time.Millisecond
+	// maxRelayDetectionTime bounds the time in which the probes detect a paused relay, with a margin.
+	maxRelayDetectionTime = 3 * relayFailureTimeout / 2
 	// A relay is slow while its latest slowProbeCount timed probes each took longer than
 	// maxProbeLatency. Several of its messages precede a join, so it could use up the join window.
 	timedProbeInterval = time.Second

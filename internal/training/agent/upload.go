@@ -69,19 +69,39 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 		return nil, errors.New("the upload is closed")
 	}
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
+		recordProgress := func() {}
 		if server.isRelay {
-			// A paused relay may be detected only after the deadline, so half of the time is kept for a direct upload.
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, time.Until(attempt.GetUploadDeadline())/2)
+			ctx, recordProgress, cancel = startRelayTimeout(ctx, attempt.GetUploadDeadline())
 			defer cancel()
 		}
-		receipt, err = upload.sendRequest(ctx, server)
+		receipt, err = upload.sendRequest(ctx, server, recordProgress)
 		return err
 	})
 	return receipt, attempt.wrapError("upload", err)
 }
 
-func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt, error) {
+// startRelayTimeout cancels an upload to a relay once it has made no progress for half of the time that was left, because the
+// probes may detect a paused relay only after uploadDeadline. The other half is for a direct upload.
+func startRelayTimeout(ctx context.Context, uploadDeadline time.Time) (_ context.Context, recordProgress func(), _ context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	startTime, timer := time.Now(), time.AfterFunc(time.Until(uploadDeadline)/2, cancel)
+	recordProgress = func() {
+		// Socket buffers hide the progress of the last bytes. So there is no timeout if the probes suffice, and it is no
+		// shorter than the time used so far, which a direct upload on the same link would need again.
+		if timeout := max(time.Until(uploadDeadline)/2, time.Since(startTime)); timeout < maxRelayDetectionTime {
+			timer.Reset(timeout)
+		} else {
+			timer.Stop()
+		}
+	}
+	return ctx, recordProgress, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (upload *Upload) sendRequest(ctx context.Context, server server, recordProgress func()) (*Receipt, error) {
 	request, err := roundwire.NewUploadRequest(ctx, server.address, upload.header, *upload.vector)
 	if err != nil {
 		return nil, err
@@ -95,7 +115,7 @@ func (upload *Upload) sendRequest(ctx context.Context, server server) (*Receipt,
 	if err := runGuard(ctx, Guard.CheckUpload); err != nil {
 		return nil, err
 	}
-	defer guardBody(request).revokeAccess()
+	defer guardBody(request, recordProgress).revokeAccess()
 	response, err := roundwire.SendUpload(server.vectors.Client, request)
 	clientIndex := upload.header.GetContributors()[0].GetClientIndex()
 	if receipt := response.GetReceipt(); receipt != nil && server.isRelay {

@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -30,8 +32,52 @@ type cachedModel struct {
 // freeFile frees any cached file. The next request for it downloads it again.
 func (model *cachedModel) freeFile() { model.download.Store(&flight.Flight[[]byte]{IsCached: true}) }
 
+// isInUseLocked reports whether a client can request model. Without an attempt, no expiry would free the file.
+func (model *cachedModel) isInUseLocked() bool {
+	study := model.study
+	return study.latest != nil &&
+		(model == study.model || model == study.latest.model || study.previous != nil && model == study.previous.model)
+}
+
+// reserveMemory counts the file against the relay's limit until it is unused. Its errors send a client to the aggregator.
+func (model *cachedModel) reserveMemory() error {
+	study := model.study
+	study.mutex.Lock()
+	defer study.mutex.Unlock()
+	switch {
+	case slices.Contains(study.reservedModels, model):
+	case !model.isInUseLocked():
+		return apierror.New(apierror.Unavailable, "the relay no longer has version %d of study %q", model.version.GetVersion(), study.name)
+	case !study.relay.modelMemory.TryAcquire(model.getSizeBytes()):
+		return apierror.New(apierror.Overloaded, "a model of %d bytes exceeds what is left of a quarter of the relay's memory limit",
+			model.getSizeBytes())
+	default:
+		study.reservedModels = append(study.reservedModels, model)
+	}
+	return nil
+}
+
+func (model *cachedModel) getSizeBytes() int64 {
+	return int64(min(model.version.GetSizeBytes(), math.MaxInt64))
+}
+
+// freeUnusedModelsLocked must follow each change of the study's attempts or model.
+func (study *study) freeUnusedModelsLocked() {
+	study.reservedModels = slices.DeleteFunc(study.reservedModels, func(model *cachedModel) bool {
+		if model.isInUseLocked() {
+			return false
+		}
+		model.freeFile()
+		study.relay.modelMemory.Release(model.getSizeBytes())
+		return true
+	})
+}
+
 func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 	return model.download.Load().JoinCall(ctx, func(ctx context.Context) (file []byte, err error) {
+		if err := model.reserveMemory(); err != nil {
+			return nil, err
+		}
 		// An interrupted download is resumed for as long as each request makes progress.
 		for receivedBytes := -1; len(file) > receivedBytes; {
 			receivedBytes = len(file)
@@ -85,6 +131,7 @@ func (relay *relay) AwaitModel(
 		defer study.mutex.Unlock()
 		if response.GetModel().GetVersion() > study.model.version.GetVersion() {
 			study.addModelLocked(holder, response.GetModel())
+			study.freeUnusedModelsLocked()
 		}
 		return response, err
 	})
@@ -107,7 +154,6 @@ func (relay *relay) getModel(ctx context.Context, name, version string) ([]byte,
 			return attempt.fetchModel(ctx)
 		}
 	}
-	// Without an attempt, no expiry would free the file.
 	if len(attempts) > 0 {
 		if released := attempts[0].study.getLatestModel(); isRequested(released) {
 			return released.fetchFile(ctx)

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
@@ -65,6 +66,8 @@ type relay struct {
 	keys             keyCache
 	buffers          *roundwire.BufferPool
 	refusals         shedding.Log
+	// modelMemory bounds the bytes of downloaded models.
+	modelMemory *semaphore.Weighted
 	// studiesByName maps the name of each study that the ledger has confirmed to its *study.
 	studiesByName sync.Map
 	// breakersByAddress maps an aggregator's address to its *circuitBreaker.
@@ -86,6 +89,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	relay := &relay{
 		lifetime: ctx, incarnation: rand.Uint64(), manifests: configuration.Identity.ManifestStore,
 		locator: newLocator(ctx, ledger), buffers: roundwire.NewBufferPool(roundwire.ComputeBufferBytes(memory.GetLimitBytes())),
+		modelMemory: semaphore.NewWeighted(memory.GetLimitBytes() / 4),
 	}
 	relay.control, relay.vectors = relay.countTraffic(*control), relay.countTraffic(*vectors)
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{

@@ -36,6 +36,8 @@ type study struct {
 	expiry           *time.Timer
 	// model is the latest version that an announcement or AwaitModel has named.
 	model *cachedModel
+	// reservedModels hold a part of relay.modelMemory.
+	reservedModels []*cachedModel
 }
 
 // leaseHolder is an aggregator that the ledger named for one study.
@@ -191,6 +193,7 @@ func (study *study) addAttempt(holder *leaseHolder, announcement *pomonav1.Attem
 	model, isNew := study.addModelLocked(holder, announcement.GetModel())
 	added := newAttempt(study, holder, announcement, model)
 	study.latest, study.previous = added, study.latest
+	study.freeUnusedModelsLocked()
 	if isNew {
 		// The download starts before any client asks for it. After a failure, their requests repeat it.
 		go func() { _, _ = added.fetchModel(study.relay.lifetime) }()
@@ -210,7 +213,7 @@ func (study *study) clearAttempts(expectedLatest *attempt) {
 	defer study.mutex.Unlock()
 	if study.latest == expectedLatest {
 		study.latest, study.previous = nil, nil
-		study.model.freeFile()
+		study.freeUnusedModelsLocked()
 	}
 }
 

@@ -144,3 +144,14 @@ func TestLongOutageWithOldAgentsSkipsNoEvaluation(t *testing.T) {
 		t.Errorf("the round was skipped in minute %d of the outage", minute)
 	}
 }
+
+// This test shows an open bug, and is expected to fail: an agent of cluster version 2 that cannot reach the ledger sends the
+// join of a hospital without patients, while every shard answers the aggregator.
+func TestOldAgentWithoutLedgerSkipsNoEvaluation(t *testing.T) {
+	lacksHospitals := refusedEvaluation{hospitals: "abc", assignedCount: 2, peakCount: 3}.countsTowardSkip(t)
+	minute := findSkipMinute(2, 2, slices.Repeat([]bool{lacksHospitals}, 8)...)
+	if minute < 0 {
+		t.Fatal("the round was not skipped: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skipf("expected failure: the round was skipped in minute %d of the agent's outage", minute)
+}

@@ -28,7 +28,7 @@ func TestAccountLimitsMergedTokensTogether(t *testing.T) {
 		}
 
 		// The merge outlasts a compaction, and a ledger that forgets it.
-		testutil.RequireNoError(t, account.store.writeSnapshot())
+		compactAccount(t, account)
 		options.Ledger = newMockLedger(worstCaseUnits)
 		if hold := joinAttempt(t, openAccount(t, options), makeAttempt("study", 3, 1, nil), 2, 3); len(hold.Patients) != 1 {
 			t.Errorf("duplicate %d: patients are %v after a restart, expected only 3", duplicate, hold.Patients)
@@ -70,7 +70,7 @@ func TestNewPatientGetsPolicyOfReassignedID(t *testing.T) {
 	ledger.policy = newMockLedger(10 * worstCaseUnits).policy
 	ledger.policy.Order = 2 * testOrder
 	joinAttempt(t, account, makeAttempt("third", 1, 1, nil), 3)
-	testutil.RequireNoError(t, account.store.writeSnapshot())
+	compactAccount(t, account)
 	costUnits := testutil.Must(accounting.ComputeCostUnits(1.2*testNoiseMultiplier, 1, 2*testOrder))
 	joinAttempt(t, openAccount(t, options), makeAttempt("third", 2, 1, makeCommit(1, costUnits)))
 	if spend := testutil.Must(readState(options.Path)).entries.findEntry(3).settled; spend.MinUnits != costUnits {

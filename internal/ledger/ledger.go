@@ -133,7 +133,7 @@ func runNode(
 	if err := pinLayout(configuration); err != nil {
 		return err
 	}
-	if err := manifestexchange.AdoptCopy(configuration, placements.GetPlacement().Version > 0, logger); err != nil {
+	if err := manifestexchange.AdoptCopy(configuration, true, logger); err != nil {
 		return err
 	}
 

@@ -146,3 +146,23 @@ func TestUpgradedNodesAcceptAnExcuseBeforeTheirManifestIsVerified(t *testing.T) 
 	testutil.RequireNoError(t, getError(operator.ExcuseNode(t.Context(), &pomonav1.ExcuseNodeRequest{NodeId: 3})))
 	testutil.WaitUntil(t, "node 1 serves", func() bool { return listPoliciesBriefly(t, cluster, "researcher/ada", 1) == nil })
 }
+
+func TestEmptyNodeVerifiesNoPeersManifest(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{StandbyNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
+	recordRevocationDigest(t, cluster)
+	cluster.StopNodes(1, 2, 3, 4)
+	testutil.RequireNoError(t, os.RemoveAll(cluster.Configs[3].Server.DataDirectory))
+	cluster.StartNodes(4)
+	checkEqual(t, "sequence at the empty node", getManifestSequence(t, cluster, 4), 1)
+	restartWithoutCopies(t, cluster, 1, 2, 3)
+	for _, nodeID := range cluster.ListNodeIDs() {
+		testutil.WaitUntil(t, "the node reports the missing manifest", func() bool {
+			err := listPoliciesBriefly(t, cluster, "researcher/ada", nodeID)
+			if err == nil {
+				t.Fatalf("node %d served a principal that the catalog's latest manifest revokes", nodeID)
+			}
+			return strings.Contains(err.Error(), "the catalog records manifest 2")
+		})
+	}
+}

@@ -20,7 +20,8 @@ func getCopyPath(configuration *config.Config) string {
 }
 
 // AdoptCopy adopts the manifest in a node's data directory if that is the newer, and otherwise updates the copy.
-// If hasServed, a directory without a copy is from an earlier release, and gets one only after the verification.
+// Unless the ledger is new, hasServed is true: a directory without a copy is then empty or from an earlier release, and gets
+// one only after the verification.
 func AdoptCopy(configuration *config.Config, hasServed bool, logger *slog.Logger) error {
 	path := getCopyPath(configuration)
 	copied, err := config.ReadManifest(path)

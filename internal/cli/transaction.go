@@ -195,29 +195,8 @@ For a sampled reservation, state --sampling-rate with it: the default is 1, not 
 		Example: `  pomona budget commit survey-7
   pomona budget commit survey-8 --unused no-records.csv --noise-multiplier 12`,
 		Args: requireArguments("KEY"),
-		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) (err error) {
-			request := &pomonav1.CommitBudgetRequest{Key: arguments[0]}
-			if request.Mechanism, err = mechanism.parseMechanism(); err != nil {
-				return err
-			}
-			var unused *fileSelection
-			if unusedPath != "" {
-				if unused, err = session.selectTokenFile(ctx, unusedPath, column); err == nil {
-					defer unused.input.closeFile()
-					if unused.omitted.err != nil {
-						// The commit would charge the omitted rows.
-						return unused.omitted.err
-					}
-					request.UnchargedPatients = unused.message
-				} else if !errors.Is(err, tokenfile.ErrNoRows) {
-					return err
-				}
-			}
-			response, err := session.CommitBudget(ctx, request)
-			if err != nil {
-				return mechanism.addSamplingHint(session.addUnknownLines(ctx, unused, err))
-			}
-			return app.printTransaction(newTransactionResult(response.GetTransaction()))
+		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
+			return app.commitBudget(ctx, session, arguments[0], &mechanism, unusedPath, column)
 		}),
 	}
 	command.Flags().StringVar(&unusedPath, "unused", "",
@@ -225,6 +204,33 @@ For a sampled reservation, state --sampling-rate with it: the default is 1, not 
 	addColumnFlag(command, &column)
 	mechanism.addFlags(command)
 	return command
+}
+
+func (app *application) commitBudget(
+	ctx context.Context, session *session, key string, mechanism *mechanismFlags, unusedPath, column string,
+) (err error) {
+	request := &pomonav1.CommitBudgetRequest{Key: key}
+	if request.Mechanism, err = mechanism.parseMechanism(); err != nil {
+		return err
+	}
+	var unused *fileSelection
+	if unusedPath != "" {
+		if unused, err = session.selectTokenFile(ctx, unusedPath, column); err == nil {
+			defer unused.input.closeFile()
+			if unused.omitted.err != nil {
+				// The commit would charge the omitted rows.
+				return unused.omitted.err
+			}
+			request.UnchargedPatients = unused.message
+		} else if !errors.Is(err, tokenfile.ErrNoRows) {
+			return err
+		}
+	}
+	response, err := session.CommitBudget(ctx, request)
+	if err != nil {
+		return mechanism.addSamplingHint(session.addUnknownLines(ctx, unused, err))
+	}
+	return app.printTransaction(newTransactionResult(response.GetTransaction()))
 }
 
 func (app *application) newBudgetReleaseCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
@@ -53,4 +54,10 @@ func (host *Host) PauseReplica(groupID uint32) (resume func()) {
 	})
 	<-paused
 	return func() { close(resumed) }
+}
+
+// SharesRetentionTotal reports whether the replica of groupID counts its retained log in the host's total.
+func (host *Host) SharesRetentionTotal(groupID uint32) bool {
+	runner, err := host.getRunner(groupID)
+	return err == nil && reflect.ValueOf(runner.core).Elem().FieldByName("retentionTotal").Equal(reflect.ValueOf(&host.retentionTotal))
 }

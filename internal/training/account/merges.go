@@ -17,6 +17,9 @@ import (
 // registers a patient, who may be the kept token of one.
 const mergeQueryInterval = time.Hour
 
+// mergeRetryDelay replaces mergeQueryInterval after a query that failed on any shard.
+const mergeRetryDelay = 10 * time.Second
+
 func (state *state) applyMerges(record *statev1.AccountRecord) error {
 	if len(record.KeptIndexes) != len(record.DuplicateIndexes) {
 		return fmt.Errorf("kept_indexes has %d values, expected one for each of %d duplicate_indexes",
@@ -89,7 +92,7 @@ func (state *state) listMergeCandidates() (patients []patient.Index) {
 
 // fetchMerges records the merges of which one of patients is the duplicate.
 func (account *Account) fetchMerges(ctx context.Context, patients []patient.Index) error {
-	return account.readPatientPolicies(ctx, patients, func(_ []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
+	err := account.readPatientPolicies(ctx, patients, func(_ []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
 		if len(response.GetDuplicateIndexes()) == 0 {
 			return nil
 		}
@@ -101,4 +104,12 @@ func (account *Account) fetchMerges(ctx context.Context, patients []patient.Inde
 			return record, nil
 		})
 	})
+	if err != nil {
+		account.store.mutex.Lock()
+		defer account.store.mutex.Unlock()
+		if retryTime := time.Now().Add(mergeRetryDelay); retryTime.Before(account.nextMergeQueryTime) {
+			account.nextMergeQueryTime = retryTime
+		}
+	}
+	return err
 }

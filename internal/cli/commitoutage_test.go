@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/spf13/cobra"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/service"
+)
+
+type commitRefusingLedger struct{ *outageLedger }
+
+func (commitRefusingLedger) CommitBudget(context.Context, *pomonav1.CommitBudgetRequest) (*pomonav1.CommitBudgetResponse, error) {
+	return nil, errors.New("unexpected call of CommitBudget")
+}
+
+func TestCommitRefusesUnusedFileWithUnresolvedRows(t *testing.T) {
+	ledger := &outageLedger{}
+	session, path := newOutageSession(t, ledger,
+		append(slices.Repeat(generateShardTokens(healthyShard, 1), service.MaxTokenCount), generateShardTokens(downShard, 1)...))
+	session.LedgerServiceClient = commitRefusingLedger{ledger}
+	synctest.Test(t, func(t *testing.T) {
+		var mechanism mechanismFlags
+		mechanism.addFlags(&cobra.Command{})
+		err := (&application{}).commitBudget(t.Context(), session, "survey", &mechanism, path, "")
+		if err == nil || !strings.Contains(err.Error(), "shards [0] did not answer") {
+			t.Errorf("error is %v, expected that of the unavailable shard", err)
+		}
+	})
+}

@@ -18,15 +18,14 @@ It ran no case for this. *Open* means that a change of the code could still help
 | `train_model` tested real patients without a charge | [It reads none](bug-python-uncharged-uniformity-test.md) |
 | A trainer whose patients all failed was only warned | [It gets an error](bug-known-all-records-fail.md) |
 | The access log kept presumed patients | [No node presumes](bug-known-presumed-patients-in-access-log.md) |
+| A study's histogram counted the patients of any round in one block of 32 | Since version 2, each round stores its set, so the count is exact. The caveat remains only for a study whose rounds on that shard all ran at version 1, which discarded those sets. |
 | A restarted voter waited for one that was down | [Not after a clean stop](bug-known-majority-waits-for-dead-node.md). That entry argues why a crash must wait. |
 
 ## Open
 
 | Caveat | State |
 | --- | --- |
-| A study's histogram counts the patients of any round in one block of 32 | `visitLatestCohort` reads the folded totals if it has no set of the latest round. It affects no charge. |
-| A raw API call without `request_id` can, if delayed, undo a later ceiling, pause or pin | The library always sets one. Requiring it would refuse earlier callers. |
-| A `Config` that a program fills in has no account by default, and can restart on an old manifest | The ledger still enforces the allowance. Only `StrictAccount` [requires a directory](bug-clients-strict-config.md). |
+| A `Config` that a program fills in has [no account by default](bug-filled-config-keeps-no-account.md), and can restart on an old manifest | The ledger still enforces the allowance. Only `StrictAccount` [requires a directory](bug-clients-strict-config.md). |
 | At a sampling rate of 1, all rows together can make `train_model` late | One patient has at most a tenth of the window, and so can still decide that. |
 | The forecast ignores direct transactions; access records have no hash chain | Both need new state. |
 
@@ -43,6 +42,7 @@ It ran no case for this. *Open* means that a change of the code could still help
 | A restore loses the gap's models, access records and unrecorded keys | [Its inputs lack them](bug-known-restore-loses-api-calls.md). Receipts default to a local directory, because no program knows which storage outlives its machine. |
 | A down shard is charged late and keeps its holds; no hold ends without a decision majority | A group without a majority cannot write. The durable hold already covers the charge. |
 | A down shard's patients are denied; overload sheds rounds; a round needs three hospitals | Otherwise patients would be used without a hold, holds would outlast their bound, or a sum would reveal a hospital. |
+| A raw API call without `request_id` can, if delayed, undo a later ceiling, pause or pin | That is linearizable: an unanswered call is concurrent with every later one, and a retry without an ID is a second call. The node gives each call an ID, so its own retries take effect once. |
 | A charged round that fails is not refunded | Its sum may have been unmasked. |
 | Direct transactions have no gate; custom loops, `AddClippedSum` and feature scaling are unchecked | The hospital computes them on its own records. |
 | With a secret sample, a crashed trainer is charged; failing or large patients are zeroed or truncated | Any visible reaction [would reveal the patient or the sample](bug-late-trainer-reveals-sample.md). |

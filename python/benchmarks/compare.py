@@ -51,8 +51,8 @@ def get_cpu_seconds() -> float:
     return time.process_time() + sum(int(item[11]) + int(item[12]) for item in statuses) / os.sysconf("SC_CLK_TCK")
 
 
-def join_without_gradients(socket_path: str) -> None:
-    with pomona.open_study("comparison", [], socket_path=socket_path) as study:
+def join_without_gradients(socket_path: str, tokens: list[str]) -> None:
+    with pomona.open_study("comparison", tokens, socket_path=socket_path) as study:
         for _ in study:
             pass
 
@@ -88,7 +88,9 @@ def time_rounds(
         )
         cluster.enroll_patients(0, tokens, "standard")
         for hospital in range(1, HOSPITAL_COUNT):
-            executor.submit(join_without_gradients, str(cluster.get_socket_path(hospital)))
+            # Only a hospital with a patient counts toward a round.
+            cluster.enroll_patients(hospital, other_tokens := generate_tokens(1), "standard")
+            executor.submit(join_without_gradients, str(cluster.get_socket_path(hospital)), other_tokens)
         with patch.object(pomona.Study, "__iter__", iterate_timed_rounds):
             loss_function, initial_cpu_time = torch.nn.BCEWithLogitsLoss(), get_cpu_seconds()
             train_model("comparison", model, dataset, tokens, loss_function, socket_path=cluster.get_socket_path(0))

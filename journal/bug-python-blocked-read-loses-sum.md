@@ -8,7 +8,7 @@ Found by a model tester. A `__getitem__` or a model that blocked for one patient
 far and exits, and a new process continues. Suspensions and waits for a processor do not count.
 
 **Cost.** One forked process even for a small model. A GPU, a system other than Linux, and native code that blocks while it holds the
-interpreter lock are not covered.
+interpreter lock are not covered; [a later fix](bug-python-native-call-defeats-watchdog.md) covers some such code.
 
 **Open, for reads.** Interrupting the read with `SIGALRM` caused two worse bugs, [shifted records](bug-python-interrupted-read-shifts-records.md)
 and a [dataset that never loaded](bug-python-lazy-dataset-never-loads.md), and was removed. No other thread or process can do better for a dataset

@@ -195,6 +195,19 @@ def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset, c
     assert f"{{'RestorationError': {len(failing_patients)}}}" in caplog.text
 
 
+@pytest.mark.xfail(reason="the timing includes no replacement of a worker", raises=AssertionError, strict=True)
+def test_replacing_many_workers_does_not_make_the_round_late(monkeypatch):
+    rows = TensorDataset(torch.ones(16, 4), torch.full((16, 1), 4.0))
+    trainer = LocalTrainer(nn.Linear(4, 1), rows, range(16), create_accumulating_loss(3), window_seconds=1)
+    trainer.prepare_rounds()
+    start_process, simulated_seconds = trainer.engine.pool._start_process, []
+    monkeypatch.setattr(
+        trainer.engine.pool, "_start_process", lambda: simulated_seconds.append(0.08) or start_process()
+    )
+    trainer.run_round()
+    assert sum(simulated_seconds) < 1
+
+
 class Experiment:
     def __init__(self, items):
         self.items = items
@@ -397,3 +410,11 @@ def test_item_generator_is_independent_of_other_patients(row_count, expected_rea
     assert torch.equal(actual.columns[0], expected.columns[0])
     assert len(actual.columns[0].unique()) == 3 * row_count
     assert dataset.read_count == expected_read_count
+
+
+def test_second_read_does_not_seed_unused_generators(monkeypatch):
+    dataset, seeds = ItemGeneratorDataset(3, "Random"), []
+    source, set_seed = RowSource(dataset), dataset.generators[2].seed
+    monkeypatch.setattr(dataset.generators[2], "seed", lambda seed: seeds.append(seed) or set_seed(seed))
+    source.load_rows(np.arange(2), seed=7)
+    assert (dataset.read_count, len(seeds)) == (4, 1)

@@ -1,5 +1,7 @@
+import ctypes
 import multiprocessing
 import os
+import re
 import select
 import subprocess
 import sys
@@ -111,6 +113,48 @@ def test_call_that_never_returns_loses_only_its_patient(is_computing, task, proc
     )
     assert "2 patients count as zero {'TimeoutError': 2}" in caplog.text
     assert len(multiprocessing.active_children()) == process_count
+
+
+@pytest.mark.parametrize(
+    "hold_lock",
+    [
+        pytest.param(lambda: re.fullmatch(r"(a+)+", "a" * 60 + "!"), id="regex"),
+        pytest.param(
+            lambda: ctypes.PyDLL(None).sleep(3),
+            id="extension",
+            marks=pytest.mark.xfail(reason="the call runs no signal handler", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_call_that_holds_the_interpreter_lock_is_ended(hold_lock, tmp_path, caplog):
+    def block_for_patient(layer, rows):
+        if rows.max() == 100:
+            hold_lock()
+            (tmp_path / "returned").touch()
+        return layer(rows)
+
+    dataset = TensorDataset(torch.randn(3, 4), torch.ones(3, 1))
+    dataset.tensors[0][1] = 100
+    model = Composite(block_for_patient, nn.Linear(4, 1))
+    local = LocalTrainer(model, dataset, range(3), nn.MSELoss(), window_seconds=10)
+    expected = local.run_round([0, 2])
+    local.engine.start_processes(1)
+    actual = local.run_round()
+    assert not (tmp_path / "returned").exists()
+    assert actual == pytest.approx(expected, abs=1e-12)
+    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
+
+
+def test_worker_has_one_intra_op_thread():
+    program = f"""
+import sys; sys.path = {sys.path}
+import torch
+from pomona._processes import WorkerPool
+def get_thread_count(_): return torch.get_num_threads()
+(pool := WorkerPool(None)).start_processes(1)
+print(*pool.broadcast_task(get_thread_count))
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"OMP_NUM_THREADS": "4"}) == b"1\n"
 
 
 def test_killed_worker_raises_instead_of_losing_patients():

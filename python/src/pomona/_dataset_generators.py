@@ -5,7 +5,7 @@ instead on the attribute that holds it, and on its rank among the generators wit
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from random import SystemRandom
 from typing import Any, TypeVar
 
@@ -28,7 +28,7 @@ class DatasetGenerators:
     def read_with_seed(self, read_items: Callable[[], _Result], seed: int) -> _Result:
         """Call `read_items` a second time if the first call used several generators that had the same seed."""
         with seed_generators(seed):
-            self._seed_groups(seed)
+            self._seed_groups(self._groups, seed)
             groups = {name: group for name, group in self._groups.items() if len(group) > 1}
             initial_states = {name: _get_state(group[0]) for name, group in groups.items()}
             result = read_items()
@@ -39,16 +39,17 @@ class DatasetGenerators:
         if all(len(group) <= 1 for group in used.values()):
             return result
         with seed_generators(seed):
-            self._seed_groups(seed)
+            # Unused generators still have their initial state, and the timing of a round seeds them only once.
+            self._seed_groups([name for name in self._groups if name not in used], seed)
             for name, group in used.items():
                 for rank, generator in enumerate(group, 1):
                     seed_generator(generator, derive_seed(seed.to_bytes(8) + name, rank))
             return read_items()
 
-    def _seed_groups(self, seed: int) -> None:
-        for name, group in self._groups.items():
+    def _seed_groups(self, names: Iterable[bytes], seed: int) -> None:
+        for name in names:
             group_seed = derive_seed(seed.to_bytes(8) + name, 0)
-            for generator in group:
+            for generator in self._groups[name]:
                 seed_generator(generator, group_seed)
 
 

@@ -141,6 +141,7 @@ class WorkerPool(Generic[_Worker]):
 
     def _serve_tasks(self, connection: Connection, parent_id: int) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
+        torch.set_num_threads(1)  # An OpenMP runtime may reset its thread count in a forked process.
         self._watchdog.start_thread(connection, parent_id)
         while True:
             result = pickle.loads(connection.recv_bytes())(self._worker)

@@ -252,6 +252,19 @@ func TestCallsPassACutLinkThroughAnotherNode(t *testing.T) {
 	f.checkBudget(position, 0, costUnits)
 }
 
+func TestFirstStatusAfterACutLinkNamesTheLeader(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	f.cutLinks(shardNodeID)
+	client := f.NewClient("operator/admin", decisionNodeID)
+	testutil.Must(client.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{}))
+	groups := testutil.Must(client.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups
+	position := slices.IndexFunc(groups, func(group *pomonav1.GroupStatus) bool {
+		return group.Kind == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD && group.Index == 2
+	})
+	checkEqual(t, "leader_node_id", groups[position].LeaderNodeId, shardNodeID)
+}
+
 func TestBudgetShowsADecisionThatItsShardHasNotSettled(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)

@@ -26,8 +26,9 @@ const (
 	fullQueueRetryDelay = 500 * time.Millisecond
 	// sweepInterval separates two examinations of the unanswered calls.
 	sweepInterval = probeDelay / 2
-	// A node that answers no inquiry for silenceTimeout is called by RPC for bypassDuration.
-	silenceTimeout = 2 * time.Second
+	// A node that answers no inquiry for silenceTimeout is called by RPC for bypassDuration, and then until it
+	// answers one. The same connection carries heartbeats, so silenceTimeout is the shortest election timeout.
+	silenceTimeout = time.Second
 	bypassDuration = 5 * time.Second
 	// maxServiceDuration is when a call that a stopped replica has left without a result is forgotten.
 	maxServiceDuration = time.Minute
@@ -63,7 +64,7 @@ type forwarder struct {
 	isSweepDue bool
 	// inquiryTimes describes the inquiries to each node since its last answer.
 	inquiryTimes   map[uint64]inquiryInterval
-	bypassEndTimes map[uint64]time.Time
+	bypassesByNode map[uint64]*datagramBypass
 
 	// servedMutex guards the fields below. It is held while a result is sent, which orders it against inquiries.
 	servedMutex sync.Mutex
@@ -73,6 +74,13 @@ type forwarder struct {
 }
 
 type inquiryInterval struct{ firstTime, lastTime time.Time }
+
+// datagramBypass describes a node that is called by RPC. A datagram's result uses a connection that the serving node
+// opens, which can be blocked while RPCs succeed.
+type datagramBypass struct {
+	minEndTime, nextInquiryTime time.Time
+	hasAnswered                 bool
+}
 
 type servedCallID struct{ senderID, callID uint64 }
 
@@ -98,7 +106,7 @@ func newForwarder(host datagramHost, nodeID uint64, layout sharding.Layout) *for
 	return &forwarder{
 		host: host, nodeID: nodeID, layout: layout, lastCallID: rand.Uint64(),
 		callsByID: map[uint64]smallCall{}, countsByGroup: map[sharding.GroupID]int{},
-		inquiryTimes: map[uint64]inquiryInterval{}, bypassEndTimes: map[uint64]time.Time{},
+		inquiryTimes: map[uint64]inquiryInterval{}, bypassesByNode: map[uint64]*datagramBypass{},
 		servedCalls: map[servedCallID]time.Time{},
 	}
 }
@@ -107,8 +115,9 @@ func (forwarder *forwarder) startCall(small smallCall, call *peerv1.Call) {
 	small.startTime = time.Now()
 	forwarder.mutex.Lock()
 	isFull := forwarder.countsByGroup[small.groupID] >= maxSmallCallCount
+	isBypassed, needsInquiry := forwarder.updateBypassLocked(small.leaderID, small.startTime)
 	// An RPC in a view that has ended fails at once.
-	needsRPC := small.startTime.Before(forwarder.bypassEndTimes[small.leaderID]) || small.viewCtx.Err() != nil
+	needsRPC := isBypassed || small.viewCtx.Err() != nil
 	forwarder.lastCallID++
 	callID := forwarder.lastCallID
 	if !isFull && !needsRPC {
@@ -118,6 +127,9 @@ func (forwarder *forwarder) startCall(small smallCall, call *peerv1.Call) {
 	}
 	forwarder.mutex.Unlock()
 
+	if needsInquiry {
+		forwarder.sendDatagram(small.leaderID, &peerv1.Datagram{AwaitedCallIds: []uint64{callID}})
+	}
 	switch deadline, hasDeadline := small.ctx.Deadline(); {
 	case isFull:
 		small.handler.finishAttempt(&peerv1.CallResult{Error: apierror.NewOverloadDetail(
@@ -138,6 +150,22 @@ func (forwarder *forwarder) startCall(small smallCall, call *peerv1.Call) {
 			datagram.TimeoutMs = uint64(max(deadline.Sub(small.startTime).Milliseconds(), 1))
 		}
 		forwarder.sendDatagram(small.leaderID, &datagram)
+	}
+}
+
+// updateBypassLocked precedes a call to nodeID. If needsInquiry is set, the caller sends one to test the connection.
+func (forwarder *forwarder) updateBypassLocked(nodeID uint64, now time.Time) (isBypassed, needsInquiry bool) {
+	switch bypass := forwarder.bypassesByNode[nodeID]; {
+	case bypass == nil:
+		return false, false
+	case bypass.hasAnswered && !now.Before(bypass.minEndTime):
+		delete(forwarder.bypassesByNode, nodeID)
+		return false, false
+	case bypass.hasAnswered || now.Before(bypass.nextInquiryTime):
+		return true, false
+	default:
+		bypass.nextInquiryTime = now.Add(probeDelay)
+		return true, true
 	}
 }
 
@@ -304,6 +332,9 @@ func (forwarder *forwarder) recordAnswer(nodeID uint64) {
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
 	delete(forwarder.inquiryTimes, nodeID)
+	if bypass := forwarder.bypassesByNode[nodeID]; bypass != nil {
+		bypass.hasAnswered = true
+	}
 }
 
 func (forwarder *forwarder) recordInquiry(nodeID uint64, now time.Time) (isSilent bool) {
@@ -317,7 +348,7 @@ func (forwarder *forwarder) recordInquiry(nodeID uint64, now time.Time) (isSilen
 	inquiries.lastTime = now
 	if forwarder.inquiryTimes[nodeID] = inquiries; now.Sub(inquiries.firstTime) >= silenceTimeout {
 		delete(forwarder.inquiryTimes, nodeID)
-		forwarder.bypassEndTimes[nodeID] = now.Add(bypassDuration)
+		forwarder.bypassesByNode[nodeID] = &datagramBypass{minEndTime: now.Add(bypassDuration)}
 		return true
 	}
 	return false

@@ -107,6 +107,28 @@ func TestSilentNodeIsCalledByRPCForBypassDuration(t *testing.T) {
 	})
 }
 
+func TestSilentNodeIsCalledByRPCUntilItAnswersADatagram(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair, startTime := newForwarderPair(), time.Now()
+		pair.server.dropCount.Store(1000)
+		<-pair.startCall(t.Context(), 0, "echo")
+		// A reservation waits for downDelay, and needs time for the repeated call.
+		if elapsed := time.Since(startTime); elapsed > downDelay/2 {
+			t.Errorf("the silence was detected after %v, expected at most %v", elapsed, downDelay/2)
+		}
+		for index, expected := range []string{"RPC", "RPC", "RPC", "echo"} {
+			time.Sleep(2 * bypassDuration)
+			if index == 2 {
+				pair.server.dropCount.Store(0)
+			}
+			if actual := <-pair.startCall(t.Context(), 0, "echo"); actual != expected {
+				t.Errorf("call %d ended with %q, expected %q", index, actual, expected)
+			}
+		}
+		time.Sleep(sweepInterval)
+	})
+}
+
 func TestSilenceIsDetectedAcrossCallsWithShorterTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pair := newForwarderPair()

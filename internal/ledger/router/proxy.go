@@ -15,8 +15,10 @@ import (
 // A group keeps its leader while that reaches a majority, so a cut link can separate this node from a healthy group
 // for any time. Calls then pass through a proxy: any node that reaches the leader, itself or through its own proxy.
 const (
-	// proxyDelay lets an election end first. It leaves time to find a proxy before downDelay.
-	proxyDelay = 1750 * time.Millisecond
+	// proxyDelay precedes the search for a proxy. It leaves a waiting call half of downDelay to use one.
+	proxyDelay = 750 * time.Millisecond
+	// proxyAdoptionDelay lets the direct probe succeed first if a proxy has only waited for an election.
+	proxyAdoptionDelay = 2 * probeInterval
 	// proxyProbeInterval and proxyProbeTimeout together are below downDelay.
 	proxyProbeInterval = 250 * time.Millisecond
 	proxyProbeTimeout  = 2500 * time.Millisecond
@@ -30,11 +32,11 @@ const (
 func (group *group) probeProxies(ctx context.Context, views chan<- view) {
 	var proxied view
 	for delay := proxyDelay; transport.Sleep(ctx, delay) == nil; delay = proxyProbeInterval {
-		candidateIDs := []uint64{proxied.proxyID}
+		candidateIDs, adoptionDelay := []uint64{proxied.proxyID}, time.Duration(0)
 		if proxied.proxyID == 0 {
-			candidateIDs = group.drawProxyCandidates()
+			candidateIDs, adoptionDelay = group.drawProxyCandidates(), proxyAdoptionDelay
 		}
-		if proxied = group.findProxy(ctx, candidateIDs); proxied.proxyID != 0 {
+		if proxied = group.findProxy(ctx, candidateIDs); proxied.proxyID != 0 && transport.Sleep(ctx, adoptionDelay) == nil {
 			select {
 			case views <- proxied:
 			case <-ctx.Done():

@@ -18,6 +18,9 @@ import (
 // that do not answer.
 const surveyTimeout = 1500 * time.Millisecond
 
+// groupSurveyTimeout bounds the status query to each group. It covers the router's search for a route around a cut link.
+const groupSurveyTimeout = 2500 * time.Millisecond
+
 // GetLayout implements LedgerService.
 func (service *Service) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
 	return &pomonav1.GetLayoutResponse{
@@ -38,7 +41,7 @@ func (service *Service) GetStatus(ctx context.Context, request *pomonav1.GetStat
 
 // describeLedger returns the status of the nodes and groups, and the holder of each lease.
 func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatusResponse, []leaseHolder) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupSurveyTimeout)
 	defer cancel()
 	ids := service.router.ListGroups()
 	response := &pomonav1.GetStatusResponse{Ready: true, Groups: make([]*pomonav1.GroupStatus, len(ids))}
@@ -47,7 +50,9 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	for index, id := range ids {
 		running.Go(func() { response.Groups[index], holdersByGroup[index] = service.describeGroup(ctx, id) })
 	}
-	descriptions := service.router.SurveyNodes(ctx)
+	nodeCtx, cancelNodeSurvey := context.WithTimeout(ctx, surveyTimeout)
+	defer cancelNodeSurvey()
+	descriptions := service.router.SurveyNodes(nodeCtx)
 	running.Wait()
 
 	current := service.members.Placements.GetPlacement()

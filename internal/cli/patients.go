@@ -141,7 +141,8 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
 	if result.HasPriorSpend {
 		err = fmt.Errorf("%w\nThe hospital's highest prior spend counts as its total for the person. It is not added to its value for a merged "+
-			"token of that person, and may replace a value of cluster version 1: if those are separate spends, import their sum", err)
+			"token of that person, and may replace a value of cluster version 1: if those are separate spends, import their sum. "+
+			"State a merged person's total only for the kept token", err)
 	}
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+

@@ -167,6 +167,22 @@ func TestWithdrawalFileWaitsForNoOtherShardOrRow(t *testing.T) {
 	}
 }
 
+func TestPartialWithdrawalNamesEveryRemainingLine(t *testing.T) {
+	var tokens []patient.Token
+	var expectedLines []int
+	for _, token := range generateShardTokens(downShard, 30) {
+		tokens = append(tokens, generateShardTokens(healthyShard, 1)[0], token)
+		expectedLines = append(expectedLines, len(tokens))
+	}
+	session, path := newOutageSession(t, &outageLedger{}, append(tokens, generateShardTokens(downShard, 2)...))
+	synctest.Test(t, func(t *testing.T) {
+		err := (&application{stdout: io.Discard}).withdrawTokenFile(t.Context(), session, path, "", false)
+		if expected := strings.Replace(fmt.Sprint(expectedLines), "60]", "60-62]", 1); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected lines %s", err, expected)
+		}
+	})
+}
+
 func TestReserveCommandAdmitsHealthyShardDuringOutage(t *testing.T) {
 	healthyTokens := generateShardTokens(healthyShard, 1)
 	session, path := newOutageSession(t, &outageLedger{}, append(generateShardTokens(downShard, 1), healthyTokens...))

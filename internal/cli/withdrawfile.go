@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -145,11 +146,18 @@ func joinRowTokens(rows []tokenfile.Row) []byte {
 	return patient.JoinTokens(convertAll(rows, getRowToken))
 }
 
-// formatLines lists the first of lines, and counts the rest.
+// formatLines lists all of lines, which are in ascending order, with consecutive ones as a range.
 func formatLines(lines []int) string {
-	const maxListedCount = 20
-	if len(lines) > maxListedCount {
-		return fmt.Sprintf("lines %v and %d more", lines[:maxListedCount], len(lines)-maxListedCount)
+	var ranges []string
+	for start, end := 0, 1; start < len(lines); start, end = end, end+1 {
+		for end < len(lines) && lines[end] == lines[end-1]+1 {
+			end++
+		}
+		formatted := strconv.Itoa(lines[start])
+		if end-start > 1 {
+			formatted += "-" + strconv.Itoa(lines[end-1])
+		}
+		ranges = append(ranges, formatted)
 	}
-	return fmt.Sprintf("lines %v", lines)
+	return fmt.Sprintf("lines %v", ranges)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -114,8 +115,8 @@ func TestRepeatedValuesOfMergedTokensAreNoConflict(t *testing.T) {
 		units, expectedUnits uint64
 		isConflict           bool
 	}{
-		{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, true}, {0, 4, 7, false}, {0, 7, 7, true}, {0, 7, 7, false},
-		{1, 5, 7, true}, {1, 8, 8, true}, {1, 8, 8, false}, {0, 8, 8, true}, {0, 8, 8, false},
+		{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, true}, {0, 4, 7, true}, {0, 7, 7, true}, {0, 7, 7, false},
+		{1, 5, 7, true}, {1, 8, 8, true}, {1, 8, 8, true}, {0, 8, 8, true}, {0, 8, 8, false},
 	} {
 		response := testutil.Must(ledger.enrollToken("north", highPolicy, step.number, step.units))
 		if ledger.expectCommitted(0, step.expectedUnits); (len(response.ConflictPositions) > 0) != step.isConflict {
@@ -129,17 +130,70 @@ func TestNewValueOfAMergedTokenIsAConflict(t *testing.T) {
 		ledger, tokens := newEnrolledLedger(t, clusterversion.Third, 2), []patient.Token{makeToken(0), makeToken(1)}
 		testutil.Must(ledger.enrollToken("north", highPolicy, earlierNumber, 1))
 		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-		newPositions := []uint32{uint32(1 - earlierNumber)}
+		newPosition := uint32(1 - earlierNumber)
 		// The second call is a retry of the first, and the third a repeated import.
 		for _, step := range []struct {
-			requestID         uint64
-			expectedPositions []uint32
-		}{{1 << 20, newPositions}, {1 << 20, newPositions}, {1 << 21, nil}} {
+			requestID        uint64
+			expectedPosition uint32
+		}{{1 << 20, newPosition}, {1 << 20, newPosition}, {1 << 21, 1}} {
 			response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, step.requestID, "north", highPolicy, tokens, []uint64{1, 1}, false))
-			if !slices.Equal(response.ConflictPositions, step.expectedPositions) || response.RaisedPriorSpendCount != 0 {
+			// The duplicate's row is also a conflict if the kept token's new value is applied before it.
+			if slices.Index(response.ConflictPositions, step.expectedPosition) != 0 || response.RaisedPriorSpendCount != 0 {
 				t.Errorf("step %+v: response is %v", step, response)
 			}
 			ledger.restartShards()
+		}
+	}
+}
+
+func TestValuesForBothMergedTokensConflictUntilReplacedByTheirSum(t *testing.T) {
+	ledger, tokens := newEnrolledLedger(t, clusterversion.Third, 2), []patient.Token{makeToken(0), makeToken(1)}
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	for index, step := range []struct {
+		units      []uint64
+		isConflict bool
+	}{{[]uint64{5, 5}, true}, {[]uint64{5, 5}, true}, {[]uint64{10, 0}, true}, {[]uint64{10, 0}, false}} {
+		response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, uint64(index+1)<<20, "north", highPolicy, tokens, step.units, false))
+		if (len(response.ConflictPositions) > 0) != step.isConflict {
+			t.Errorf("step %d, %+v: response is %v", index, step, response)
+		}
+	}
+	// A hospital that has only the duplicate may state its total for that token.
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 2))
+	if response := testutil.Must(ledger.enrollToken("south", highPolicy, 1, 2)); len(response.ConflictPositions) > 0 {
+		t.Errorf("response is %v, expected no conflict", response)
+	}
+	ledger.expectCommitted(0, 12)
+}
+
+func TestRepeatedImportReportsAnotherPolicy(t *testing.T) {
+	for _, version := range []uint32{2, clusterversion.Third} {
+		ledger := newEnrolledLedger(t, version, 1)
+		for _, policy := range memoryPolicies {
+			for _, units := range []uint64{0, 0, 1, 1} {
+				response := testutil.Must(ledger.enrollToken("north", policy, 0, units))
+				if policy != highPolicy && len(response.ConflictPositions) != 1 {
+					t.Errorf("version %d, policy %d, units %d: response is %v, expected a conflict", version, policy.Id, units, response)
+				}
+			}
+		}
+	}
+}
+
+func TestRetriedWithdrawalOfADuplicateHasOneAccessRecord(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	for _, step := range []struct {
+		actor         string
+		elapsed       time.Duration
+		expectedCount int
+	}{{"first", 0, 1}, {"first", time.Second, 1}, {"second", time.Second, 2}, {"first", 30 * time.Second, 2}, {"first", time.Hour, 3}} {
+		caller := &statev1.Caller{Actor: step.actor, TimeUnixNs: int64(time.Hour + step.elapsed)}
+		var err error
+		ledger.interruptCalls(0, func() { _, err = ledger.WithdrawTokens(t.Context(), caller, "north", []patient.Token{makeToken(1)}) })
+		ledger.restartShards()
+		if count := ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL, 1); err == nil || count != step.expectedCount {
+			t.Errorf("step %+v: error is %v, and the duplicate has %d access records", step, err, count)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
@@ -26,6 +28,8 @@ type declarationBatch struct {
 	result *statev1.ShardResult
 	// raisedPositions has the conflicts that a retry would not find again, such as those whose person's total rose.
 	raisedPositions []uint32
+	// isForwarded is set if the values were stated for duplicates of the tokens.
+	isForwarded bool
 }
 
 func (shard *Shard) newDeclarationBatch() *declarationBatch {
@@ -61,7 +65,31 @@ func (batch *declarationBatch) declareValue(position int, slot uint32, value *st
 	if isLowered {
 		batch.raisedPositions = append(batch.raisedPositions, uint32(position))
 	}
-	return batch.recordRise(position, isRaised) || isLowered || isBelowEarlier || shard.isOverspent(index, record)
+	return batch.recordRise(position, isRaised) || isLowered || isBelowEarlier || shard.isOverspent(index, record) ||
+		batch.mayBeUncounted(record, value, total)
+}
+
+// mayBeUncounted reports whether the hospital's value for another token of the merged person may hide value, which would
+// be wrong if they are separate spends. It depends only on stored values, so a repeated import gets the same result.
+func (batch *declarationBatch) mayBeUncounted(record *statev1.PriorSpendRecord, value *statev1.PriorSpendValue, total priorSpendTotal) bool {
+	if value.DuplicateCount == 0 {
+		return false
+	}
+	isOfHospital := func(other *statev1.PriorSpendValue) bool { return other.Hospital == value.Hospital }
+	hasKeptTotal := slices.ContainsFunc(record.ValuesAfterMerge, func(other *statev1.PriorSpendValue) bool {
+		return isOfHospital(other) && other.DuplicateCount == value.DuplicateCount
+	})
+	if !batch.isForwarded {
+		return hasKeptTotal && value.Units < total.unitsByHospital[value.Hospital]
+	}
+	// The command does not name the duplicate. A merge of version 2 has no Duplicates until it is converted.
+	wasAdded := len(record.Merge.Duplicates) == 0 || slices.ContainsFunc(record.Merge.Duplicates, func(token *statev1.TokenPriorSpend) bool {
+		return hasMergedValue(token, value)
+	})
+	hasKeptValue := slices.ContainsFunc(record.PriorSpend.Values, func(other *statev1.PriorSpendValue) bool {
+		return isOfHospital(other) && other.DuplicateCount < value.DuplicateCount
+	}) || slices.Contains(record.PriorSpend.SourceHospitals, value.Hospital)
+	return hasKeptTotal || !wasAdded && (hasKeptValue || value.DuplicateCount > 1)
 }
 
 // recordValueAfterMerge precedes [declarationBatch.declareValue] for the token that an enrollment names. It reports
@@ -80,7 +108,9 @@ func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, 
 		}) {
 		return false
 	}
-	record.ValuesAfterMerge = addPriorValue(record.ValuesAfterMerge, value)
+	stored := proto.CloneOf(value)
+	stored.DuplicateCount = countDuplicates(record.Merge)
+	record.ValuesAfterMerge = addPriorValue(record.ValuesAfterMerge, stored)
 	shard.writePriorSpend(index, record)
 	batch.raisedPositions = append(batch.raisedPositions, uint32(position))
 	return true
@@ -107,12 +137,14 @@ func countDuplicates(state *statev1.MergeState) uint32 { return max(state.GetTok
 
 // isMergedValue reports whether the hospital declared the units of value for one of the tokens before the latest merge.
 func isMergedValue(record *statev1.PriorSpendRecord, value *statev1.PriorSpendValue) bool {
-	return slices.ContainsFunc(listTokenPriorSpends(record), func(token *statev1.TokenPriorSpend) bool {
-		return value.DuplicateCount > 0 && token.UnattributedUnits == value.Units ||
-			slices.ContainsFunc(token.Values, func(earlier *statev1.PriorSpendValue) bool {
-				return earlier.DuplicateCount < value.DuplicateCount && earlier.Hospital == value.Hospital && earlier.Units == value.Units
-			})
-	})
+	return slices.ContainsFunc(listTokenPriorSpends(record), func(token *statev1.TokenPriorSpend) bool { return hasMergedValue(token, value) })
+}
+
+func hasMergedValue(token *statev1.TokenPriorSpend, value *statev1.PriorSpendValue) bool {
+	return value.DuplicateCount > 0 && token.UnattributedUnits == value.Units ||
+		slices.ContainsFunc(token.Values, func(earlier *statev1.PriorSpendValue) bool {
+			return earlier.DuplicateCount < value.DuplicateCount && earlier.Hospital == value.Hospital && earlier.Units == value.Units
+		})
 }
 
 // isOverspent reports whether the person's spend is unbounded, or exceeds the allowance even if every hold is released.
@@ -267,6 +299,7 @@ func (shard *Shard) declareForKeptTokens(command *statev1.DeclarePriorSpend) *st
 			len(command.PriorSpendUnits), len(digests))
 	}
 	batch := shard.newDeclarationBatch()
+	batch.isForwarded = true
 	response := batch.result.Enrollment
 	for position, digest := range digests {
 		value := &statev1.PriorSpendValue{

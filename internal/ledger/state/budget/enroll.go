@@ -159,8 +159,9 @@ func (shard *Shard) withdrawConsent(command *statev1.WithdrawConsent) *statev1.S
 		return rejection
 	}
 	shard.withdrawn.Add(index)
-	shard.recordAccess(command.Caller, &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}, index)
-	return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
+	result := &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
+	shard.recordWithdrawal(command.Caller, result, index)
+	return result
 }
 
 // findPatient returns the index of a patient whom hospitalName may name. An

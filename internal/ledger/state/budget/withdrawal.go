@@ -1,7 +1,10 @@
 package budget
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -13,6 +16,13 @@ import (
 // earlyWithdrawalKey exists once a token was withdrawn before its enrollment. Until then, and until a restore, an
 // enrollment looks up no LostPatientRecord.
 const earlyWithdrawalKey = "#early"
+
+const (
+	// forwardedWithdrawalPrefix precedes the hash of an actor and patients. The value is the time of their latest access record.
+	forwardedWithdrawalPrefix = "#withdrawal"
+	// withdrawalRetryWindow exceeds the time for which a client retries a call.
+	withdrawalRetryWindow = time.Minute
+)
 
 // withdrawPatients also withdraws patients whom only other hospitals have enrolled, as the caller could by enrolling
 // them first. The result does not distinguish them from patients whom nobody has enrolled.
@@ -37,9 +47,24 @@ func (shard *Shard) withdrawPatients(command *statev1.WithdrawPatients) *statev1
 		shard.store.Set([]byte(earlyWithdrawalKey), []byte{1})
 	}
 	shard.withdrawn.AddMany(indexes)
-	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}
-	shard.recordAccess(command.Caller, access, indexes...)
+	shard.recordWithdrawal(command.Caller, result, indexes...)
 	return result
+}
+
+// recordWithdrawal writes the access record. A call whose result has kept tokens is retried while one of their shards is
+// down, so from version 3 its repetitions by the same actor within withdrawalRetryWindow share one record.
+func (shard *Shard) recordWithdrawal(caller *statev1.Caller, result *statev1.ShardResult, indexes ...patient.Index) {
+	if caller != nil && len(result.KeptDigests) > 0 && shard.hasThirdVersion() {
+		call := &pomonav1.AccessRecord{Actor: caller.Actor, PatientSet: patient.EncodeSet(patient.NewSet(indexes...))}
+		hash := sha256.Sum256(statestore.Marshal(call))
+		key := append([]byte(forwardedWithdrawalPrefix), hash[:accessHashSize]...)
+		if encoded, found := shard.store.Get(key); found &&
+			time.Duration(caller.TimeUnixNs-int64(binary.BigEndian.Uint64(encoded))).Abs() < withdrawalRetryWindow {
+			return
+		}
+		shard.store.Set(key, binary.BigEndian.AppendUint64(nil, uint64(caller.TimeUnixNs)))
+	}
+	shard.recordAccess(caller, &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_WITHDRAWAL}, indexes...)
 }
 
 // withdrawUnenrolled stores a withdrawal until the enrollment, which writes an access record for each stored caller.

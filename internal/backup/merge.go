@@ -140,6 +140,8 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
 		if backupState := token.kept.backupState; backupState.GetFinished() && backupState.TokenCount == token.suspension.State.TokenCount {
+			// The kept token's total may already have the value of a duplicate whose backup lacks the merge.
+			declared.IsSeparate = declared.IsSeparate && token.backupState != nil
 			// No repeated merge will read the duplicate, whose shard may have been captured before the merge.
 			token = token.kept
 		}

@@ -404,7 +404,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 	}
 	// A value that precedes a merge is added to the other tokens' values, which is the worse case.
 	for _, declared := range state.shards[number].declarations {
-		shard.ReplayDeclaration(declared)
+		shard.RestoreDeclaration(declared)
 	}
 	unfinishedMergeCount := state.replayMerges(number, shard)
 	shard.Flush()

@@ -148,6 +148,7 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 		shard := state.getShardEvidence(stored.GetDigest(position))
 		shard.declarations = append(shard.declarations, budget.Declaration{
 			Digest: stored.GetDigest(position), Hospital: stored.Hospital, Units: units, Order: order, IsShared: stored.IsShared,
+			IsSeparate: stored.Details.Enrollment == nil && state.report.PrecedesNodeReceipts,
 		})
 	}
 	return nil

@@ -88,6 +88,20 @@ type Declaration struct {
 	IsShared bool
 	// Order is the Rényi order of Units. It is zero if the backup lacks the policy, and the spend is then unbounded.
 	Order uint32
+	// IsSeparate is set if cluster version 2 may have applied the value, and so added it to those of the token's duplicates.
+	IsSeparate bool
+}
+
+// RestoreDeclaration is [Shard.ReplayDeclaration], but a separate value for a kept token covers none of its duplicates.
+func (shard *Shard) RestoreDeclaration(declared Declaration) {
+	if slot, found := shard.directory.findSlot(declared.Digest); found && declared.IsSeparate {
+		if state := shard.ReadMergeState(declared.Digest); state.GetFinished() && len(state.KeptDigest) == 0 {
+			index := patient.MakeIndex(shard.id, slot)
+			shard.storeInRecord(index, shard.readConvertedPriorSpend(index), declared.makeValue())
+			return
+		}
+	}
+	shard.ReplayDeclaration(declared)
 }
 
 // ReadMergeState returns nil unless the token is merged.

@@ -87,3 +87,20 @@ func TestMergeAddsALostTotalToTheOtherTokensValues(t *testing.T) {
 		t.Errorf("prior spend is %d, expected 37", units)
 	}
 }
+
+func TestReplayAddsASeparateValueToAMergeOfSecondVersion(t *testing.T) {
+	for isSeparate, expectedUnits := range map[bool]uint64{true: 3, false: 2} {
+		shard := newTestShard(t, 1)
+		shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: 2}))
+		versioned.WriteVersion(shard.store, clusterversion.Third)
+		shard.RestoreDeclaration(Declaration{
+			Digest: patient.Digest(makeDigests([]int{0})), Hospital: "north", Units: 1, Order: 8, IsSeparate: isSeparate,
+		})
+		// The conversion of the merge supplies the duplicate's values.
+		duplicate := &statev1.TokenPriorSpend{Values: []*statev1.PriorSpendValue{{Hospital: "north", Units: 2, Order: 8}}}
+		kept := shard.readConvertedPriorSpend(patient.MakeIndex(shard.id, 0)).PriorSpend
+		if units := sumPersonPriorSpend([]*statev1.TokenPriorSpend{kept, duplicate}, 8).units; units != expectedUnits {
+			t.Errorf("with IsSeparate %v, prior spend is %d, expected %d", isSeparate, units, expectedUnits)
+		}
+	}
+}

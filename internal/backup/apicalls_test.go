@@ -35,6 +35,7 @@ func (cluster *fixture) openNodeCaller(name, address string) pomonav1connect.Led
 }
 
 func TestNodeKeepsReceiptOfARetriedEnrollment(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.createPolicy("strict")
 	cluster.createBackup()
@@ -51,6 +52,7 @@ func TestNodeKeepsReceiptOfARetriedEnrollment(t *testing.T) {
 }
 
 func TestNodeKeepsReceiptsOfAPICalls(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.createBackup()
 	caller := cluster.openAPICaller("hospital-0")
@@ -71,6 +73,7 @@ func TestNodeKeepsReceiptsOfAPICalls(t *testing.T) {
 }
 
 func TestRestoreReportsANodesRecreatedReceiptDirectory(t *testing.T) {
+	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
 	cluster.createBackup()
 	cluster.killProcesses(cluster.LedgerNodes...)
@@ -84,6 +87,7 @@ func TestRestoreReportsANodesRecreatedReceiptDirectory(t *testing.T) {
 }
 
 func TestStandbyRefusesAnAPIWithdrawal(t *testing.T) {
+	t.Parallel()
 	topology := singleNodeTopology
 	topology.StandbyNodeCount = 1
 	cluster, tokens := startFixture(t, topology), makeTokens("patient", 1)
@@ -94,6 +98,7 @@ func TestStandbyRefusesAnAPIWithdrawal(t *testing.T) {
 }
 
 func TestStandbyRefusesItsOwnAddition(t *testing.T) {
+	t.Parallel()
 	topology := singleNodeTopology
 	topology.StandbyNodeCount = 1
 	cluster := startFixture(t, topology)
@@ -104,6 +109,7 @@ func TestStandbyRefusesItsOwnAddition(t *testing.T) {
 }
 
 func TestAPIWithdrawalFailsIfItsReceiptIsNotStored(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)
 	// A node writes no receipt to a directory that other users can read.
@@ -117,6 +123,7 @@ func TestAPIWithdrawalFailsIfItsReceiptIsNotStored(t *testing.T) {
 
 // This test shows an open bug, and is expected to fail: no record of the calls outlives the node.
 func TestRestoreKeepsAPICallsWhoseReceiptsAreLost(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.createPolicy("strict")
 	cluster.createBackup()

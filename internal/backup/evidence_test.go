@@ -24,6 +24,7 @@ func (cluster *fixture) exportLogs() []string {
 
 // The calls on LedgerServiceClient leave no receipt.
 func TestRestoreUsesOrRefusesLoggedCalls(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 4)
 	kept, duplicate, receipted, unnamed := tokens[0], tokens[1], tokens[2], tokens[3]
 	cluster.enrollTokens("standard", tokens[:2])
@@ -53,6 +54,7 @@ func TestRestoreUsesOrRefusesLoggedCalls(t *testing.T) {
 }
 
 func TestGapPatientWithoutReceiptPaysUnderAnyPolicy(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 2)
 	unnamed, conflicting := tokens[0], tokens[1]
 	// A large transaction exceeds this policy's ceiling, so its audit record has no cost for it.
@@ -82,6 +84,7 @@ func TestGapPatientWithoutReceiptPaysUnderAnyPolicy(t *testing.T) {
 }
 
 func TestRestoreRecordsExcessAndKeepsFinishedMerge(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 3)
 	overspent, kept, duplicate := tokens[0], tokens[1], tokens[2]
 	cluster.enrollTokens("standard", tokens, 0, 0, 7)
@@ -103,6 +106,7 @@ func TestRestoreRecordsExcessAndKeepsFinishedMerge(t *testing.T) {
 }
 
 func TestRestoreKeepsSaltKeyAndLoweredCeiling(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)
 	cluster.createBackup()
@@ -119,6 +123,7 @@ func TestRestoreKeepsSaltKeyAndLoweredCeiling(t *testing.T) {
 }
 
 func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
 	cluster.enrollTokens("standard", tokens)
 	testutil.Must(cluster.reserveLargeCost("open", tokens))
@@ -137,6 +142,7 @@ func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
 }
 
 func TestRestoreKeepsAStudyStopped(t *testing.T) {
+	t.Parallel()
 	for _, hasReceipt := range []bool{true, false} {
 		cluster := startFixture(t, singleNodeTopology)
 		testutil.Must(cluster.createStudy())
@@ -161,6 +167,7 @@ func TestRestoreKeepsAStudyStopped(t *testing.T) {
 }
 
 func TestUploadChargeOfAnUndecidedAttemptIsUnknown(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1})
 	cluster.killProcesses(cluster.Aggregators...)
 	testutil.Must(cluster.createStudy())
@@ -179,6 +186,7 @@ func TestUploadChargeOfAnUndecidedAttemptIsUnknown(t *testing.T) {
 }
 
 func TestMergeFinishesAfterARestoreLostAStudy(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), startFixture(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1})
 	target := cluster.openRepository()
 	earlier := testutil.Must(target.ReadIndex(ctx, cluster.createBackup()))
@@ -203,6 +211,7 @@ func TestMergeFinishesAfterARestoreLostAStudy(t *testing.T) {
 
 // This test shows an open bug, and is expected to fail: only the audit log has the keys of transactions.
 func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)
 	cluster.createBackup()
@@ -216,6 +225,7 @@ func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
 }
 
 func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
+	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
 	researcherView := *cluster
 	researcherView.operator = cluster.openLedger("researcher")
@@ -234,6 +244,7 @@ func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
 }
 
 func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
+	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
 	testutil.Must(cluster.createStudy())
 	cluster.createBackup()
@@ -250,6 +261,7 @@ func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 }
 
 func TestRestoreKeepsAStopWithoutTheResearchersReceipts(t *testing.T) {
+	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
 	researcherView := *cluster
 	researcherView.operator = cluster.openLedger("researcher")
@@ -267,6 +279,7 @@ func TestRestoreKeepsAStopWithoutTheResearchersReceipts(t *testing.T) {
 
 // The policy "late" has ID 2 in the lost ledger. It gets ID 1 if a receipt restores it, and otherwise ID 3.
 func TestRestoreChargesAPolicyWhoseIDHasChanged(t *testing.T) {
+	t.Parallel()
 	for hasReceipt, expectedID := range map[bool]uint32{true: 1, false: 3} {
 		cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 4)
 		cluster.createBackup()

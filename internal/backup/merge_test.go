@@ -14,6 +14,7 @@ import (
 
 // Each even token is kept, and the next one is its duplicate.
 func TestRestoreKeepsMerges(t *testing.T) {
+	t.Parallel()
 	topology := localcluster.Topology{
 		LedgerNodeCount: 1, ShardCount: 3, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators,
 	}
@@ -74,6 +75,7 @@ func (cluster *fixture) leaveUnansweredMerge(kept, duplicate client.Token) {
 }
 
 func TestRestoreOmitsRefutedMerges(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 8)
 	single, apiSingle, kept, duplicate, early, mistyped, late := tokens[0], tokens[1], tokens[2], tokens[3], tokens[4], tokens[6], tokens[7]
 	cluster.enrollTokens("standard", tokens[:6])
@@ -102,6 +104,7 @@ func TestRestoreOmitsRefutedMerges(t *testing.T) {
 }
 
 func TestRestoreOmitsAnUnansweredMergeOfAMistypedToken(t *testing.T) {
+	t.Parallel()
 	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
 	cluster.enrollTokens("standard", tokens[:1])
 	cluster.createBackup()

@@ -186,7 +186,16 @@ func newReleaseRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav
 }
 
 func (f *fixture) getBudget(position int) *pomonav1.GetBudgetResponse {
-	return testutil.Must(f.operator.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: f.tokens[position][:]}))
+	return callUntilAdmitted(f.ctx, f.operator.GetBudget, &pomonav1.GetBudgetRequest{Token: f.tokens[position][:]})
+}
+
+// callUntilAdmitted repeats a call that a node refuses because the machine's CPUs are saturated, and panics on any other error.
+func callUntilAdmitted[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) Response {
+	for {
+		if response, err := call(ctx, request); apierror.GetReason(err) != apierror.Overloaded {
+			return testutil.Must(response, err)
+		}
+	}
 }
 
 // checkBudget reads until the split is not provisional, which a loaded machine can make it.

@@ -47,9 +47,9 @@ func TestConcurrentReadsSeeTheirOwnCommits(t *testing.T) {
 	for position, index := range f.indexes {
 		running.Go(func() {
 			key := fmt.Sprint("caller-", position)
-			testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(index))))
+			callUntilAdmitted(f.ctx, f.hospital.ReserveBudget, newReserveRequest(key, selectIndexes(index)))
 			mechanism := &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier + float64(position)}
-			testutil.Must(f.hospital.CommitBudget(f.ctx, &pomonav1.CommitBudgetRequest{Key: key, Mechanism: mechanism}))
+			callUntilAdmitted(f.ctx, f.hospital.CommitBudget, &pomonav1.CommitBudgetRequest{Key: key, Mechanism: mechanism})
 			for endTime := time.Now().Add(500 * time.Millisecond); time.Now().Before(endTime); {
 				f.checkBudget(position, computeCostUnits(mechanism.NoiseMultiplier), 0)
 			}

@@ -134,7 +134,8 @@ func (cluster *testCluster) testSecondRelay(t *testing.T) {
 
 // Client 0 never uploads, and client 1 only once the deadline's flush has confirmed client 2.
 func (cluster *testCluster) testDropoutAndLateClient(t *testing.T) {
-	study := cluster.createStudy(t, shortUploadTimeout, cluster.Relays[0])
+	// The second round keeps the study's lease until client 0 uploads.
+	study := cluster.createStudyOfRounds(t, 2, shortUploadTimeout, cluster.Relays[0])
 	study.runClients(study.clients, (*testClient).sealUpdate)
 	study.runClients(study.clients[2:], (*testClient).sendUpload)
 	study.runClients(study.clients[1:2], (*testClient).sendUpload)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -20,8 +19,8 @@ const earlyWithdrawalKey = "#early"
 const (
 	// forwardedWithdrawalPrefix precedes the hash of an actor and patients. The value is the time of their latest access record.
 	forwardedWithdrawalPrefix = "#withdrawal"
-	// withdrawalRetryWindow exceeds the time for which a client retries a call.
-	withdrawalRetryWindow = time.Minute
+	// withdrawalRetryWindowNs exceeds the time for which a client retries a call.
+	withdrawalRetryWindowNs = 60_000_000_000
 )
 
 // withdrawPatients also withdraws patients whom only other hospitals have enrolled, as the caller could by enrolling
@@ -52,15 +51,16 @@ func (shard *Shard) withdrawPatients(command *statev1.WithdrawPatients) *statev1
 }
 
 // recordWithdrawal writes the access record. A call whose result has kept tokens is retried while one of their shards is
-// down, so from version 3 its repetitions by the same actor within withdrawalRetryWindow share one record.
+// down, so from version 3 its repetitions by the same actor within withdrawalRetryWindowNs share one record.
 func (shard *Shard) recordWithdrawal(caller *statev1.Caller, result *statev1.ShardResult, indexes ...patient.Index) {
 	if caller != nil && len(result.KeptDigests) > 0 && shard.hasThirdVersion() {
 		call := &pomonav1.AccessRecord{Actor: caller.Actor, PatientSet: patient.EncodeSet(patient.NewSet(indexes...))}
 		hash := sha256.Sum256(statestore.Marshal(call))
 		key := append([]byte(forwardedWithdrawalPrefix), hash[:accessHashSize]...)
-		if encoded, found := shard.store.Get(key); found &&
-			time.Duration(caller.TimeUnixNs-int64(binary.BigEndian.Uint64(encoded))).Abs() < withdrawalRetryWindow {
-			return
+		if encoded, found := shard.store.Get(key); found {
+			if elapsedNs := caller.TimeUnixNs - int64(binary.BigEndian.Uint64(encoded)); max(elapsedNs, -elapsedNs) < withdrawalRetryWindowNs {
+				return
+			}
 		}
 		shard.store.Set(key, binary.BigEndian.AppendUint64(nil, uint64(caller.TimeUnixNs)))
 	}

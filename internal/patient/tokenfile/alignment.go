@@ -30,7 +30,8 @@ func containsToken(text string, encoding identity.TokenEncoding) bool {
 func isNumber(field string) bool { return numberPattern.MatchString(unwrapCell(field)) }
 
 // joinQuotedCells returns the cells of row. A delimiter between unescaped inner quotes, as in `"said "no, never" today"`,
-// splits a cell. Its parts are joined if the row has surplus cells, only that join removes them all, and it hides no token.
+// splits a cell. Its parts are joined if the row has surplus cells, only that join removes them all, and it hides no token
+// or prior spend.
 func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncoding) []string {
 	fields, surplusCount := row.fields, len(row.fields)-len(header.names)
 	if surplusCount <= 0 || len(row.lines) > 1 || isBlankRow(fields[len(header.names):]) {
@@ -43,7 +44,13 @@ func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncodin
 		if !strings.HasPrefix(cell, `"`) || !strings.HasSuffix(cell, `"`) || strings.Count(cell, `"`)%2 == 1 {
 			continue
 		}
-		if joined != nil || containsToken(cell, encoding) {
+		// The parts may be separate cells, and the surplus delimiters in a later one.
+		skipsValue := func(index int, isValue func(string) bool) bool {
+			return index >= start && slices.ContainsFunc(fields[index:index+surplusCount], isValue)
+		}
+		if joined != nil || containsToken(cell, encoding) ||
+			skipsValue(header.tokenIndex, func(field string) bool { return containsToken(field, encoding) }) ||
+			skipsValue(header.priorSpendIndex, func(field string) bool { return isNumber(field) || unwrapCell(field) == "" }) {
 			return fields
 		}
 		joined = slices.Concat(fields[:start], []string{cell[1 : len(cell)-1]}, fields[end:])
@@ -107,9 +114,14 @@ func (header *header) checkTokenPosition(row rawRow, encoding identity.TokenEnco
 		slices.ContainsFunc(fields[index+1:index+1+surplusCount], hasToken) {
 		return header.newSurplusError(row)
 	}
-	// A literal quote that joins cells moves the token to an earlier one.
-	if joinedIndex := slices.IndexFunc(fields[:index], header.containsDelimiter); joinedIndex >= 0 &&
-		slices.ContainsFunc(fields[joinedIndex+1:index], hasToken) && !header.isCompleteAndValid(row) {
+	joinedIndex := slices.IndexFunc(fields, header.containsDelimiter)
+	if joinedIndex < 0 {
+		return nil
+	}
+	// A literal quote that joins cells moves the token to an earlier one, or hides the surplus cell of an unquoted delimiter.
+	mayBeEarlier := joinedIndex < index && slices.ContainsFunc(fields[joinedIndex+1:index], hasToken)
+	mayBeLater := index >= 2 && slices.ContainsFunc(fields[index+1:], hasToken)
+	if (mayBeEarlier || mayBeLater) && !header.isCompleteAndValid(row) {
 		return fmt.Errorf("the token is ambiguous, because column %d may join several cells: write every cell as in RFC 4180", joinedIndex+1)
 	}
 	return nil

@@ -287,3 +287,20 @@ func TestScanAcceptsDelimiterBetweenUnescapedInnerQuotes(t *testing.T) {
 		}
 	}
 }
+
+func TestScanRefusesQuotesThatHideASurplusCell(t *testing.T) {
+	for _, text := range []string{
+		"prior_spend,hash,token,note,name,comment\n" + `0,5,$B,$A,",,"`,
+		"note,name,token,hash,comment\n" + `"no research" by phone,Robert "Bob",$A,$B,called, no answer`,
+	} {
+		if rows, err := readRows(expandTokens(text+"\n"), Options{Encoding: hexOptions.Encoding}); err == nil {
+			t.Errorf("%q gives rows %+v, expected an error", text, rows)
+		}
+	}
+	for _, cells := range []string{"0.5,", ",1"} {
+		text := "token,note,name,prior_spend,ward,comment\n" + `$A,"no research" by phone,Robert "Bob",` + cells + ",called, no answer\n"
+		if rows, err := readRows(expandTokens(text), hexOptions); err == nil {
+			t.Errorf("%q gives rows %+v, expected an error", text, rows)
+		}
+	}
+}

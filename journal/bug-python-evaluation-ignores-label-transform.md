@@ -7,6 +7,10 @@ Found by a model tester. With `cross_entropy(outputs, stages - 1)`, `1 - survive
 **Fix.** The model is refused before any charge if PyTorch's losses receive values that depend on both, and each of them has another class, another
 number of columns, or scores that fall as the outputs rise. Smoothing, margins and temperatures pass.
 
-**Cost.** Two more synthetic calls. A change inside a formula of the caller's own, or one that keeps classes 0 and 1, is not seen.
+**Cost.** One synthetic call for each of the first 256 classes.
+
+**Open.** A change inside a formula of the caller's own is not seen (`test_formula_that_transforms_labels_is_refused`). Its operations do not show it:
+`1 - labels` also occurs in every correct binary cross-entropy. Comparing losses on synthetic outputs would refuse cost-sensitive and ranking losses,
+whose minimum need not be at the label, and refusing all formulas would end a documented use.
 
 **Tests.** `test_loss_that_transforms_labels_or_outputs_is_refused` and `test_loss_that_keeps_the_classes_is_accepted`.

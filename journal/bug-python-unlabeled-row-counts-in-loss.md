@@ -7,7 +7,6 @@ Found by a model tester. With NaN labels and `nn.BCEWithLogitsLoss`, a perfect m
 **Fix.** The model receives every row, and the loss function only those with a label. A batch does the same if the model is row-wise. Otherwise
 the patient is computed alone.
 
-**Open.** With a secret sample that time is not planned for, so a model that combines rows keeps such a patient in the batch. A loss that is not
-finite then counts as zero, with a warning, and a finite one includes the row.
+**Cost.** With a secret sample that time must be planned for, so evaluation batches only patients whose rows have separate slots.
 
-**Tests.** `test_loss_leaves_out_rows_without_a_label` and `test_batched_patient_whose_loss_has_an_unlabeled_row_is_reported`.
+**Tests.** `test_loss_leaves_out_rows_without_a_label` and `test_sampled_model_that_combines_rows_omits_unlabeled_rows`.

@@ -301,6 +301,9 @@ BINARY_LOSS = functional.binary_cross_entropy_with_logits
             "other classes",
         ),
         (1, lambda outputs, labels: BINARY_LOSS(outputs[:, 0], 1.0 - labels), "other classes"),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs.div_(2), labels - 1), "other classes"),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs, labels.clamp(max=1)), "other classes"),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs.neg_(), labels), "negation"),
         (3, lambda outputs, labels: functional.cross_entropy(-outputs, labels), "negation"),
         (1, lambda outputs, labels: nn.BCELoss()(1 - outputs[:, 0].sigmoid(), labels.float()), "negation"),
         (4, lambda outputs, labels: functional.cross_entropy(outputs[:, :3], labels), "only some"),
@@ -320,6 +323,7 @@ def test_loss_that_transforms_labels_or_outputs_is_refused(width, loss_function,
         (3, lambda outputs, labels: functional.cross_entropy(outputs - functional.one_hot(labels, 3), labels)),
         (3, lambda outputs, labels: functional.cross_entropy(outputs, functional.one_hot(labels, 3) * 0.7 + 0.1)),
         (3, lambda outputs, labels: functional.nll_loss(outputs.softmax(1).log(), labels)),
+        (3, lambda outputs, labels: functional.cross_entropy(outputs.div_(2), labels)),
         (3, lambda outputs, labels: BINARY_LOSS(outputs, functional.one_hot(labels, 3).float())),
         (2, lambda outputs, labels: BINARY_LOSS(outputs[:, 1] - outputs[:, 0], 0.9 * labels + 0.05)),
         (2, lambda outputs, labels: nn.BCELoss()(outputs.softmax(1)[:, 1], labels.float())),
@@ -358,16 +362,64 @@ def test_loss_leaves_out_rows_without_a_label(
     assert not caplog.text
 
 
-def test_batched_patient_whose_loss_has_an_unlabeled_row_is_reported(caplog):
-    dataset = TensorDataset(torch.zeros(6, 1), torch.ones(6, 1))
-    dataset.tensors[1][1] = math.nan
+@pytest.mark.parametrize("missing_label", [math.nan, -100])
+@pytest.mark.parametrize("row_counts", [None, [2, 3]])
+def test_sampled_model_that_combines_rows_omits_unlabeled_rows(missing_label, row_counts):
+    dataset = TensorDataset(torch.ones(6, 1), torch.ones(6, 1))
+    dataset.tensors[1][1] = missing_label
     model = build_identity(1, lambda logits: logits + logits.mean(0))
-    assert evaluate_rows(model, dataset, nn.BCEWithLogitsLoss(), "binary", sampling_rate=0.5)["patient"].tolist() == [
-        1,
-        2,
-        2,
-    ]
-    assert "1 patients count as zero {'invalid label': 1}" in caplog.text
+    rows = evaluate_rows(model, dataset, nn.BCEWithLogitsLoss(), "binary", sampling_rate=0.5, row_counts=row_counts)
+    assert rows["patient"].tolist() == [0, 0, 1, 2, 2]
+    assert rows["loss"] == pytest.approx([math.log1p(math.exp(-2))] * 5)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_unreduced_loss_omits_ignored_rows(vectorize):
+    dataset = TensorDataset(torch.zeros(6, 3), torch.tensor([-100, -100, 2, 2, -100, 1]))
+    rows = evaluate_rows(build_identity(3), dataset, nn.CrossEntropyLoss(reduction="none"), "multiclass", vectorize)
+    assert rows["loss"] == pytest.approx([math.log(3)] * 3)
+
+
+@pytest.mark.parametrize(("vectorize", "combines_rows"), [(True, False), (True, True), (False, True)])
+def test_regression_omits_rows_whose_targets_are_nan(vectorize, combines_rows):
+    dataset = TensorDataset(torch.zeros(6, 1), torch.tensor([math.nan, 0.5, math.nan, math.nan, 1, 1])[:, None])
+    model = build_identity(1, lambda outputs: outputs + outputs.mean(0) if combines_rows else outputs)
+    rows = evaluate_rows(model, dataset, nn.MSELoss(), "regression", vectorize)
+    assert rows["patient"].tolist() == [0, 2]
+    assert rows["loss"] == pytest.approx([0.25, 1])
+
+
+@pytest.mark.parametrize("multiply", [torch.matmul, functional.linear])
+def test_weighted_probabilities_with_a_clamping_loss_are_not_read_as_logits(multiply):
+    def compute_loss(outputs, labels):
+        return functional.binary_cross_entropy(outputs.clamp(1e-6, 1 - 1e-6), labels)
+
+    model, dataset = build_identity(1, lambda x: multiply(x.sigmoid(), torch.ones(1, 1))), create_binary_dataset()
+    rows = evaluate_rows(model, dataset, compute_loss, "binary")
+    assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())
+
+
+@pytest.mark.xfail(strict=True, reason="a product of probabilities and weights is also a linear layer after a sigmoid")
+def test_weighted_probabilities_with_an_ambiguous_loss_are_refused():
+    model = build_identity(1, lambda x: x.sigmoid() @ torch.ones(1, 1))
+    with pytest.raises(EvaluationError):
+        evaluate_rows(model, create_binary_dataset(), nn.MSELoss(), "binary")
+
+
+def test_single_log_probability_is_refused():
+    model = build_identity(2, lambda logits: logits.log_softmax(1)[:, 1])
+    dataset = TensorDataset(torch.zeros(6, 2), LABELS % 2.0)
+    with pytest.raises(EvaluationError, match="one column of log_softmax"):
+        evaluate_rows(model, dataset, lambda outputs, labels: nn.BCELoss()(outputs.exp(), labels), "binary")
+
+
+@pytest.mark.xfail(strict=True, reason="a change of the labels is seen only in the arguments of PyTorch's losses")
+def test_formula_that_transforms_labels_is_refused():
+    def compute_loss(outputs, labels):
+        return (outputs.sigmoid() - (1 - labels)).square()
+
+    with pytest.raises(EvaluationError):
+        evaluate_rows(build_identity(1), create_binary_dataset(), compute_loss, "binary")
 
 
 class ClassAttributeLoss(MaskedLoss):

@@ -65,6 +65,8 @@ class _OriginRecorder(TorchFunctionMode):
         # The reference to each tensor keeps its id from being reused.
         self._origins = {id(tensor): (tensor, _Origin(is_source=True)) for tensor in sources}
         self._is_in_call = False
+        # A clamp in the loss function guards a logarithm, and keeps the meaning of the outputs.
+        self.is_in_loss = False
         # Each loss's name, the origins of its input and its target, and its ignore_index.
         self.loss_calls: list[tuple[str, _Origin, _Origin, int | None]] = []
 
@@ -90,6 +92,7 @@ class _OriginRecorder(TorchFunctionMode):
             self._is_in_call = False
         lower_bound = keywords.get("min", arguments[1] if len(arguments) > 1 else None)
         is_rectified = name in _CLAMPING_FUNCTIONS and isinstance(lower_bound, int | float) and lower_bound >= 0
+        is_rectified &= not self.is_in_loss
         is_selected = operands and name in _SELECTING_FUNCTIONS and not (is_rectified and operands[0].has_logits)
         origin = operands[0] if is_selected else _derive_origin(name, operands)
         outputs = tree_leaves(result)
@@ -152,9 +155,13 @@ def find_loss_convention(
             columns = list(map(recorder.get_origin, tree_leaves(inputs)))
             labels = recorder.get_origin(select_tensor(targets, "targets", "labels"))
             outputs = replica.call_model(inputs)
-            logits = recorder.get_origin(select_tensor(outputs, "outputs", "logits"))
+            logits = recorder.get_origin(scores := select_tensor(outputs, "outputs", "logits"))
+            score_count = scores.numel() // rows.row_count
             logits.consumer_names.clear()
+            recorder.is_in_loss = True
             replica.compute_loss(outputs, targets)
+        if task == "binary" and score_count == 1 and logits.function_name == "log_softmax":
+            raise EvaluationError("the outputs are one column of log_softmax, which is no logit: return both columns")
         defaults["has_probabilities"] = logits.function_name in _PROBABILITY_FUNCTIONS
         is_used_as_logits = not logits.derives_from_probabilities and logits.consumer_names & set(_LOGIT_CONSUMERS)
         has_ambiguous_outputs |= not (defaults["has_probabilities"] or logits.has_logits or is_used_as_logits)
@@ -188,9 +195,8 @@ def find_loss_convention(
                 f"loss_function passes the logits or the labels to losses that differ in {name} {sorted(values)}, "
                 "and evaluation rounds need one interpretation: use losses that agree"
             )
-    defaults["applies_ignore_index"] = "ignore_index" in observed or isinstance(attribute_value, Real)
     convention = LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
-    check_loss_agreement(replica, rows, convention.has_probabilities)
+    check_loss_agreement(replica, rows, convention, max(score_count, 2))
     return convention
 
 

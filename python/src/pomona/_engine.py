@@ -173,7 +173,7 @@ class Engine:
             patients = map(self._synthetic.generate, row_counts)
             convention = find_loss_convention(total.task, replica, patients, options.returns_probabilities)
             self._create_total = partial(EvaluationTotal, total.task, convention)
-            self._reader = None if total.task == "regression" else PredictionReader(total.task, convention)
+            self._reader = PredictionReader(total.task, convention)
         self._reorders_keys = has_key_order(layout.structure)
         rows = self._synthetic.generate(row_counts[-1])
         check_repeatability(self._sequential, rows)
@@ -229,7 +229,14 @@ class Engine:
             options.max_batch_row_count,
             self._check_batched_rows,
         )
-        return planner.create_plan(options.row_counts)
+        plan = planner.create_plan(options.row_counts)
+        if self._reader is None or options.sampling_rate == 1:
+            return plan
+        # A slot cannot omit its unlabeled rows, and with a secret sample the timing must cover every patient.
+        formats = {count: item for count, item in plan.formats.items() if item.rows_per_slot == 1}
+        if not formats:
+            raise VectorizationError("sampling_rate is below 1, and the evaluated model combines a patient's rows")
+        return BatchPlan(formats)
 
     def _check_batched_rows(self, rows: Rows) -> None:
         replica = self._sequential.replica
@@ -431,8 +438,7 @@ class Engine:
     ) -> Iterator[_Task]:
         """Yield tasks for `batch` in which the loss function receives no row without a label.
 
-        A slot cannot omit some of its rows, so such a patient is computed alone. With a secret sample that time is not
-        planned for, and the patient stays in the batch.
+        A slot cannot omit some of its rows, so such a patient is computed alone.
         """
         values = (
             rows if isinstance(rows, Rows) else cast(Rows, source.table).select_rows(torch.from_numpy(rows.row_indexes))
@@ -440,7 +446,7 @@ class Engine:
         targets = tree_unflatten(values.columns, values.structure)[1]
         is_omitted = reader.find_omitted_rows(targets, values.row_count).numpy()
         is_row_wise = batch_format.rows_per_slot == 1
-        if not is_omitted.any() or (not is_row_wise and self._options.sampling_rate < 1):
+        if not is_omitted.any():
             yield _create_batch_task(batch_format, batch, rows)
             return
         patients_by_count: dict[int, list[Patient]] = defaultdict(list)

@@ -6,14 +6,16 @@ from typing import Any, NamedTuple
 import torch
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map
 
 from pomona._keywords import restore_keywords
-from pomona._predictions import EvaluationError, select_tensor
+from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
 
 _CLASS_LOSSES = (functional.cross_entropy, functional.nll_loss)
+# Each class takes one synthetic call.
+_MAX_CHECKED_CLASS_COUNT = 256
 # The target above which each binary loss has class 1.
 _BINARY_THRESHOLDS = {
     functional.binary_cross_entropy: 0.5,
@@ -56,16 +58,18 @@ class _LossRecorder(TorchFunctionMode):
             self.calls.append(_LossCall(scores.reshape(-1, 1), (target > _BINARY_THRESHOLDS[function]).long()))
 
 
-def check_loss_agreement(replica: Replica, rows: Rows, has_probabilities: bool) -> None:
+def check_loss_agreement(replica: Replica, rows: Rows, convention: LossConvention, class_count: int) -> None:
     """Raise EvaluationError if PyTorch's losses receive the outputs and the labels, and none with their meaning.
 
     A change that keeps each class and the direction of its score is accepted, such as smoothing or a temperature.
     """
-    for label in 0, 1:
+    for label in range(min(class_count, _MAX_CHECKED_CLASS_COUNT)):
+        if label == convention.ignore_index:
+            continue
         problems: list[str] = []
         # The model and the loss function need not support this label, or gradients with respect to the outputs.
         with replica.isolate_call(0), suppress(Exception):
-            problems = _compare_losses(replica, rows, label, has_probabilities)
+            problems = _compare_losses(replica, rows, label, convention.has_probabilities)
         if problems and all(problems):
             raise EvaluationError(
                 f"loss_function passes {problems[0]} to its loss, but evaluation rounds read the model's outputs and "
@@ -84,6 +88,8 @@ def _compare_losses(replica: Replica, rows: Rows, label: int, has_probabilities:
     logits = select_tensor(outputs, "outputs", "logits").requires_grad_()
     score_count, problems = logits.numel() // rows.row_count, []
     with torch.enable_grad():
+        # Autograd refuses an in-place operation on a leaf.
+        outputs = tree_map(lambda item: item.clone() if item is logits else item, outputs)
         with _LossRecorder(labels, score_count) as recorder, suppress(Exception):
             replica.compute_loss(outputs, targets)
         for scores, classes in recorder.calls:

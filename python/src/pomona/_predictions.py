@@ -23,8 +23,6 @@ class Predictions(NamedTuple):
     # A row without a label is left out, and so is a patient with a label that is not valid for the task.
     is_labeled: torch.Tensor
     is_valid: torch.Tensor
-    # As in `PredictionReader.find_omitted_rows`.
-    is_omitted: torch.Tensor
 
 
 class LossConvention(NamedTuple):
@@ -32,14 +30,12 @@ class LossConvention(NamedTuple):
     # Whether the outputs are probabilities instead of logits, and whether the labels are -1 and 1.
     has_probabilities: bool = False
     has_signed_labels: bool = False
-    # Whether the loss function itself leaves out the rows whose label is `ignore_index`.
-    applies_ignore_index: bool = False
 
 
 class PredictionReader:
     def __init__(self, task: str, convention: LossConvention) -> None:
         self._task = task
-        self._ignore_index, self._has_probabilities, self._has_signed_labels, self._applies_ignore_index = convention
+        self._ignore_index, self._has_probabilities, self._has_signed_labels = convention
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -51,7 +47,10 @@ class PredictionReader:
         """
         if self._task == "regression":
             zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
-            return Predictions(zeros, zeros, zeros == 0, zeros == 0, zeros != 0)
+            values, is_labeled = _select_regression_labels(targets), zeros == 0
+            if values is not None:
+                is_labeled = ~_find_nan_rows(select_slots(values))[:, None]
+            return Predictions(zeros, zeros, is_labeled, zeros == 0)
         logits, labels = (
             _flatten_rows(select_slots(select_tensor(value, name, key).detach()), name, row_count)
             for value, name, key in ((outputs, "outputs", "logits"), (targets, "targets", "labels"))
@@ -63,21 +62,15 @@ class PredictionReader:
                 f"which does not fit evaluation.task {self._task}"
             )
         classes, is_labeled, is_valid = self._read_labels(labels, logit_count)
-        return Predictions(
-            classes, self._read_logits(logits), is_labeled, is_valid, self._find_omitted(labels, is_labeled)
-        )
+        return Predictions(classes, self._read_logits(logits), is_labeled, is_valid)
 
     def find_omitted_rows(self, targets: Any, row_count: int) -> torch.Tensor:
-        """Return whether each row has no label, and is not left out by the loss function's own `ignore_index`."""
+        """Return whether each row has no label."""
         if self._task == "regression":
-            return torch.zeros(row_count, dtype=torch.bool)
+            values = _select_regression_labels(targets)
+            return torch.zeros(row_count, dtype=torch.bool) if values is None else _find_nan_rows(values)
         labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)
-        return self._find_omitted(labels, self._read_labels(labels, 2)[1])[0]
-
-    def _find_omitted(self, labels: torch.Tensor, is_labeled: torch.Tensor) -> torch.Tensor:
-        if self._applies_ignore_index and labels.shape[2] == 1:
-            return ~is_labeled & (labels[..., 0] != self._ignore_index)
-        return ~is_labeled
+        return ~self._read_labels(labels, 2)[1][0]
 
     def _read_logits(self, logits: torch.Tensor) -> torch.Tensor:
         if self._task == "multiclass":
@@ -112,6 +105,20 @@ def select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
             f"use a dictionary or a named tuple that has them under the name {key!r}"
         )
     return tensors[0]
+
+
+def _select_regression_labels(targets: Any) -> torch.Tensor | None:
+    """Return None if `targets` is empty or has no unique tensor of labels, which a regression task allows."""
+    try:
+        labels = select_tensor(targets, "targets", "labels")
+    except EvaluationError:
+        return None
+    return labels if labels.numel() else None
+
+
+def _find_nan_rows(tensor: torch.Tensor) -> torch.Tensor:
+    """Return whether all values are NaN, for each index of the first dimension."""
+    return tensor.isnan().reshape(len(tensor), -1).all(dim=1).cpu()
 
 
 def _flatten_rows(tensor: torch.Tensor, name: str, row_count: int) -> torch.Tensor:

@@ -69,9 +69,6 @@ class EvaluationTotal:
         for segment in result.segments:
             part = slice(start, start := start + segment.patient_count)
             predictions = self._reader.read_predictions(outputs, targets, result.rows_per_slot, segment.select_slots)
-            # The loss function has received any row that is still omitted here, and its NaN would count as max_loss.
-            is_affected = predictions.is_omitted.any(dim=1) & ~result.losses[part].isfinite()
-            predictions = predictions._replace(is_valid=predictions.is_valid & ~is_affected[:, None])
             invalid_count += self._add_rows(
                 ledger_indexes[part], result.losses[part], result.is_included[part], predictions
             )

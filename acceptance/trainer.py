@@ -25,14 +25,14 @@ interface, study_name, coordinate_text, token_path, event_path = sys.argv[1:]
 coordinate = int(coordinate_text)
 tokens = Path(token_path).read_text().split()
 event_descriptor = os.open(event_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-# train_model restores the variables that a model changes, but not shared memory.
+# Both flags are in shared memory: the model runs in a worker process, which has only a copy of every other variable.
 has_trained = multiprocessing.RawValue("b")
 # True while train_model checks and times the model, before it joins. Its first log message ends that.
-is_checking = False
+is_checking = multiprocessing.RawValue("b")
 
 
 def record_patient(weights, patient_index):
-    if is_checking:
+    if is_checking.value:
         return
     has_trained.value = True
     digest = hashlib.sha256(weights.astype("<f4").tobytes()).hexdigest()
@@ -93,8 +93,7 @@ class SeparatorHandler(logging.Handler):
     """The package logs each submitted or missed attempt, which is train_model's only sign of an attempt's end."""
 
     def emit(self, record):
-        global is_checking
-        is_checking = False
+        is_checking.value = False
         record_separator()
 
 
@@ -102,7 +101,7 @@ logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(mess
 if interface != "loop":
     logging.getLogger("pomona").addHandler(SeparatorHandler())
 while True:
-    has_trained.value, is_checking = False, interface != "loop"
+    has_trained.value, is_checking.value = False, interface != "loop"
     record_separator()
     try:
         (train_with_loop if interface == "loop" else train_with_torch)()

@@ -1,12 +1,15 @@
-# Weighted probabilities were read as logits
+# Probabilities were read as logits
 
-Found by a model tester. `sigmoid(heads) @ weights`, clamped in the loss function before `binary_cross_entropy`, had accuracy 0.5 instead of 1.
+Found by model testers. Perfect models had an accuracy of 0.3 to 0.7: `sigmoid(heads) @ weights`, one column of `log_softmax`, and a model that
+applies its sigmoid only in `eval()` mode.
 
-**Cause.** The product counted as a linear layer, and the clamp then hid the loss that received it. One column of `log_softmax` also counted as a logit.
+**Cause.** Any product counted as a linear layer, and a clamp hid the loss that received it. A loss for logits overrode a final sigmoid.
 
-**Fix.** A clamp in the loss function keeps the outputs' origin. One column of `log_softmax` is refused.
+**Fix.** A weighted sum of probabilities, and outputs whose logarithm the loss takes, need `returns_probabilities` unless the loss shows their meaning.
+A clamp in the loss function keeps the outputs' origin. One column of `log_softmax`, and a probability that goes to a loss for logits, are refused.
 
-**Open.** With a loss such as `nn.MSELoss` and no `returns_probabilities`, the product is still read as logits
-(`test_weighted_probabilities_with_an_ambiguous_loss_are_refused`). Refusing it was tried, and also refused a linear layer after a hidden sigmoid.
+**Cost.** A linear layer directly after a hidden sigmoid is the same computation, so with a loss such as `nn.MSELoss` it needs `returns_probabilities=False`.
 
-**Tests.** `test_weighted_probabilities_with_a_clamping_loss_are_not_read_as_logits` and `test_single_log_probability_is_refused`.
+**Tests.** `test_weighted_probabilities_with_an_ambiguous_loss_are_refused`, `test_weighted_probabilities_with_a_clamping_loss_are_not_read_as_logits`,
+`test_outputs_whose_logarithm_the_loss_takes_are_not_read_as_logits`, `test_single_log_probability_is_refused` and
+`test_probabilities_that_go_to_a_loss_for_logits_are_refused`.

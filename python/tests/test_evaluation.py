@@ -218,8 +218,8 @@ def test_transformed_probabilities_need_a_loss_that_interprets_them(activation):
 
 @pytest.mark.parametrize(
     "activation",
-    [lambda x: x * x.sigmoid(), lambda x: x.sigmoid().logit(), lambda x: x.sigmoid() @ torch.ones(1, 1)],
-    ids=["gate", "inverse", "hidden layer"],
+    [lambda x: x * x.sigmoid(), lambda x: x.sigmoid().logit(), lambda x: (x.sigmoid()[:, None] @ x[:, None])[:, 0]],
+    ids=["gate", "inverse", "attention"],
 )
 def test_logits_that_depend_on_a_sigmoid_are_evaluated(activation):
     classes = LABELS[:, None] % 2
@@ -399,11 +399,33 @@ def test_weighted_probabilities_with_a_clamping_loss_are_not_read_as_logits(mult
     assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().flatten().numpy())
 
 
-@pytest.mark.xfail(strict=True, reason="a product of probabilities and weights is also a linear layer after a sigmoid")
-def test_weighted_probabilities_with_an_ambiguous_loss_are_refused():
-    model = build_identity(1, lambda x: x.sigmoid() @ torch.ones(1, 1))
-    with pytest.raises(EvaluationError):
-        evaluate_rows(model, create_binary_dataset(), nn.MSELoss(), "binary")
+@pytest.mark.parametrize("multiply", [torch.matmul, functional.linear])
+def test_weighted_probabilities_with_an_ambiguous_loss_are_refused(multiply):
+    model, dataset = build_identity(1, lambda x: multiply(x.sigmoid(), torch.ones(1, 1))), create_binary_dataset()
+    with pytest.raises(EvaluationError, match="pass returns_probabilities=True"):
+        evaluate_rows(model, dataset, nn.MSELoss(), "binary")
+    # The same model is a linear layer after a hidden sigmoid.
+    for loss_function, declaration in (nn.MSELoss(), False), (nn.BCEWithLogitsLoss(), None):
+        rows = evaluate_rows(model, dataset, loss_function, "binary", returns_probabilities=declaration)
+        assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().sigmoid().flatten().numpy())
+
+
+def test_outputs_whose_logarithm_the_loss_takes_are_not_read_as_logits():
+    def compute_loss(outputs, labels):
+        return -(labels * (outputs + 1e-6).log() + (1 - labels) * (1 - outputs + 1e-6).log())
+
+    model = build_identity(1, lambda x: functional.hardsigmoid(x) @ torch.ones(1, 1))
+    with pytest.raises(EvaluationError, match="pass returns_probabilities=True"):
+        evaluate_rows(model, create_binary_dataset(), compute_loss, "binary")
+
+
+@pytest.mark.parametrize("activation", [torch.sigmoid, lambda x: x.sigmoid().mean(1, keepdim=True)])
+def test_probabilities_that_go_to_a_loss_for_logits_are_refused(activation):
+    arguments = build_identity(1, activation), (dataset := create_binary_dataset()), nn.BCEWithLogitsLoss(), "binary"
+    with pytest.raises(EvaluationError, match="return logits in eval mode too"):
+        evaluate_rows(*arguments)
+    rows = evaluate_rows(*arguments, returns_probabilities=False)
+    assert rows["prediction"] == pytest.approx(dataset.tensors[0].sigmoid().sigmoid().flatten().numpy())
 
 
 def test_single_log_probability_is_refused():

@@ -16,7 +16,7 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import TensorDataset
 
-from local_round import LocalTrainer, compute_relative_error
+from local_round import LocalTrainer, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from plain_loop import check_round
 from pomona._references import is_program_module
@@ -206,6 +206,40 @@ def test_replacing_many_workers_does_not_make_the_round_late(monkeypatch):
     )
     trainer.run_round()
     assert sum(simulated_seconds) < 1
+
+
+def build_parametrized_model():
+    return nn.Sequential(nn.utils.parametrizations.weight_norm(nn.Linear(4, 8)), nn.Tanh(), nn.Linear(8, 1))
+
+
+@pytest.mark.parametrize("has_processes", [False, True])
+@pytest.mark.parametrize("has_hook", [False, True], ids=["copy", "original"])
+@pytest.mark.parametrize("create_context", [partial(torch.autocast, "cpu"), nn.utils.parametrize.cached])
+def test_cache_of_an_enclosing_block_keeps_no_weights(dataset, create_context, has_hook, has_processes):
+    model, inputs = build_parametrized_model(), dataset.tensors[0]
+    if has_hook:
+        model[2].weight.register_hook(lambda gradient: gradient)
+    with create_context():
+        expected_outputs = model(inputs)
+        trainer = LocalTrainer(model, dataset, OWNERS, nn.MSELoss())
+        if has_processes:
+            trainer.prepare_rounds()
+        sums = []
+        for _ in range(2):
+            for weight in trainer.weights.values():
+                weight += torch.randn_like(weight)
+            sums.append((trainer.run_round(), {name: value.clone() for name, value in trainer.weights.items()}))
+        trainer.trainer.close()
+        assert torch.equal(model(inputs), expected_outputs)
+
+    def compute_loss(patient):
+        with create_context():
+            rows, targets = dataset[patient == OWNERS]
+            return functional.mse_loss(model(rows), targets)
+
+    for actual, weights in sums:
+        model.load_state_dict(weights)
+        assert compute_relative_error(actual, sum_clipped_gradients(model, map(compute_loss, range(24)))) < 1e-5
 
 
 class Experiment:

@@ -30,15 +30,17 @@ _PROBABILITY_FUNCTIONS = ("sigmoid", "special_expit", "softmax")
 # If all tensor operands derive from probabilities, the results may be probabilities too.
 _TRANSFORMING_NAMES = "add amax amin cat concat div max mean min mul nan_to_num neg rsub stack sub sum"
 _TRANSFORMING_FUNCTIONS = frozenset(_TRANSFORMING_NAMES.split())
-# The results of these functions are logits, or log probabilities of all classes.
-_LOGIT_NAMES = """
-    addmm addmv baddbmm batch_norm bilinear bmm conv1d conv2d conv3d convolution dot einsum embedding embedding_bag
-    group_norm layer_norm linear log_softmax logit matmul mm mv rmatmul special_logit tensordot
+# The results of these functions are weighted sums of an operand.
+_PRODUCT_NAMES = """
+    addmm addmv baddbmm bilinear bmm conv1d conv2d conv3d convolution dot einsum linear matmul mm mv rmatmul tensordot
 """
-_LOGIT_FUNCTIONS = frozenset(_LOGIT_NAMES.split())
+_PRODUCT_FUNCTIONS = frozenset(_PRODUCT_NAMES.split())
+# The results of these functions are logits, or log probabilities of all classes.
+_LOGIT_NAMES = "batch_norm embedding embedding_bag group_norm layer_norm log_softmax logit special_logit"
+_LOGIT_FUNCTIONS = _PRODUCT_FUNCTIONS | frozenset(_LOGIT_NAMES.split())
 # A loss function that passes the outputs to one of these treats them as logits.
 _LOGIT_CONSUMERS = (*_PROBABILITY_FUNCTIONS, "log_sigmoid", "log_softmax", "logsumexp", "nll_loss", "softplus")
-_PRODUCT_FUNCTIONS = ("bmm", "dot", "einsum", "matmul", "mm", "mv", "tensordot")
+_LOGARITHM_FUNCTIONS = ("log", "log10", "log1p", "log2", "special_xlog1py", "special_xlogy", "xlogy")
 _CLAMPING_FUNCTIONS = ("clamp", "clamp_min", "clip")
 _CLASS_LOSSES = ("cross_entropy", "nll_loss")
 _LOSSES = (*_CLASS_LOSSES, "binary_cross_entropy", "binary_cross_entropy_with_logits", "soft_margin_loss")
@@ -65,8 +67,10 @@ class _OriginRecorder(TorchFunctionMode):
         # The reference to each tensor keeps its id from being reused.
         self._origins = {id(tensor): (tensor, _Origin(is_source=True)) for tensor in sources}
         self._is_in_call = False
-        # A clamp in the loss function guards a logarithm, and keeps the meaning of the outputs.
-        self.is_in_loss = False
+        # During the loss function: the origins of the outputs, and of their results of `_TRANSFORMING_FUNCTIONS`.
+        self.output_origins: set[_Origin] = set()
+        # Whether the loss function takes the logarithm of one of those, which it cannot do for a logit.
+        self.has_output_logarithm = False
         # Each loss's name, the origins of its input and its target, and its ignore_index.
         self.loss_calls: list[tuple[str, _Origin, _Origin, int | None]] = []
 
@@ -92,9 +96,13 @@ class _OriginRecorder(TorchFunctionMode):
             self._is_in_call = False
         lower_bound = keywords.get("min", arguments[1] if len(arguments) > 1 else None)
         is_rectified = name in _CLAMPING_FUNCTIONS and isinstance(lower_bound, int | float) and lower_bound >= 0
-        is_rectified &= not self.is_in_loss
+        # A clamp in the loss function guards a logarithm, and keeps the meaning of the outputs.
+        is_rectified &= not self.output_origins
         is_selected = operands and name in _SELECTING_FUNCTIONS and not (is_rectified and operands[0].has_logits)
         origin = operands[0] if is_selected else _derive_origin(name, operands)
+        if name in _TRANSFORMING_FUNCTIONS and self.output_origins.intersection(operands):
+            self.output_origins.add(origin)
+        self.has_output_logarithm |= name in _LOGARITHM_FUNCTIONS and operands[-1] in self.output_origins
         outputs = tree_leaves(result)
         if name == "setitem":
             outputs, origin = [arguments[0]], _Origin(name, has_logits=operands[-1].has_logits)
@@ -122,7 +130,13 @@ class _OperatorRecorder(TorchDispatchMode):
 def _derive_origin(name: str, operands: Sequence[_Origin]) -> _Origin:
     is_mixture = name in _PRODUCT_FUNCTIONS and all(item.derives_from_probabilities for item in operands)
     if name not in _TRANSFORMING_FUNCTIONS and not is_mixture:
-        return _Origin(name, name in _PROBABILITY_FUNCTIONS, name in _LOGIT_FUNCTIONS)
+        # A weighted sum of probabilities is either an ensemble's probability, or a logit after a hidden sigmoid.
+        is_ambiguous = (
+            name in _PRODUCT_FUNCTIONS
+            and any(item.derives_from_probabilities for item in operands)
+            and not any(item.has_logits for item in operands)
+        )
+        return _Origin(name, name in _PROBABILITY_FUNCTIONS, name in _LOGIT_FUNCTIONS and not is_ambiguous)
     # Another factor could bound the result, as in x / (1 + abs(x)).
     has_other_factor = name in ("div", "mul") and not all(
         item.has_logits or item.is_source or item.derives_from_probabilities for item in operands
@@ -146,7 +160,7 @@ def find_loss_convention(
     # These apply if no loss of PyTorch receives the tensor.
     defaults: dict[str, Any] = {} if attribute_value is None else {"ignore_index": attribute_value}
     observed: dict[str, set[Any]] = defaultdict(set)
-    has_ambiguous_outputs = False
+    has_ambiguous_outputs = has_single_probability = False
     for rows in patients:
         inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
         recorder = _OriginRecorder([*replica.tensors, *tree_leaves((inputs, targets))])
@@ -158,13 +172,16 @@ def find_loss_convention(
             logits = recorder.get_origin(scores := select_tensor(outputs, "outputs", "logits"))
             score_count = scores.numel() // rows.row_count
             logits.consumer_names.clear()
-            recorder.is_in_loss = True
+            recorder.output_origins.add(logits)
             replica.compute_loss(outputs, targets)
         if task == "binary" and score_count == 1 and logits.function_name == "log_softmax":
             raise EvaluationError("the outputs are one column of log_softmax, which is no logit: return both columns")
         defaults["has_probabilities"] = logits.function_name in _PROBABILITY_FUNCTIONS
         is_used_as_logits = not logits.derives_from_probabilities and logits.consumer_names & set(_LOGIT_CONSUMERS)
-        has_ambiguous_outputs |= not (defaults["has_probabilities"] or logits.has_logits or is_used_as_logits)
+        has_logits = logits.has_logits and not recorder.has_output_logarithm
+        has_ambiguous_outputs |= not (defaults["has_probabilities"] or has_logits or is_used_as_logits)
+        # Two columns keep their order under a second softmax.
+        has_single_probability |= score_count == 1 and logits.derives_from_probabilities
         for name, input_origin, target_origin, ignore_index in recorder.loss_calls:
             if input_origin is logits and task == "binary" and name != "nll_loss":
                 observed["has_probabilities"].add(name == "binary_cross_entropy")
@@ -180,6 +197,11 @@ def find_loss_convention(
                 f"that takes {'logits' if returns_probabilities else 'probabilities'}"
             )
         observed["has_probabilities"].add(returns_probabilities)
+    elif has_single_probability and observed.get("has_probabilities") == {False}:
+        raise EvaluationError(
+            "the outputs come from a sigmoid or softmax, but loss_function passes them to a loss that takes logits: "
+            "return logits in eval mode too, use nn.BCELoss, or pass returns_probabilities=False if they are logits"
+        )
     if task == "binary" and has_ambiguous_outputs and "has_probabilities" not in observed:
         raise EvaluationError(
             "neither the model's last operations nor loss_function show whether the outputs are probabilities or "

@@ -13,6 +13,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.nn.utils import parametrize
 from torch.overrides import TorchFunctionMode
 
 from pomona._keywords import restore_keywords
@@ -60,7 +61,7 @@ class Replica:
 
     def set_weights(self, weights: Tensors) -> None:
         self.release_weights()
-        with seed_generators(0):
+        with seed_generators(0), _clear_weight_caches():
             initial_state = StateSnapshot(ObjectGraph([self.model, self.loss_function], self._item_lists))
             try:
                 self._prepare_model(weights)
@@ -100,7 +101,12 @@ class Replica:
     def isolate_call(self, seed: int) -> Iterator[None]:
         """Provide the round's weights and the random streams of `seed`, and undo every change on exit."""
         initial_state, round_state = self._snapshots
-        with seed_generators(seed, self.generators), torch.set_grad_enabled(self.is_training), _disable_compilation():
+        with (
+            seed_generators(seed, self.generators),
+            torch.set_grad_enabled(self.is_training),
+            _disable_compilation(),
+            _clear_weight_caches(),
+        ):
             self.has_untracked_access = True
             try:
                 if not self._is_copy:
@@ -172,6 +178,18 @@ def _copy_objects(
         return None
     has_same_names = list(split_tensors(result[0])[0]) == list(parameters)
     return result if has_same_names and copies.keys().isdisjoint(ObjectGraph(result, item_lists).objects) else None
+
+
+@contextmanager
+def _clear_weight_caches() -> Iterator[None]:
+    """An enclosing block of torch.autocast or parametrize.cached keeps functions of the weights until it ends."""
+    torch.clear_autocast_cache()
+    parametrize._cache.clear()
+    try:
+        yield
+    finally:
+        torch.clear_autocast_cache()
+        parametrize._cache.clear()
 
 
 def _disable_compilation() -> AbstractContextManager[object]:

@@ -148,6 +148,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 			PrivateKeyPEM:   issued.GetCredential().EncodePrivateKeyPEM(),
 			LedgerAddresses: cluster.ListLedgerAddresses(),
 			RelayAddresses:  cluster.ListRelayAddresses(issued.GetPrincipal()),
+			DiscardAccount:  true,
 		})
 		testutil.RequireNoError(b, err)
 		b.Cleanup(agent.Close)

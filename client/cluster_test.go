@@ -88,6 +88,7 @@ func (cluster testCluster) addParticipants(t *testing.T, wrapFirst func(http.Rou
 			PrivateKeyPEM:   issued.GetCredential().EncodePrivateKeyPEM(),
 			LedgerAddresses: cluster.ListLedgerAddresses(),
 			Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
+			DiscardAccount:  true,
 		}
 		if index == 0 {
 			config.WrapTransport = wrapFirst

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -73,15 +75,18 @@ type Config struct {
 	// about 30 bytes of disk each; see journal/backup-and-restore.md.
 	DiscardReceipts bool
 
-	// The remaining fields are optional and, except for AccountDirectory and Logger, apply only to an Agent.
+	// The remaining fields are optional and, except for AccountDirectory, DiscardAccount and Logger, apply only to an Agent.
 
 	// AccountDirectory holds the hospital's own account of its patients' spend, by which the agent leaves out
 	// exhausted patients even if the ledger admits them. Agents that name the same patients must share it.
-	// LoadConfig sets it from the table [agent]. If it is empty, the agent keeps no account. With it, a Ledger's
-	// ResolveTokens records each index, so that a patient's spend follows their token across a restore of the ledger.
+	// LoadConfig sets it from the table [agent]. For a certificate with the role "client", the default is pomona/account
+	// in [os.UserConfigDir]. A Ledger's ResolveTokens records each index in the account, so that a patient's spend
+	// follows their token across a restore of the ledger.
 	AccountDirectory string
+	// DiscardAccount keeps no account, so that only the ledger enforces the allowance. It is for synthetic patients.
+	DiscardAccount bool
 	// StrictAccount counts every admitted attempt at its reserved cost, whatever outcome the operator reports.
-	// It requires AccountDirectory.
+	// It excludes DiscardAccount.
 	StrictAccount bool
 	// RelayAddresses are host:port of the hospital's relays. The agent uses one of them for each
 	// study, and calls the aggregator itself while none is running.
@@ -153,6 +158,21 @@ func (config Config) followIdentity(ctx context.Context, dialer *transport.Diale
 	follower.FollowLedger(ctx, dialer, config.LedgerAddresses)
 }
 
+// getAccountDirectory returns "" if the caller keeps no account.
+func (config Config) getAccountDirectory(role identity.Role) (string, error) {
+	if config.DiscardAccount {
+		return "", nil
+	}
+	if config.AccountDirectory != "" || role != identity.RoleClient {
+		return config.AccountDirectory, nil
+	}
+	directory, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("Config.AccountDirectory is empty, and has no default: %w", err)
+	}
+	return filepath.Join(directory, "pomona", "account"), nil
+}
+
 func (config Config) buildAgentOptions() (agent.Options, error) {
 	local, err := config.parseIdentity()
 	if err != nil {
@@ -160,6 +180,10 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 	}
 	if config.RetryDelay < 0 {
 		return agent.Options{}, fmt.Errorf("Config.RetryDelay is %v, expected at least 0", config.RetryDelay)
+	}
+	accountDirectory, err := config.getAccountDirectory(local.GetPrincipal().Role)
+	if err != nil {
+		return agent.Options{}, err
 	}
 	var approvals *approval.Store
 	if source := config.Deployment.source; source != nil && source.Agent != nil && local == source.Identity {
@@ -178,7 +202,7 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 		RelayAddresses:   config.RelayAddresses,
 		WrapTransport:    config.WrapTransport,
 		RetryDelay:       config.RetryDelay,
-		AccountDirectory: config.AccountDirectory,
+		AccountDirectory: accountDirectory,
 		IsAccountStrict:  config.StrictAccount,
 		Logger:           config.Logger,
 	}, nil

@@ -38,7 +38,9 @@ func NewLedger(config Config) (*Ledger, error) {
 	ctx, stopFollowing := context.WithCancel(context.Background())
 	hasAgent := func(uint64) bool { return config.Deployment.shared.HasAgent(local.GetPrincipal().Hospital) }
 	go config.followIdentity(ctx, dialer, hasAgent)
-	tokenAccount := newTokenAccount(config.AccountDirectory, local)
+	// This error also fails NewAgent, so there is then no account in which to record tokens.
+	accountDirectory, _ := config.getAccountDirectory(local.GetPrincipal().Role)
+	tokenAccount := newTokenAccount(accountDirectory, local)
 	return &Ledger{service, receiptWriter{config.ReceiptDirectory, config.DiscardReceipts, local}, tokenAccount, func() {
 		tokenAccount.closeAccount()
 		stopFollowing()

@@ -1,11 +1,13 @@
-# Without `account_directory`, a revocation rolls back with the data directory
+# Without `account_directory`, a revocation rolled back with the data directory
 
-A model tester's lead, reproduced by a test. The manual promised that a revocation survives any rollback of the data directory.
+A model tester's lead, reproduced by a test. Every configuration that version 2's `agent init` wrote lacks that key.
 
-**Cause.** `pomona agent init` sets `account_directory` outside the data directory. A configuration without that key has the account, and so the
-revocation's marker, inside it. After a snapshot is restored the approval is in force again. After a file copy is restored, a Go program, which needs no approval, can rejoin.
+**Cause.** The account, and so the revocation's marker, was then inside the data directory.
 
-**Open.** No fix was tried, because no other location is safe. The configuration file is usually in the data directory, the parent may be read-only,
-and the user's home differs between the agent and whoever revokes. A new default would also abandon the spend in existing accounts.
+**Fix.** In that case a second marker goes into the configuration file's directory or, if that is inside too or read-only, into the data
+directory's parent. Both follow from the configuration alone, so the agent and whoever revokes agree, as they would not on a home directory.
+The account stays where it is, with its spend.
 
-**Test.** `TestRevocationSurvivesRollbackWithoutAccountDirectory` is expected to fail.
+**Cost.** If neither is writable, `agent revoke` takes effect but exits with 1, and names `account_directory`.
+
+**Tests.** `TestRevocationSurvivesRollbackWithoutAccountDirectory` and `TestRevocationUsesFirstWritableDirectoryOutsideDataDirectory`.

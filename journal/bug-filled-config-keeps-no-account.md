@@ -1,10 +1,12 @@
-# A `Config` that a program fills in keeps no account by default
+# A `Config` that a program filled in kept no account by default
 
-Found by a model that [reviewed the manual's caveats](caveats.md). Only the ledger then enforces the allowance.
+Found by a model that [reviewed the manual's caveats](caveats.md). Only the ledger then enforced the allowance.
 
-**Cause.** Only `LoadConfig` sets `AccountDirectory`.
+**Cause.** Only `LoadConfig` set `AccountDirectory`, and only from the table `[agent]`.
 
-**Open.** No fix was tried. An empty value is documented as no account, so a refusal would stop correct programs. So would a default in the user's home,
-on a read-only file system. In a container, that default would lose the spend at each restart without an error.
+**Fix.** A client's default is `pomona/account` in the user's configuration directory, beside the default receipts. `DiscardAccount` keeps none, for
+synthetic patients.
 
-**Test.** `TestAgentKeepsAnAccountByDefault` is expected to fail.
+**Cost.** `NewAgent` fails if that directory cannot be written. A container must keep it on a volume, as it must the receipts.
+
+**Test.** `TestAgentKeepsAnAccountByDefault`.

@@ -102,6 +102,7 @@ func issueClientConfig(script *testscript.TestScript, hospital string) client.Co
 		identity.IssueOptions{})
 	script.Check(err)
 	config.CertificatePEM, config.PrivateKeyPEM = credential.EncodeCertificatePEM(), credential.EncodePrivateKeyPEM()
+	config.DiscardAccount = true
 	return config
 }
 

@@ -85,6 +85,8 @@ func (demo *demo) newTrainingClient(hospitalName, clientName string) (*trainingC
 	if err != nil {
 		return nil, err
 	}
+	// The patients are synthetic, and the demo leaves no file.
+	config.DiscardAccount = true
 	// The table of rounds already counts the dropouts that an agent would log.
 	if !slog.Default().Enabled(context.Background(), slog.LevelDebug) {
 		config.Logger = slog.New(slog.DiscardHandler)

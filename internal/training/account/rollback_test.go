@@ -1,17 +1,19 @@
 package account_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 	"github.com/pomona-consortium/pomona/internal/training/agent/daemon"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-// This test shows an open bug, and is expected to fail: without account_directory, the marker is in the data directory.
+// Version 2's 'agent init' wrote no account_directory.
 func TestRevocationSurvivesRollbackWithoutAccountDirectory(t *testing.T) {
 	directory, backupDirectory := startConsortium(t).addHospital(t, "hospital-0", 1, "large").directory, t.TempDir()
 	path := filepath.Join(directory, "agent.toml")
@@ -23,8 +25,7 @@ func TestRevocationSurvivesRollbackWithoutAccountDirectory(t *testing.T) {
 	testutil.Must(store.RevokeStudy("heart"))
 	testutil.RequireNoError(t, os.RemoveAll(directory))
 	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(backupDirectory)))
-	if err := store.CheckRevocation("heart"); err != nil {
-		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
+	if err := store.CheckRevocation("heart"); !errors.Is(err, approval.ErrRevoked) {
+		t.Fatalf("error is %v, expected ErrRevoked", err)
 	}
-	t.Skip("expected failure: the rollback removed the revocation")
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -17,7 +18,7 @@ const accountWaitTimeout = 5 * time.Second
 func (agent *Agent) openAccount(options Options) (err error) {
 	if options.AccountDirectory == "" {
 		if options.IsAccountStrict {
-			return errors.New("Config.StrictAccount is set, but Config.AccountDirectory is empty, expected a directory's path")
+			return errors.New("Config.StrictAccount and Config.DiscardAccount are both set, expected at most one")
 		}
 		return nil
 	}
@@ -26,7 +27,10 @@ func (agent *Agent) openAccount(options Options) (err error) {
 		Path:   account.BuildPath(options.AccountDirectory, manifest.DeploymentID, principal.Hospital),
 		Client: principal.Name, IsStrict: options.IsAccountStrict, Ledger: agent.site.ledger, Logger: agent.logger,
 	})
-	return err
+	if err != nil {
+		return fmt.Errorf("%w (agent.account_directory or Config.AccountDirectory sets its location)", err)
+	}
+	return nil
 }
 
 func (attempt *Attempt) describeForAccount() account.Attempt {

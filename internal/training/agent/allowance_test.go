@@ -67,7 +67,7 @@ func TestStrictAccountDoesNotPayForUnsealedUpdate(t *testing.T) {
 	fixture := newFixture(t, 1)
 	fixture.Ledger = policyLedger{}
 	study := fixture.openStudy()
-	expectError(t, study.agent.openAccount(Options{IsAccountStrict: true}), "AccountDirectory is empty")
+	expectError(t, study.agent.openAccount(Options{IsAccountStrict: true}), "are both set")
 	mustSucceed(t, study.agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
 	for round := range uint64(2) {
 		fixture.announceRound(study, round+1, nil)

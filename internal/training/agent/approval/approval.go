@@ -22,7 +22,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
-	"github.com/pomona-consortium/pomona/internal/training/account"
 )
 
 // A study's record is the file STUDY.approval: one JSON object with "format_version", the fields
@@ -106,13 +105,15 @@ func encodeRecord(file recordFile) []byte {
 }
 
 // Store is a directory of records. It is safe for concurrent use.
-type Store struct{ directory, markerPrefix string }
+type Store struct {
+	directory string
+	// markerPrefixes start the paths at which a revocation's marker may be, in order of preference.
+	markerPrefixes []string
+}
 
-// NewStore returns the store of a client's configuration, which has the table [agent]. It accesses no file.
+// NewStore returns the store of a client's configuration, which has the table [agent]. It changes no file.
 func NewStore(loaded *config.Config) *Store {
-	principal := loaded.Identity.GetPrincipal()
-	accountPath := account.BuildPath(loaded.Agent.AccountDirectory, loaded.Identity.GetManifest().DeploymentID, principal.Hospital)
-	return &Store{loaded.Agent.DataDirectory, accountPath + "." + principal.Name + "."}
+	return &Store{loaded.Agent.DataDirectory, listMarkerPrefixes(loaded)}
 }
 
 // CreateDirectory must precede the first change.

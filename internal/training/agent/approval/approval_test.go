@@ -21,7 +21,7 @@ func expectError(t *testing.T, err, expected error) {
 }
 
 func openApprovedStore(t *testing.T, roundLimit uint64) *Store {
-	store := &Store{filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "account", "agent.")}
+	store := &Store{filepath.Join(t.TempDir(), "data"), []string{filepath.Join(t.TempDir(), "account", "agent.")}}
 	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	_, err = store.ApproveStudy("heart", testHash, roundLimit)
@@ -34,7 +34,7 @@ func TestRoundLimitSurvivesReopeningAndRevocation(t *testing.T) {
 	for _, round := range []uint64{3, 3, 7, 7} {
 		expectError(t, store.UseRound("heart", testHash, round), nil)
 	}
-	store = &Store{store.directory, store.markerPrefix}
+	store = &Store{store.directory, store.markerPrefixes}
 	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	expectError(t, store.UseRound("heart", testHash, 8), ErrRoundLimit)
@@ -118,7 +118,7 @@ func TestCopiedApprovalIsSuspendedUntilApprovedAgain(t *testing.T) {
 	expectError(t, store.UseRound("heart", testHash, 2), ErrNotApproved)
 	_, err = store.ApproveStudy("heart", testHash, 2)
 	expectError(t, err, nil)
-	moved := &Store{directory: store.directory + "-moved", markerPrefix: store.markerPrefix}
+	moved := &Store{directory: store.directory + "-moved", markerPrefixes: store.markerPrefixes}
 	expectError(t, os.Rename(store.directory, moved.directory), nil)
 	expectError(t, moved.UseRound("heart", testHash, 2), nil)
 	expectError(t, moved.UseRound("heart", testHash, 3), ErrRoundLimit)
@@ -184,13 +184,36 @@ func TestUpgradeProtectsFirstVersionRevocation(t *testing.T) {
 	expectError(t, store.CheckRound("heart", testHash, 1), ErrNotApproved)
 }
 
+// A marker cannot be created in a directory that does not exist, even by root.
+func TestRevocationUsesFirstWritableDirectoryOutsideDataDirectory(t *testing.T) {
+	for _, hasWritableDirectory := range []bool{true, false} {
+		store, external, link := openApprovedStore(t, 2), t.TempDir(), filepath.Join(t.TempDir(), "link")
+		expectError(t, os.Symlink(store.directory, link), nil)
+		store.markerPrefixes = []string{link + "/account/agent.", store.directory + "/agent.", external + "/missing/agent."}
+		if hasWritableDirectory {
+			store.markerPrefixes = append(store.markerPrefixes, external+"/agent.", external+"/agent.")
+		}
+		if _, err := store.RevokeStudy("heart"); (err == nil) != hasWritableDirectory {
+			t.Fatalf("hasWritableDirectory is %t, but the error is %v", hasWritableDirectory, err)
+		}
+		expectError(t, store.CheckRevocation("heart"), ErrRevoked)
+		if hasWritableDirectory {
+			expectError(t, errors.Join(os.RemoveAll(store.directory), store.CreateDirectory()), nil)
+			expectError(t, store.CheckRevocation("heart"), ErrRevoked)
+		}
+		_, err := store.ApproveStudy("heart", testHash, 2)
+		expectError(t, errors.Join(err, store.CheckRound("heart", testHash, 1)), nil)
+	}
+}
+
 // This test shows an open bug, and is expected to fail: a snapshot of both directories is the state before the revocation.
 func TestSnapshotOfBothDirectoriesRevivesApproval(t *testing.T) {
 	store := openApprovedStore(t, 2)
 	path := filepath.Join(store.directory, "heart"+fileSuffix)
 	expectError(t, os.Link(path, path+".snapshot"), nil)
 	_, err := store.RevokeStudy("heart")
-	expectError(t, errors.Join(err, os.Rename(path+".snapshot", path), os.Remove(store.buildMarkerPath("heart"))), nil)
+	markerPath := buildMarkerPath(store.markerPrefixes[0], "heart")
+	expectError(t, errors.Join(err, os.Rename(path+".snapshot", path), os.Remove(markerPath)), nil)
 	if err := store.CheckRound("heart", testHash, 1); err != nil {
 		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
 	}

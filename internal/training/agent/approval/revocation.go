@@ -2,41 +2,107 @@ package approval
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 )
 
-// Nothing in a directory can show that the whole of it was rolled back. So a revocation is also an empty file in the account's
+// Nothing in a directory can show that the whole of it was rolled back. So a revocation is also an empty file outside the data
 // directory, which overrides the study's record until the study is approved again.
 
-func (store *Store) buildMarkerPath(study string) string {
-	return store.markerPrefix + study + ".revoked"
+// listMarkerPrefixes uses the account's directory, the configuration file's, and the data directory's parent.
+func listMarkerPrefixes(loaded *config.Config) (prefixes []string) {
+	principal, deploymentID := loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest().DeploymentID
+	parent := filepath.Dir(resolveLinks(loaded.Agent.DataDirectory))
+	for _, directory := range []string{loaded.Agent.AccountDirectory, filepath.Dir(resolveLinks(loaded.Path)), parent} {
+		prefixes = append(prefixes, account.BuildPath(directory, deploymentID, principal.Hospital)+"."+principal.Name+".")
+	}
+	return prefixes
+}
+
+// resolveLinks resolves the symbolic links in the part of path that exists.
+func resolveLinks(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
+}
+
+func (store *Store) isInDataDirectory(path string) bool {
+	relativePath, err := filepath.Rel(resolveLinks(store.directory), resolveLinks(path))
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+func buildMarkerPath(prefix, study string) string { return prefix + study + ".revoked" }
+
+// listMarkers returns the paths of the existing markers of study.
+func (store *Store) listMarkers(study string) (paths []string, err error) {
+	for _, prefix := range store.markerPrefixes {
+		path := buildMarkerPath(prefix, study)
+		if _, err := os.Stat(path); err == nil {
+			paths = append(paths, path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return paths, nil
 }
 
 func (store *Store) hasRevocationMarker(study string) (bool, error) {
-	_, err := os.Stat(store.buildMarkerPath(study))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+	paths, err := store.listMarkers(study)
+	return len(paths) > 0, err
 }
 
-// updateRevocationMarker durably creates or removes the marker of record's study. It requires the store's lock.
+// updateRevocationMarker durably creates or removes the markers of record's study. It requires the store's lock.
 func (store *Store) updateRevocationMarker(record Record) error {
-	path := store.buildMarkerPath(record.Study)
-	switch hasMarker, err := store.hasRevocationMarker(record.Study); {
-	case err != nil || hasMarker == record.IsRevoked:
+	paths, err := store.listMarkers(record.Study)
+	if err != nil {
 		return err
-	case hasMarker:
-		return errors.Join(os.Remove(path), config.SyncDirectory(filepath.Dir(path)))
 	}
+	if !record.IsRevoked {
+		for _, path := range paths {
+			// Two prefixes may name the same directory.
+			if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
+				err = errors.Join(err, removeErr, config.SyncDirectory(filepath.Dir(path)))
+			}
+		}
+		return err
+	}
+	if slices.ContainsFunc(paths, func(path string) bool { return !store.isInDataDirectory(path) }) {
+		return nil
+	}
+	return store.createMarker(record.Study)
+}
+
+// createMarker always writes the account's marker. If that is in the data directory, it also writes the first possible one outside.
+func (store *Store) createMarker(study string) error {
+	path := buildMarkerPath(store.markerPrefixes[0], study)
 	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return config.WriteSyncedFile(path, nil, 0o600)
+	if err := config.WriteSyncedFile(path, nil, 0o600); err != nil || !store.isInDataDirectory(path) {
+		return err
+	}
+	errs := []error{fmt.Errorf("study %q is revoked, but a rollback of agent.data_directory would undo that: "+
+		"move the account out of that directory, set agent.account_directory, and repeat the revocation", study)}
+	for _, prefix := range store.markerPrefixes[1:] {
+		if path := buildMarkerPath(prefix, study); !store.isInDataDirectory(path) {
+			err := config.WriteSyncedFile(path, nil, 0o600)
+			if err == nil {
+				return nil
+			}
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // CheckRevocation fails with ErrRevoked if study was revoked. It requires no approval, and any study passes if store is nil.

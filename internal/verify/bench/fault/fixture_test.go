@@ -117,7 +117,7 @@ func startFixture(t *testing.T, faults []workload.Fault) *fixture {
 		testutil.RequireNoError(t, err)
 		loaded, err := client.LoadConfig(path)
 		testutil.RequireNoError(t, err)
-		loaded.Proxy, loaded.Logger = fixture.GetProxyURL(principal), logger
+		loaded.Proxy, loaded.Logger, loaded.DiscardAccount = fixture.GetProxyURL(principal), logger, true
 		return loaded
 	}
 	fixture.operator, err = client.NewLedger(loadConfig(localcluster.AdminPrincipal))

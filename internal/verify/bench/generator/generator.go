@@ -240,6 +240,7 @@ func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddr
 		LedgerAddresses: ledgerAddresses,
 		Logger:          generator.Logger,
 		RetryDelay:      retryDelay,
+		DiscardAccount:  true,
 		WrapTransport:   func(next http.RoundTripper) http.RoundTripper { return &tracingTransport{generator, next} },
 	}
 	if generator.ListRelayAddresses != nil {

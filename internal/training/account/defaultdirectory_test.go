@@ -1,0 +1,49 @@
+package account_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestAgentKeepsAnAccountByDefault(t *testing.T) {
+	consortium := startConsortium(t)
+	added := consortium.addHospital(t, "hospital-0", 1, "large")
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("HOME", t.TempDir())
+	directory := filepath.Join(testutil.Must(os.UserConfigDir()), "pomona", "account")
+	listAccounts := func() []string { return testutil.Must(filepath.Glob(filepath.Join(directory, "*.account"))) }
+	tokens := []client.Token{sha256.Sum256(fmt.Append(nil, added.name, "large", 0))}
+
+	config := added.config
+	config.AccountDirectory, config.DiscardAccount = "", true
+	testutil.Must(client.NewAgent(config)).Close()
+	testutil.Must(openLedger(t, config).ResolveTokens(t.Context(), tokens))
+	testutil.Must(openLedger(t, testutil.Must(client.LoadConfig(consortium.GetConfigPath(added.name)))).ResolveTokens(t.Context(), tokens))
+	if paths := listAccounts(); len(paths) != 0 {
+		t.Fatalf("accounts are %q, expected none with DiscardAccount or the role hospital", paths)
+	}
+
+	config.DiscardAccount = false
+	testutil.Must(client.NewAgent(config)).Close()
+	paths := listAccounts()
+	if len(paths) != 1 {
+		t.Fatalf("accounts are %q, expected one in %s", paths, directory)
+	}
+	emptyLength := len(testutil.Must(os.ReadFile(paths[0])))
+	testutil.Must(openLedger(t, config).ResolveTokens(t.Context(), tokens))
+	if len(testutil.Must(os.ReadFile(paths[0]))) <= emptyLength {
+		t.Error("ResolveTokens did not record the token in the default account")
+	}
+
+	t.Setenv("HOME", "")
+	if _, err := client.NewAgent(config); err == nil || !strings.Contains(err.Error(), "Config.AccountDirectory") {
+		t.Errorf("error without HOME is %v, expected one that names Config.AccountDirectory", err)
+	}
+}

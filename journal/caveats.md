@@ -12,6 +12,7 @@ It ran no case for this. *Open* means that a change of the code could still help
 | A replaced majority kept serving | It [stops](bug-restore-old-node-answers.md) when it meets a restored node, and refuses the restored ledger's callers |
 | `pomona init` kept every party's key by default | [Only for loopback hosts](bug-known-init-keeps-all-keys.md) |
 | Each agent had its own account | [One for the hospital](bug-known-agents-separate-accounts.md) |
+| A `Config` that a program fills in had no account | [It has a default](bug-filled-config-keeps-no-account.md) |
 | The API counted the operator's equal prior spends once | [They are added](bug-known-operator-prior-spend-counted-once.md) |
 | A wrong file withdrew other hospitals' patients | [That needs a flag](bug-known-foreign-withdrawal.md) |
 | `budget reserve` succeeded with denied patients | [It exits with 1](bug-known-reserve-exits-0-with-denied.md) |
@@ -25,7 +26,7 @@ It ran no case for this. *Open* means that a change of the code could still help
 
 | Caveat | State |
 | --- | --- |
-| A `Config` that a program fills in has [no account by default](bug-filled-config-keeps-no-account.md), and can restart on an old manifest | The ledger still enforces the allowance. Only `StrictAccount` [requires a directory](bug-clients-strict-config.md). |
+| A `Config` that a program fills in can restart on an old manifest | It has no file in which to store a newer one. |
 | At a sampling rate of 1, all rows together can make `train_model` late | One patient has at most a tenth of the window, and so can still decide that. |
 | The forecast ignores direct transactions; access records have no hash chain | Both need new state. |
 

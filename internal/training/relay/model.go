@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -27,6 +28,8 @@ type cachedModel struct {
 	holder   *leaseHolder
 	version  *pomonav1.ModelVersion
 	download atomic.Pointer[flight.Flight[[]byte]]
+	// traffic counts the bytes of the download in progress.
+	traffic roundwire.TrafficCounter
 }
 
 // freeFile frees any cached file. The next request for it downloads it again.
@@ -78,10 +81,11 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 		if err := model.reserveMemory(); err != nil {
 			return nil, err
 		}
+		defer model.traffic.ModelBytes.Store(0)
+		client := countTraffic(*model.study.relay.vectors, &model.traffic)
 		// An interrupted download is resumed for as long as each request makes progress.
 		for receivedBytes := -1; len(file) > receivedBytes; {
 			receivedBytes = len(file)
-			client := model.study.relay.vectors
 			file, err = roundwire.FetchModel(ctx, file, client, model.holder.address, model.study.name, model.version)
 			if err == nil {
 				return file, nil
@@ -91,14 +95,38 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 	})
 }
 
-// fetchModel uses at most half of the time left, so that the clients can still try the aggregator.
+// fetchModel fails in time for the clients to try the aggregator, unless the download is fast enough to finish.
 func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
 	if file := attempt.announcement.GetModelFile(); len(file) > 0 {
 		return file, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(attempt.announcedUploadDeadline)/2, minDownloadTimeout))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return attempt.model.fetchFile(ctx)
+	go func() {
+		defer cancel()
+		attempt.model.waitForSlowDownload(ctx, attempt.announcedUploadDeadline)
+	}()
+	file, err := attempt.model.fetchFile(ctx)
+	if errors.Is(err, context.Canceled) {
+		err = apierror.New(apierror.Unavailable, "the relay's download of version %d of study %q is too slow for the upload deadline",
+			attempt.model.version.GetVersion(), attempt.study.name)
+	}
+	return file, err
+}
+
+// waitForSlowDownload returns when ctx ends, or once half of the time until deadline has delivered fewer bytes than are still
+// missing. A faster download continues, because the clients' own downloads would start from zero on the same link.
+func (model *cachedModel) waitForSlowDownload(ctx context.Context, deadline time.Time) {
+	for {
+		previousBytes := int64(model.traffic.ModelBytes.Load())
+		if transport.Sleep(ctx, max(time.Until(deadline)/2, minDownloadTimeout)) != nil {
+			return
+		}
+		receivedBytes := int64(model.traffic.ModelBytes.Load())
+		if receivedBytes-previousBytes < model.getSizeBytes()-receivedBytes {
+			return
+		}
+	}
 }
 
 // addModelLocked makes version the study's latest model, unless it already is.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"io"
 	"net/http"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 // fileTransport answers every request with its bytes.
@@ -50,4 +53,57 @@ func TestCachedModelsAreBoundedAndFreed(t *testing.T) {
 			t.Errorf("error is %v after the first study's attempts expired, expected none", err)
 		}
 	})
+}
+
+// slowTransport sends one zero byte in each byteInterval, and stalls after sentBytes of sizeBytes.
+type slowTransport struct {
+	byteInterval         time.Duration
+	sentBytes, sizeBytes int64
+}
+
+func (link slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
+	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { _ = reader.Close() })
+	go func() {
+		for range link.sentBytes {
+			if transport.Sleep(request.Context(), link.byteInterval) == nil {
+				_, _ = writer.Write([]byte{0})
+			}
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: link.sizeBytes, Body: reader}, nil
+}
+
+func TestDownloadIsCanceledOnlyIfItCannotFinishInTime(t *testing.T) {
+	const sizeBytes, millisecond = 100, time.Millisecond
+	for name, testCase := range map[string]struct {
+		link             slowTransport
+		expectedDuration time.Duration
+		isFetched        bool
+	}{
+		"needs 12 s of 20": {slowTransport{120 * millisecond, sizeBytes, sizeBytes}, 12 * time.Second, true},
+		"needs 17 s of 20": {slowTransport{170 * millisecond, sizeBytes, sizeBytes}, 17 * time.Second, true},
+		"needs 30 s of 20": {slowTransport{300 * millisecond, sizeBytes, sizeBytes}, 10 * time.Second, false},
+		"never starts":     {slowTransport{millisecond, 0, sizeBytes}, 10 * time.Second, false},
+		"stalls at 90%":    {slowTransport{millisecond, 90, sizeBytes}, 15 * time.Second, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hash, startTime := sha256.Sum256(make([]byte, sizeBytes)), time.Now()
+			study := &study{name: "slow", relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: testCase.link}, modelMemory: semaphore.NewWeighted(sizeBytes),
+			}}
+			study.addAttempt(&leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{
+				Attempt: &pomonav1.AttemptID{Study: study.name, Round: 1, Attempt: 1},
+				Model:   &pomonav1.ModelVersion{Sha256: hash[:], SizeBytes: sizeBytes}, UploadTimeLeft: durationpb.New(20 * time.Second),
+			})
+			_, err := study.getLatest().fetchModel(t.Context())
+			if duration := time.Since(startTime); (err == nil) != testCase.isFetched || duration != testCase.expectedDuration ||
+				err != nil && !apierror.IsRetryable(err) {
+				t.Errorf("%s: error is %v after %s, expected %+v", name, err, duration, testCase)
+			}
+		})
+	}
 }

@@ -66,8 +66,8 @@ type relay struct {
 	keys             keyCache
 	buffers          *roundwire.BufferPool
 	refusals         shedding.Log
-	// modelMemory bounds the bytes of downloaded models.
-	modelMemory *semaphore.Weighted
+	// modelMemory bounds the bytes of downloaded models, and sumMemory those of the sums that are open or being forwarded.
+	modelMemory, sumMemory *semaphore.Weighted
 	// studiesByName maps the name of each study that the ledger has confirmed to its *study.
 	studiesByName sync.Map
 	// breakersByAddress maps an aggregator's address to its *circuitBreaker.
@@ -89,9 +89,9 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	relay := &relay{
 		lifetime: ctx, incarnation: rand.Uint64(), manifests: configuration.Identity.ManifestStore,
 		locator: newLocator(ctx, ledger), buffers: roundwire.NewBufferPool(roundwire.ComputeBufferBytes(memory.GetLimitBytes())),
-		modelMemory: semaphore.NewWeighted(memory.GetLimitBytes() / 4),
+		modelMemory: semaphore.NewWeighted(memory.GetLimitBytes() / 4), sumMemory: semaphore.NewWeighted(memory.GetLimitBytes() / 4),
 	}
-	relay.control, relay.vectors = relay.countTraffic(*control), relay.countTraffic(*vectors)
+	relay.control, relay.vectors = countTraffic(*control, &relay.traffic), countTraffic(*vectors, &relay.traffic)
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
 		Identity:        configuration.Identity,
 		Handler:         relay.newHandler(),
@@ -141,8 +141,8 @@ func (relay *relay) ProbeRelay(ctx context.Context, request *pomonav1.ProbeRelay
 	return response, nil
 }
 
-func (relay *relay) countTraffic(client http.Client) *http.Client {
-	client.Transport = countingTransport{&relay.traffic, client.Transport}
+func countTraffic(client http.Client, counter *roundwire.TrafficCounter) *http.Client {
+	client.Transport = countingTransport{counter, client.Transport}
 	return &client
 }
 

@@ -135,6 +135,9 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			// The relay's deadline is later than the aggregator's, by the transit time of the admission.
 			return nil, apierror.New(apierror.Stale, "uploads have closed for %s", roundwire.FormatAttemptID(attempt.id))
 		case open == nil:
+			if err := attempt.study.relay.reserveSumMemory(len(vector)*roundwire.WordSize + len(sealedShares)); err != nil {
+				return nil, err
+			}
 			// Clients fetch the model while they join, so it is rarely needed once one has trained.
 			attempt.model.freeFile()
 			open = &sum{id: rand.Uint64(), vector: slices.Clone(vector), done: make(chan struct{})}
@@ -146,6 +149,9 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			return nil, apierror.New(apierror.Unavailable, "the client's assignment has %d words, expected the %d of the other clients",
 				len(vector), len(open.vector))
 		default:
+			if err := attempt.study.relay.reserveSumMemory(len(sealedShares)); err != nil {
+				return nil, err
+			}
 			kernel.AddVector(open.vector, vector)
 		}
 		open.contributors = append(open.contributors, &pomonav1.Contributor{ClientIndex: member.clientIndex, SealedShares: sealedShares})
@@ -159,6 +165,15 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 	return &pomonav1.UploadResponse{
 		Receipt: &pomonav1.UploadReceipt{SumId: member.sum.id, FallbackTimeLeft: roundwire.ComputeTimeLeft(fallbackTime)},
 	}, nil
+}
+
+// reserveSumMemory counts byteCount against the relay's limit until forwardSum has ended. Its error sends a client to the
+// aggregator.
+func (relay *relay) reserveSumMemory(byteCount int) error {
+	if !relay.sumMemory.TryAcquire(int64(byteCount)) {
+		return apierror.New(apierror.Overloaded, "%d more bytes of sums exceed a quarter of the relay's memory limit", byteCount)
+	}
+	return nil
 }
 
 // forwardIfDue requires mutex.
@@ -216,6 +231,7 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
+	relay.sumMemory.Release(int64(len(closed.vector)*roundwire.WordSize + closed.shareBytes))
 	closed.vector, closed.contributors = nil, nil
 	closed.acceptedIndexes, closed.err = response.GetAcceptedClientIndexes(), err
 	close(closed.done)

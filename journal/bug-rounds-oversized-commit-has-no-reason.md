@@ -7,4 +7,4 @@ Found by a model that read the code.
 - **Fix:** The aggregator refuses the attempt before the charge, and names the settings to lower. A commit that fits can be read back, because
   `GetCommittedRound` returns less.
 - **Cost:** Such an attempt is still lost.
-- **Test:** `TestCommitIsRefusedUnlessItCanBeSentAndReadBack`.
+- **Test:** `TestCommitIsRefusedUnlessItCanBeSentAndReadBack` and `TestOversizedCommitIsNotSent`.

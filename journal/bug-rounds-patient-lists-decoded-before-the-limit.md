@@ -6,4 +6,4 @@ Found by a model that read the code.
 - **Cause:** The attempt's limit on named patients applied after the decoding.
 - **Fix:** A list is counted first, and the lists being checked may not exceed that limit together.
 - **Cost:** Joins beyond it get a retryable refusal.
-- **Test:** `TestListsAreCountedBeforeTheyAreDecoded`.
+- **Test:** `TestListsAreCountedBeforeTheyAreDecoded` and `TestJoinCountsItsListBeforeDecoding`.

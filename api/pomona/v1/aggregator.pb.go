@@ -375,9 +375,13 @@ type JoinRequest struct {
 	// Strictly ascending patient indexes, all enrolled by the caller's hospital.
 	// Each is a varint: the number of values skipped since the previous index, or
 	// since the start. The list may be empty.
-	PatientList   []byte `protobuf:"bytes,5,opt,name=patient_list,json=patientList,proto3" json:"patient_list,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PatientList []byte `protobuf:"bytes,5,opt,name=patient_list,json=patientList,proto3" json:"patient_list,omitempty"`
+	// In an evaluation round, confirms that patient_list is empty because the
+	// caller has no usable patient, and not because a lookup has failed. Without
+	// it, an empty list delays the skip of the round as an absent client does.
+	HasNoEvaluationPatient bool `protobuf:"varint,6,opt,name=has_no_evaluation_patient,json=hasNoEvaluationPatient,proto3" json:"has_no_evaluation_patient,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -443,6 +447,13 @@ func (x *JoinRequest) GetPatientList() []byte {
 		return x.PatientList
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetHasNoEvaluationPatient() bool {
+	if x != nil {
+		return x.HasNoEvaluationPatient
+	}
+	return false
 }
 
 type JoinResponse struct {
@@ -884,7 +895,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
-	"lastCommit\"\xb5\x01\n" +
+	"lastCommit\"\xf0\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -892,7 +903,8 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x06key_id\x18\x03 \x01(\fR\x05keyId\x12\x1d\n" +
 	"\n" +
 	"signed_key\x18\x04 \x01(\fR\tsignedKey\x12!\n" +
-	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\"\xc2\x01\n" +
+	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\x129\n" +
+	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\"\xc2\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +
 	"\n" +

@@ -1662,7 +1662,7 @@ type GetModelRequest struct {
 	MetadataOnly bool `protobuf:"varint,3,opt,name=metadata_only,json=metadataOnly,proto3" json:"metadata_only,omitempty"`
 	// For aggregators, with the latest version.
 	IncludeOptimizerState bool `protobuf:"varint,4,opt,name=include_optimizer_state,json=includeOptimizerState,proto3" json:"include_optimizer_state,omitempty"`
-	// For the operator and auditors.
+	// For the operator, auditors and aggregators.
 	IncludeSurvivors bool `protobuf:"varint,5,opt,name=include_survivors,json=includeSurvivors,proto3" json:"include_survivors,omitempty"`
 	// Selects a range of the weights, so that a download can be resumed and is
 	// admitted in parts. With metadata_only and include_optimizer_state, the range

@@ -19,9 +19,9 @@ func (service *Service) GetModel(
 		return nil, apierror.New(apierror.PermissionDenied,
 			"include_optimizer_state is true, which requires role %s", aggregator)
 	}
-	if request.IncludeSurvivors && !hasRole(ctx, operator, auditor) {
+	if request.IncludeSurvivors && !hasRole(ctx, operator, auditor, aggregator) {
 		return nil, apierror.New(apierror.PermissionDenied,
-			"include_survivors is true, which requires role %s or %s", operator, auditor)
+			"include_survivors is true, which requires role %s, %s or %s", operator, auditor, aggregator)
 	}
 	study, err := service.findStudy(ctx, request.Study)
 	if err != nil {

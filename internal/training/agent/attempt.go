@@ -272,6 +272,7 @@ func (attempt *Attempt) sendJoin(
 	patientList []byte,
 ) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
+	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

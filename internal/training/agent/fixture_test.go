@@ -69,6 +69,7 @@ type fixture struct {
 	isLeaseLost                                 atomic.Bool
 	lookupCount, downloadCount, keyRequestCount atomic.Int32
 	joinedKeys                                  sync.Map
+	lastJoin                                    atomic.Pointer[pomonav1.JoinRequest]
 }
 
 type receivedUpload struct {
@@ -253,6 +254,7 @@ func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest)
 		return nil, err
 	}
 	fixture.joinedKeys.Store(key.ID, nil)
+	fixture.lastJoin.Store(request)
 	context := secagg.Context{
 		Study: secagg.Study{Name: testStudyName, SpecificationHash: fixture.spec.Hash, Settings: fixture.spec.GetEncodingSettings()},
 		Round: request.GetAttempt().GetRound(), Attempt: request.GetAttempt().GetAttempt(), Epoch: key.Epoch,

@@ -67,6 +67,24 @@ func TestEvaluationRoundRefusesGradients(t *testing.T) {
 	}
 }
 
+func TestJoinConfirmsOnlyAnEmptyEvaluationList(t *testing.T) {
+	for _, testCase := range []struct {
+		evaluationInterval uint64
+		patients           []patient.Index
+		expected           bool
+	}{{1, nil, true}, {1, []patient.Index{2}, false}, {2, nil, false}} {
+		fixture := newFixture(t, 1)
+		fixture.editSpec(func(spec *pomonav1.StudySpec) {
+			spec.Evaluation = &pomonav1.EvaluationSpec{Interval: testCase.evaluationInterval}
+		})
+		_, err := fixture.joinAttempt(fixture.newAgent("agent"), testCase.patients...)
+		mustSucceed(t, err)
+		if actual := fixture.lastJoin.Load().GetHasNoEvaluationPatient(); actual != testCase.expected {
+			t.Errorf("%+v: has_no_evaluation_patient is %t", testCase, actual)
+		}
+	}
+}
+
 func TestTrainingRoundRefusesEvaluation(t *testing.T) {
 	fixture := newFixture(t, 1)
 	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), 2))

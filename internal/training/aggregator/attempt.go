@@ -68,10 +68,18 @@ type member struct {
 	key  *identity.ClientKey
 	// hasSignedKey is true if the join carried the key, as a client's first one with that key does.
 	hasSignedKey bool
+	// hasUnconfirmedEmptyList is true if the join has neither a patient nor has_no_evaluation_patient. An agent of cluster
+	// version 2 also sends such a join while its lookup of the patients' policies fails.
+	hasUnconfirmedEmptyList bool
 	// patients belongs to the runner once the member is added, and is immutable after the admission.
 	patients *patientList
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
+}
+
+// formatSurvivorName returns the member's name in a version's list of survivors.
+func (member *member) formatSurvivorName() string {
+	return member.key.Principal.Hospital + "/" + member.key.Principal.Name
 }
 
 // joinFingerprint tells a repeated Join from a different one.

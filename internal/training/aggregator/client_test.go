@@ -21,13 +21,14 @@ import (
 
 // testClient speaks the protocol one message at a time, so that a test can omit or alter any.
 type testClient struct {
-	study            *testStudy
-	index            int
-	local            *identity.Identity
-	control, vectors *http.Client
-	key              *identity.ClientKey
-	masker           *secagg.Client
-	patients         []patient.Index
+	study                  *testStudy
+	index                  int
+	local                  *identity.Identity
+	control, vectors       *http.Client
+	key                    *identity.ClientKey
+	masker                 *secagg.Client
+	patients               []patient.Index
+	hasNoEvaluationPatient bool
 }
 
 type announcedAttempt struct {
@@ -86,7 +87,7 @@ func (client *testClient) newParticipation(announced announcedAttempt) *particip
 	slices.Sort(client.patients)
 	return &participation{client: client, address: announced.address, session: session, request: &pomonav1.JoinRequest{
 		Attempt: announced.GetAttempt(), JoinNonce: nonce[:], KeyId: client.key.ID[:], SignedKey: client.key.Signed,
-		PatientList: requireValue(patient.EncodeList(client.patients))(client.study.t),
+		PatientList: requireValue(patient.EncodeList(client.patients))(client.study.t), HasNoEvaluationPatient: client.hasNoEvaluationPatient,
 	}}
 }
 

@@ -14,7 +14,7 @@ import (
 // removePatients makes clients name nobody.
 func removePatients(clients []*testClient) {
 	for _, client := range clients {
-		client.patients = nil
+		client.patients, client.hasNoEvaluationPatient = nil, true
 	}
 }
 

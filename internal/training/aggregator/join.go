@@ -129,11 +129,12 @@ func (aggregator *aggregator) addJoin(
 	}
 	return false, attempt.addMember(
 		&member{
-			join:         join,
-			key:          key,
-			hasSignedKey: len(request.GetSignedKey()) > 0,
-			patients:     patients,
-			uploadLock:   make(chan struct{}, 1),
+			join:                    join,
+			key:                     key,
+			hasSignedKey:            len(request.GetSignedKey()) > 0,
+			hasUnconfirmedEmptyList: len(request.GetPatientList()) == 0 && !request.GetHasNoEvaluationPatient(),
+			patients:                patients,
+			uploadLock:              make(chan struct{}, 1),
 		},
 	)
 }

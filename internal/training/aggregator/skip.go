@@ -25,30 +25,60 @@ const (
 	shardProbeTimeout   = 4 * time.Second
 )
 
-// countAbsentClients returns how many of the study's clients may yet join the round of attempt, which joinedCount have.
-// It measures time in attempts, because their number survives a change of aggregator.
-func (runner *studyRunner) countAbsentClients(attempt *attempt, joinedCount int) int {
-	retryInterval := min(max(cmp.Or(attempt.definition.schedule.period, maxRetryDelay), minRetryPeriod), maxRetryDelay)
-	if int64(attempt.id.GetAttempt()) > int64(absentClientTimeout/retryInterval) {
+// waitsForAbsentClients reports whether the round has lasted less than absentClientTimeout. It measures time in attempts,
+// because their number survives a change of aggregator. An attempt with an absent client takes its whole join window.
+func (attempt *attempt) waitsForAbsentClients() bool {
+	schedule := attempt.definition.schedule
+	attemptInterval := schedule.joinTimeout + maxRetryDelay
+	if schedule.period > 0 {
+		attemptInterval = min(attemptInterval, max(schedule.period, minRetryPeriod))
+	}
+	return int64(attempt.id.GetAttempt()) <= int64(absentClientTimeout/attemptInterval)
+}
+
+// countAbsentClients returns how many of the study's clients may yet name a patient in the round of attempt. The ledger has
+// only the size of the largest roster, so survivors, those of the latest version, show whom new members have replaced.
+func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*member, survivors []string) int {
+	if !attempt.waitsForAbsentClients() {
 		return 0
 	}
-	return max(0, int(cmp.Or(runner.record.GetPeakRosterClientCount(), attempt.definition.spec.GetClientCount()))-joinedCount)
+	isEvaluation := evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound())
+	isJoined, unconfirmedCount, absentSurvivorCount := map[string]bool{}, 0, 0
+	for _, member := range members {
+		isJoined[member.formatSurvivorName()] = true
+		if isEvaluation && member.hasUnconfirmedEmptyList {
+			unconfirmedCount++
+		}
+	}
+	for _, survivor := range survivors {
+		if !isJoined[survivor] {
+			absentSurvivorCount++
+		}
+	}
+	peakCount := int(cmp.Or(runner.record.GetPeakRosterClientCount(), attempt.definition.spec.GetClientCount()))
+	return unconfirmedCount + max(absentSurvivorCount, peakCount-len(members))
 }
 
 // recordMissingHospitals notes why members have too few assigned patients. isShardMissing is true if the reservation left a
 // shard out.
 func (runner *studyRunner) recordMissingHospitals(ctx context.Context, attempt *attempt, members []*member, isShardMissing bool) {
-	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, len(members)) >= secagg.MinHospitalCount
-	attempt.lacksHospitals = !attempt.lacksClients && !isShardMissing &&
-		evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound()) &&
+	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
+	defer cancel()
+	isSkippable := !isShardMissing && evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound())
+	var survivors []string
+	if isSkippable {
+		latest, err := runner.aggregator.ledger.GetModel(ctx,
+			&pomonav1.GetModelRequest{Study: runner.name, MetadataOnly: true, IncludeSurvivors: true})
+		survivors, isSkippable = latest.GetSurvivors(), err == nil
+	}
+	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, members, survivors) >= secagg.MinHospitalCount
+	attempt.lacksHospitals = !attempt.lacksClients && isSkippable &&
 		runner.aggregator.probeShards(ctx, members[0].key.Principal.Hospital) == nil
 }
 
 // probeShards fails unless every shard answers a read of hospital's patients. A reservation reaches only the shards of the
 // named patients, and an agent of cluster version 2 names none while its lookup of their policies fails.
 func (aggregator *aggregator) probeShards(ctx context.Context, hospital string) error {
-	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
-	defer cancel()
 	var probes errgroup.Group
 	for shard := range aggregator.shardCount {
 		probes.Go(func() error {

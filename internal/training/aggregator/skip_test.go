@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +26,8 @@ func makeMembers(hospitals string, assignedCount int) (members []*member) {
 		if index < assignedCount {
 			list.mask.AddPosition(0)
 		}
-		members = append(members, &member{key: &identity.ClientKey{Principal: identity.Principal{Hospital: string(hospital)}}, patients: list})
+		principal := identity.Principal{Hospital: string(hospital), Name: "agent"}
+		members = append(members, &member{key: &identity.ClientKey{Principal: principal}, patients: list})
 	}
 	return members
 }
@@ -33,10 +35,26 @@ func makeMembers(hospitals string, assignedCount int) (members []*member) {
 // refusedEvaluation describes an attempt of an evaluation round, in a study with client_count 7 and two shards.
 type refusedEvaluation struct {
 	pomonav1connect.LedgerServiceClient
-	hospitals                   string
-	assignedCount               int
-	peakCount, attemptNumber    uint32
-	isShardDown, isShardLeftOut bool
+	// hospitals and survivorHospitals have a letter for each member, and for each survivor of the latest version.
+	hospitals, survivorHospitals string
+	joinTimeout, period          time.Duration
+	assignedCount                int
+	peakCount, attemptNumber     uint32
+	isShardDown, isShardLeftOut  bool
+	isModelUnreadable            bool
+	// isLastListUnconfirmed sets hasUnconfirmedEmptyList for the last member.
+	isLastListUnconfirmed bool
+}
+
+func (refused refusedEvaluation) GetModel(context.Context, *pomonav1.GetModelRequest) (*pomonav1.GetModelResponse, error) {
+	if refused.isModelUnreadable {
+		return nil, apierror.New(apierror.Unavailable, "the decision group has no leader")
+	}
+	response := &pomonav1.GetModelResponse{}
+	for _, survivor := range makeMembers(refused.survivorHospitals, 0) {
+		response.Survivors = append(response.Survivors, survivor.formatSurvivorName())
+	}
+	return response, nil
 }
 
 func (refused refusedEvaluation) GetEnrollment(
@@ -53,8 +71,12 @@ func (refused refusedEvaluation) countsTowardSkip(t *testing.T) bool {
 		aggregator: &aggregator{ledger: refused, shardCount: 2}, record: &pomonav1.Study{PeakRosterClientCount: refused.peakCount},
 	}
 	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{ClientCount: 7, Evaluation: &pomonav1.EvaluationSpec{Interval: 2}}}
-	failed := &attempt{id: &pomonav1.AttemptID{Round: 2, Attempt: refused.attemptNumber}, definition: &studyDefinition{spec: spec}}
-	runner.recordMissingHospitals(t.Context(), failed, makeMembers(refused.hospitals, refused.assignedCount), refused.isShardLeftOut)
+	failed := &attempt{id: &pomonav1.AttemptID{Round: 2, Attempt: refused.attemptNumber}, definition: &studyDefinition{
+		spec: spec, schedule: schedule{joinTimeout: refused.joinTimeout, period: refused.period},
+	}}
+	members := makeMembers(refused.hospitals, refused.assignedCount)
+	members[len(members)-1].hasUnconfirmedEmptyList = refused.isLastListUnconfirmed
+	runner.recordMissingHospitals(t.Context(), failed, members, refused.isShardLeftOut)
 	return failed.lacksHospitals
 }
 
@@ -145,13 +167,100 @@ func TestLongOutageWithOldAgentsSkipsNoEvaluation(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: an agent of cluster version 2 that cannot reach the ledger sends the
-// join of a hospital without patients, while every shard answers the aggregator.
+// An agent of cluster version 2 that cannot reach the ledger joins without patients, while every shard answers the aggregator.
 func TestOldAgentWithoutLedgerSkipsNoEvaluation(t *testing.T) {
-	lacksHospitals := refusedEvaluation{hospitals: "abc", assignedCount: 2, peakCount: 3}.countsTowardSkip(t)
-	minute := findSkipMinute(2, 2, slices.Repeat([]bool{lacksHospitals}, 8)...)
-	if minute < 0 {
-		t.Fatal("the round was not skipped: if the bug is fixed, make this the expected result and delete the known issue")
+	refused := refusedEvaluation{hospitals: "abc", assignedCount: 2, peakCount: 3, isLastListUnconfirmed: true}
+	if minute := findSkipMinute(2, 2, slices.Repeat([]bool{refused.countsTowardSkip(t)}, 8)...); minute >= 0 {
+		t.Errorf("the round was skipped in minute %d of the agent's outage", minute)
 	}
-	t.Skipf("expected failure: the round was skipped in minute %d of the agent's outage", minute)
+	if refused.attemptNumber = 2881; !refused.countsTowardSkip(t) {
+		t.Error("an unconfirmed empty list prevents the skip after absentClientTimeout")
+	}
+}
+
+func TestNewClientDoesNotReplaceAnAbsentOne(t *testing.T) {
+	for refused, expected := range map[refusedEvaluation]bool{
+		{hospitals: "abd", survivorHospitals: "abd"}:                          true,
+		{hospitals: "abd", survivorHospitals: "abc"}:                          false,
+		{hospitals: "abd", survivorHospitals: "abc", attemptNumber: 2881}:     true,
+		{hospitals: "abd", survivorHospitals: "abd", isModelUnreadable: true}: false,
+	} {
+		if refused.assignedCount, refused.peakCount = 2, 3; refused.countsTowardSkip(t) != expected {
+			t.Errorf("%+v: result is %t, expected %t", refused, !expected, expected)
+		}
+	}
+}
+
+// The simulated attempts follow planAttempt and waitBeforeRetry, and each fails at its join deadline.
+func TestWaitForAbsentClientsLastsAboutADay(t *testing.T) {
+	for _, timing := range []schedule{
+		{joinTimeout: 3 * time.Second, uploadTimeout: 18 * time.Second},
+		{joinTimeout: 10 * time.Minute, uploadTimeout: time.Hour},
+		{period: 10 * time.Second, joinTimeout: time.Second, uploadTimeout: 6 * time.Second},
+		{period: time.Minute, joinTimeout: 6 * time.Second, uploadTimeout: 36 * time.Second},
+		{period: time.Hour, joinTimeout: 6 * time.Minute, uploadTimeout: 36 * time.Minute},
+		{period: 7 * 24 * time.Hour, joinTimeout: 10 * time.Minute, uploadTimeout: time.Hour},
+	} {
+		timing.startTime = time.Unix(0, 0)
+		refused := refusedEvaluation{hospitals: "abc", assignedCount: 2, peakCount: 4, joinTimeout: timing.joinTimeout, period: timing.period}
+		now := timing.startTime
+		for !refused.countsTowardSkip(t) {
+			planned, delay := timing.planAttempt(now, 0)
+			if now = now.Add(delay); delay > 0 {
+				continue
+			}
+			refused.attemptNumber++
+			if now = planned.joinDeadline.Add(maxRetryDelay); timing.period > 0 {
+				now = findEarlier(now, planned.nextSlotStart)
+			}
+		}
+		if duration := now.Sub(timing.startTime); duration < absentClientTimeout*9/10 || duration > 2*absentClientTimeout {
+			t.Errorf("period %s, joinTimeout %s: the wait lasts %s, expected about %s", timing.period, timing.joinTimeout, duration, absentClientTimeout)
+		}
+	}
+}
+
+// shardOutageLedger fails the reads of one shard's enrollment while isDown is set.
+type shardOutageLedger struct {
+	pomonav1connect.LedgerServiceClient
+	isDown atomic.Bool
+}
+
+func (ledger *shardOutageLedger) GetEnrollment(
+	ctx context.Context, request *pomonav1.GetEnrollmentRequest,
+) (*pomonav1.GetEnrollmentResponse, error) {
+	if ledger.isDown.Load() && request.GetShard() == 1 {
+		return nil, apierror.New(apierror.Unavailable, "the shard has no leader")
+	}
+	return ledger.LedgerServiceClient.GetEnrollment(ctx, request)
+}
+
+// No client names a patient in the evaluation round, so no reservation shows that a shard is down.
+func TestSkipRequiresEveryShardAndConfirmedEmptyLists(t *testing.T) {
+	t.Parallel()
+	cluster, ledger := startCluster(t), &shardOutageLedger{}
+	cluster.startAggregator(t, "only", func(started *aggregator) {
+		ledger.LedgerServiceClient, started.ledger, started.evaluationSkipDelay = started.ledger, ledger, 0
+	})
+	for _, name := range []string{"control", "shard-down", "unconfirmed"} {
+		ledger.isDown.Store(false)
+		study := cluster.createStudy(t, name, threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
+			spec.RoundCount, spec.Evaluation = 2, &pomonav1.EvaluationSpec{}
+		})
+		announced, survivors := study.runAttempt(nil)
+		study.waitForRelease(survivors)
+		ledger.isDown.Store(name == "shard-down")
+		for _, client := range study.clients {
+			client.patients, client.hasNoEvaluationPatient = nil, name != "unconfirmed"
+		}
+		for range maxEvaluationRefusalCount {
+			announced = study.waitForAttempt(announced.GetAttempt())
+			_, err := study.tryJoins(announced, study.clients)
+			checkError(t, err, apierror.Stale, reasonNoneNamed)
+		}
+		outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+		if (outcome.GetReason() == evaluation.SkipReason) != (name == "control") {
+			t.Errorf("%s: reason is %q, expected a skip only in the control", name, outcome.GetReason())
+		}
+	}
 }

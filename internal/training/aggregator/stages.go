@@ -296,7 +296,7 @@ func (runner *studyRunner) commitRound(
 	for clientIndex, member := range members {
 		if closed.Record.Survived[clientIndex] {
 			survivorMask.AddPosition(clientIndex)
-			survivors = append(survivors, member.key.Principal.Hospital+"/"+member.key.Principal.Name)
+			survivors = append(survivors, member.formatSurvivorName())
 		} else {
 			droppedLists = append(droppedLists, member.patients)
 		}

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -36,6 +38,16 @@ func TestRoundIsReleasedAtEachLimitOfAStudy(t *testing.T) {
 			spec.StartTime = timestamppb.New(time.Date(studyspec.MinStartYear, 1, 1, 0, 0, 0, 0, time.UTC))
 			spec.ClientCount, spec.JoinTimeout = studyspec.MaxClientCount, durationpb.New(5*time.Second)
 			spec.Evaluation = &pomonav1.EvaluationSpec{ScoreBinCount: evaluation.MaxScoreBinCount}
+		},
+		"cohort": func(spec *pomonav1.StudySpec) {
+			spec.MaxCohortSize = uint64(sort.Search(quantization.MaxCohortSize, func(acceptedSize int) bool {
+				_, err := quantization.DeriveParameters(quantization.Settings{
+					ParameterCount: len(tensors), ClipNorm: spec.ClipNorm, NoiseMultiplier: spec.NoiseMultiplier,
+					MaxCohortSize: acceptedSize + 1, MaxDropout: quantization.DefaultMaxDropout,
+				}, len(threeHospitals), 1)
+				return err != nil
+			}))
+			t.Logf("max_cohort_size is %d", spec.MaxCohortSize)
 		},
 	} {
 		study := cluster.createStudyOfTensors(t, name, threeHospitals, tensors, modify)

@@ -1,0 +1,10 @@
+# An evaluation round waited too long, or not at all, for an absent client
+
+Found by a model that read the code, and by a model tester.
+
+- **How it showed:** With a period of an hour, a departed client blocked the study for 20 days instead of one. If a new client
+  joined while an earlier one was absent, the round was skipped after 2 minutes.
+- **Cause:** The wait is measured in attempts, and their interval omitted the join window. The ledger has only the size of the largest roster.
+- **Fix:** The interval includes `join_timeout`. A survivor of the latest version who has not joined also counts as absent.
+- **Cost:** Aggregators may read a version's survivors. A renamed client counts as absent for one evaluation round.
+- **Test:** `TestWaitForAbsentClientsLastsAboutADay` and `TestNewClientDoesNotReplaceAnAbsentOne`.

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import closing
+from functools import partial
 
 import numpy as np
 import pytest
@@ -180,3 +181,43 @@ input()
         # The pipe closes once no process has it open.
         assert select.select([parent.stdout], [], [], 60)[0]
         assert parent.stdout.read() == b""
+
+
+@pytest.mark.parametrize("kind", ["parameter", "tensor", "memmap"])
+def test_worker_does_not_write_to_shared_memory(kind, tmp_path):
+    model = nn.Linear(4, 1)
+    scales = np.memmap(tmp_path / "scales", np.float32, "w+", shape=(3000,))[:100:-2]
+    if kind != "memmap":
+        scales = (model.bias if kind == "parameter" else torch.zeros(1)).detach().share_memory_()
+    scales[:] = 2
+
+    def compute_loss(outputs, targets):
+        if targets.max() == 100:
+            scales[:] = 5
+            time.sleep(3600)  # The worker ends without restoring anything.
+        return (float(scales[0] * scales[-1]) * outputs - targets).square() + model.weight.square().sum()
+
+    dataset = TensorDataset(torch.randn(4, 4), torch.tensor([[100.0], [1], [1], [1]]))
+    local = LocalTrainer(model, dataset, range(4), compute_loss, window_seconds=5, vectorize=False)
+    expected = local.run_round([1, 2, 3])
+    with closing(local.trainer):
+        local.engine.start_processes(1)
+        assert local.engine.pool.process_count == 1
+        actual = local.run_round()
+    assert (scales == 2).all()
+    assert actual.tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize(("mode", "expected_offset"), [("rb", 3), ("r+b", 3), ("wb", 7)])
+def test_worker_has_its_own_offset_in_readable_files(mode, expected_offset, tmp_path):
+    (path := tmp_path / "constants").write_bytes(bytes(16))
+    with path.open(mode, buffering=0) as file:
+        file.seek(3)
+        with closing((local := create_trainer(lambda layer, rows: layer(rows))).trainer):
+            local.engine.start_processes(1)
+            assert list(local.engine.pool.broadcast_task(partial(advance_offset, file.fileno()))) == [7]
+        assert file.tell() == expected_offset
+
+
+def advance_offset(descriptor, worker):
+    return os.lseek(descriptor, 4, os.SEEK_CUR)

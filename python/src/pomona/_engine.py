@@ -157,7 +157,7 @@ class Engine:
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
         self._sequential.reader = self._reader
         worker = RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
-        self.pool = WorkerPool(worker, worker.watchdog)
+        self.pool = WorkerPool(worker, worker.watchdog, replica.iterate_objects)
 
     def _run_synthetic_patient(self, rows: Rows) -> PatientResult:
         result = self._sequential.run_patient([rows])

@@ -16,6 +16,7 @@ from typing import Any, Generic, TypeVar
 import torch
 
 from pomona._randomness import global_generator_lock
+from pomona._unsharing import unshare_file_offsets, unshare_memory
 from pomona._watchdog import LastResult, Watchdog
 
 _Worker = TypeVar("_Worker")
@@ -40,8 +41,11 @@ class WorkerPool(Generic[_Worker]):
     each returned iterator, or call `stop_processes`, before it submits more tasks.
     """
 
-    def __init__(self, worker: _Worker, watchdog: Watchdog | None = None) -> None:
-        self._worker, self._watchdog = worker, watchdog or Watchdog()
+    def __init__(
+        self, worker: _Worker, watchdog: Watchdog | None = None, iterate_state: Callable[[], Iterable[Any]] = tuple
+    ) -> None:
+        """`iterate_state` returns the objects that tasks may modify, which no process may share with another."""
+        self._worker, self._watchdog, self._iterate_state = worker, watchdog or Watchdog(), iterate_state
         self._processes: dict[Any, Any] = {}  # By the parent's end of each one's pipe.
 
     @property
@@ -142,6 +146,8 @@ class WorkerPool(Generic[_Worker]):
     def _serve_tasks(self, connection: Connection, parent_id: int) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         torch.set_num_threads(1)  # An OpenMP runtime may reset its thread count in a forked process.
+        unshare_file_offsets()
+        unshare_memory(self._iterate_state())
         self._watchdog.start_thread(connection, parent_id)
         while True:
             result = pickle.loads(connection.recv_bytes())(self._worker)

@@ -74,6 +74,10 @@ class Replica:
                 if not self._is_copy:
                     initial_state.restore_state(True)
 
+    def iterate_objects(self) -> Iterator[Any]:
+        """Yield every object whose state is restored after a call."""
+        yield from ObjectGraph([self.model, self.loss_function], self._item_lists).objects.values()
+
     def release_weights(self) -> None:
         if self._snapshots and self._is_copy:
             with global_generator_lock:

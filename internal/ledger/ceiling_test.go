@@ -40,3 +40,19 @@ func TestLoweredCeilingBindsANodeThatMissedIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRaisedCeilingAppliesAtANodeThatMissedIt(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	testutil.Must(f.NewClient("operator/admin", 1).UpdatePolicy(f.ctx, &pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.05}))
+	f.StopNodes(1, shardNodeID)
+	testutil.Must(f.NewClient("operator/admin", catalogNodeID).UpdatePolicy(f.ctx,
+		&pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.5}))
+	f.StopNodes(catalogNodeID, decisionNodeID)
+	staleCache := testutil.Must(os.ReadFile(filepath.Join(f.Configs[0].Server.DataDirectory, "policies.cache")))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Configs[decisionNodeID-1].Server.DataDirectory, "policies.cache"), staleCache, 0o600))
+	f.StartNodes(1, shardNodeID, decisionNodeID)
+	f.waitForLeadersExceptCatalog()
+	_, err := f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[0])))
+	testutil.RequireNoError(t, err)
+}

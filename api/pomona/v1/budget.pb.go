@@ -2413,7 +2413,8 @@ type GetAllowanceHistogramRequest struct {
 	// Optional, by policy ID. See AllowanceHistogram.below_threshold_count.
 	ThresholdUnits []uint64 `protobuf:"varint,2,rep,packed,name=threshold_units,json=thresholdUnits,proto3" json:"threshold_units,omitempty"`
 	// Optional. Counts only the patients that this study's latest settled round
-	// charged. For one block of patients in 32, it counts those of any round.
+	// charged. If all its rounds ran at cluster version 1, it counts those of any
+	// round for one block of patients in 32.
 	Study         string `protobuf:"bytes,3,opt,name=study,proto3" json:"study,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -17,6 +18,8 @@ import (
 )
 
 // This file applies each policy's ceiling, max_allowance_share, to studies and direct transactions.
+
+const ceilingRefusalPrefix = "one release exceeds the max_allowance_share of every policy: "
 
 // UpdatePolicy implements LedgerService.
 func (service *Service) UpdatePolicy(
@@ -58,7 +61,10 @@ func (service *Service) getPolicyVersion(policies []*pomonav1.Policy) uint64 {
 // retryWithGroupPolicies repeats call, with the policies of the decision group of name, if that group has rejected the node's.
 func retryWithGroupPolicies[Response any](ctx context.Context, service *Service, name string, call func() (Response, error)) (Response, error) {
 	response, err := call()
-	if !decision.IsOutdatedPolicies(err) {
+	// The node's own refusal reaches no group, and may be from a ceiling that has since been raised.
+	mayBeOutdated := apierror.GetReason(err) == apierror.InvalidArgument && strings.Contains(err.Error(), ceilingRefusalPrefix) &&
+		service.members.Placements.GetClusterVersion() >= clusterversion.Third
+	if !decision.IsOutdatedPolicies(err) && !mayBeOutdated {
 		return response, err
 	}
 	listing := &statev1.DecisionQuery_ListRequiredPolicies{ListRequiredPolicies: &pomonav1.ListPoliciesRequest{}}
@@ -125,7 +131,7 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 		}
 		costUnits[id] = 0
 		if exceededCount++; exceededCount == len(policies) {
-			return apierror.New(apierror.InvalidArgument, "one release exceeds the max_allowance_share of every policy: "+
+			return apierror.New(apierror.InvalidArgument, ceilingRefusalPrefix+
 				"it costs %.6g under policy %q, whose max_allowance_share %v allows %.6g; "+
 				"raise noise_multiplier, or ask the operator to raise the ceiling",
 				accounting.RoundUpToRDP(units), policy.Name, policy.MaxAllowanceShare, accounting.RoundDownToRDP(limitUnits))

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -35,4 +36,21 @@ func TestHospitalsValueIsAddedToOperatorsFirstVersionValue(t *testing.T) {
 		t.Fatalf("prior spend is %d: if it is 65, the bug is fixed, so make this the expected result and delete the known issue", units)
 	}
 	t.Skip("expected failure: the hospital's 35 units replaced the operator's 30")
+}
+
+// This test shows an open bug, and is expected to fail: version 2 stored too little to correct these totals.
+func TestUpgradeCorrectsTotalsOfSecondVersion(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		unattributedUnits, storedUnits, expectedUnits uint64
+		values                                        []testValue
+	}{
+		"raised":    {30, 65, 35, []testValue{{"north", 35, 8, false}}},
+		"unbounded": {0, 20, math.MaxUint64, []testValue{{"north", 1, 8, false}, {"north", 20, 4, false}, {"north", 1, 8, false}}},
+	} {
+		shard := newUpgradedShard(t, testCase.unattributedUnits, []string{"north"}, testCase.values...)
+		if units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), nil); units != testCase.storedUnits {
+			t.Fatalf("%s: prior spend is %d: if it is %d, the bug is fixed, so delete the known issue", name, units, testCase.expectedUnits)
+		}
+	}
+	t.Skip("expected failure: the upgrade keeps the totals of version 2")
 }

@@ -12,3 +12,4 @@ request depends on the available shards: a repeat after a shard has failed or re
 that size needs the shards of its rows, because it would otherwise charge them.
 
 **Test.** `TestSelectTokenFileNeedsNoShard`, `TestReserveCommandAdmitsHealthyShardDuringOutage` and `TestLargeReservationFileNeedsNoDownShard`.
+`TestLargeSelectionDependsOnNoShard` is the expected failure for larger files. A fix needs a call that carries tokens in several requests, and was not tried.

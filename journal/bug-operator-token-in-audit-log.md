@@ -14,3 +14,4 @@ backup of version 2 in which the group had no salt key yet, a redacted key of th
 
 **Test.** `TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens`, `TestKeyWithPatientTokenIsRefused`, `TestKeyWithAnotherHospitalsTokenIsRedacted` and
 `TestRedactedKeyKeepsItsOutcome`.
+`TestKeyOfSecondVersionIsRedactedAfterTheUpgrade` is the expected failure for earlier records.

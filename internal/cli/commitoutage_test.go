@@ -34,3 +34,22 @@ func TestCommitRefusesUnusedFileWithUnresolvedRows(t *testing.T) {
 		}
 	})
 }
+
+// This test shows an open bug, and is expected to fail: only a shard resolves the tokens of a file of this size.
+func TestLargeSelectionDependsOnNoShard(t *testing.T) {
+	session, path := newOutageSession(t, &outageLedger{},
+		append(slices.Repeat(generateShardTokens(healthyShard, 1), service.MaxTokenCount), generateShardTokens(downShard, 1)...))
+	var omittedLines []int
+	synctest.Test(t, func(t *testing.T) {
+		selection, err := session.selectTokenFile(t.Context(), path, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		selection.input.closeFile()
+		omittedLines = selection.omitted.lines
+	})
+	if len(omittedLines) == 0 {
+		t.Fatal("no row is omitted: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the request lacks the row of the unavailable shard")
+}

@@ -22,19 +22,3 @@ func TestKeyOfSecondVersionIsRedactedAfterTheUpgrade(t *testing.T) {
 	}
 	t.Skip("expected failure: hospitals read the key in the audit log")
 }
-
-// This test shows an open bug, and is expected to fail: the salt key of the redaction is lost.
-func TestRedactedKeyOutlivesAnUnsaltedBackup(t *testing.T) {
-	lost := newGroupAtVersion(t, 2)
-	restored := lost.takeBackup()
-	versioned.WriteVersion(lost.store, clusterversion.Third)
-	lost.mustApply(makeSetSaltKey(1))
-	open, commit := lost.reserveAsActor(strings.Repeat("5f", 32), "")
-	lost.mustApply(commit)
-	restored.restoreFrom(t, lost)
-	restored.mustApply(makeSetSaltKey(2))
-	if state := restored.mustApply(open).Outcome.State; state != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
-		t.Fatalf("state is %v: if the bug is fixed, make this the expected result and delete the known issue", state)
-	}
-	t.Skip("expected failure: the committed key opens a second transaction")
-}

@@ -43,6 +43,8 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 	runnersMutex   sync.RWMutex
 	runners        map[uint32]*runner
+	// hasAnnouncedStop is set under lifecycleMutex. A replica that started afterwards would void its stop notice.
+	hasAnnouncedStop atomic.Bool
 }
 
 // Open opens the data directory, which may be empty or absent. It starts no
@@ -197,7 +199,10 @@ func (host *Host) StartReplica(groupID uint32, seedPeers []uint64) error {
 		return fmt.Errorf("start replica of group %d: %w", groupID, err)
 	}
 	seedPeers = slices.Clone(seedPeers)
-	return host.runLifecycle(func() {
+	err := host.runLifecycle(func() {
+		if host.hasAnnouncedStop.Load() {
+			return
+		}
 		if runner, err := host.getRunner(groupID); err == nil {
 			runner.post(nil, func() { runner.core.AddSeedPeers(seedPeers) })
 			return
@@ -207,6 +212,10 @@ func (host *Host) StartReplica(groupID uint32, seedPeers []uint64) error {
 		defer host.runnersMutex.Unlock()
 		host.runners[groupID] = runner
 	})
+	if err == nil && host.hasAnnouncedStop.Load() {
+		return errClosed
+	}
+	return err
 }
 
 // DeleteReplica stops a replica and deletes its data.

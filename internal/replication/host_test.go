@@ -358,3 +358,14 @@ func TestDeleteReplicaWaitsForQueuedLogWrite(t *testing.T) {
 		t.Errorf("ListStoredGroups returned %v and %v, expected only group %d", groupIDs, err, testGroup)
 	}
 }
+
+func TestNoReplicaStartsAfterTheStopIsAnnounced(t *testing.T) {
+	host, err := replication.Open(newCluster(t, 1, replication.Limits{}).getConfig(1))
+	testutil.RequireNoError(t, err)
+	defer host.Close()
+	host.AnnounceStop(time.Second)
+	startErr := host.StartReplica(testGroup, []uint64{1})
+	if _, err := host.GetStatus(testGroup); startErr == nil || !errors.Is(err, replication.ErrNoReplica) {
+		t.Errorf("StartReplica returned %v and GetStatus %v, expected a refusal and no replica", startErr, err)
+	}
+}

@@ -245,6 +245,9 @@ func (host *Host) ResignLeaderships(timeout time.Duration) {
 // AnnounceStop makes every replica leave its group's Raft for good, and waits up to timeout until each has told enough
 // peers that its next start needs no others. Every node must be at cluster version 3 or later.
 func (host *Host) AnnounceStop(timeout time.Duration) {
+	if host.runLifecycle(func() { host.hasAnnouncedStop.Store(true) }) != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var running sync.WaitGroup

@@ -40,3 +40,23 @@ func checkBlobFooter(fileSystem vfs.FS, name string) error {
 	}
 	return err
 }
+
+// checkBlobFilesExist fails if the store's manifest names a blob file that directory lacks. [pebble.Open] checks only the
+// tables, and may start a compaction at once, which would panic without calling [tableFileSystem.Open]. A read-only store
+// starts none. Every other failure is left to the writable [pebble.Open].
+func checkBlobFilesExist(directory string, options *pebble.Options) (err error) {
+	options = options.Clone()
+	options.ReadOnly = true
+	database, _ := pebble.Open(directory, options)
+	if database == nil {
+		return nil
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	for file := range database.DebugCurrentVersion().BlobFiles.All() {
+		path := options.FS.PathJoin(directory, file.Physical.FileNum.String()+".blob")
+		if _, err := options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing", storage.ErrCorrupt, path)
+		}
+	}
+	return nil
+}

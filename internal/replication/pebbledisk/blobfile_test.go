@@ -2,6 +2,7 @@ package pebbledisk
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,13 +26,9 @@ func TestDamagedBlobFileIsAnErrorInsidePebble(t *testing.T) {
 			return os.WriteFile(path, content, 0o600)
 		},
 	} {
-		directory, key := t.TempDir(), []byte("key")
-		disk := testutil.Must(Open(vfs.Default, directory, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
-		testutil.RequireNoError(t, disk.database.Set(key, bytes.Repeat([]byte{1}, 8<<10), pebble.NoSync))
-		testutil.RequireNoError(t, disk.database.Flush())
-		testutil.RequireNoError(t, disk.Close())
-		disk = testutil.Must(Open(vfs.Default, directory, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
-		path := testutil.Must(filepath.Glob(filepath.Join(directory, "*.blob")))[0]
+		key := []byte("key")
+		path := createStoreWithBlobFile(t, key)
+		disk := testutil.Must(Open(vfs.Default, filepath.Dir(path), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
 		testutil.RequireNoError(t, damageFile(path))
 		iterator := testutil.Must(disk.database.NewIter(nil))
 		iterator.SeekGE(key)
@@ -41,5 +38,24 @@ func TestDamagedBlobFileIsAnErrorInsidePebble(t *testing.T) {
 			t.Errorf("%s: error is %v, expected %q", name, err, expected)
 		}
 		testutil.RequireNoError(t, disk.Close())
+	}
+}
+
+// createStoreWithBlobFile closes the store, and returns the path of the blob file with the value of key.
+func createStoreWithBlobFile(t *testing.T, key []byte) (path string) {
+	directory := t.TempDir()
+	disk := testutil.Must(Open(vfs.Default, directory, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
+	testutil.RequireNoError(t, disk.database.Set(key, bytes.Repeat([]byte{1}, 8<<10), pebble.NoSync))
+	testutil.RequireNoError(t, disk.database.Flush())
+	testutil.RequireNoError(t, disk.Close())
+	return testutil.Must(filepath.Glob(filepath.Join(directory, "*.blob")))[0]
+}
+
+func TestOpenRefusesAStoreWithoutItsBlobFile(t *testing.T) {
+	path := createStoreWithBlobFile(t, []byte("key"))
+	testutil.RequireNoError(t, os.Remove(path))
+	_, err := Open(vfs.Default, filepath.Dir(path), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	if !errors.Is(err, storage.ErrCorrupt) || !strings.Contains(err.Error(), path) {
+		t.Errorf("error is %v, expected %v with the path %s", err, storage.ErrCorrupt, path)
 	}
 }

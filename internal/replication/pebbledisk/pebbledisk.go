@@ -90,6 +90,9 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	if err := checkManifest(fileSystem, directory); err != nil {
 		return nil, err
 	}
+	if err := checkBlobFilesExist(directory, options); err != nil {
+		return nil, err
+	}
 	database, err := pebble.Open(directory, options)
 	if options.ErrorIfNotExists && isIncompleteStore(err) {
 		return nil, fmt.Errorf("%w: a file is missing or has the wrong size: %.300s", storage.ErrCorrupt, err.Error())

@@ -53,3 +53,11 @@ func TestKeyWithAnotherHospitalsTokenIsRedacted(t *testing.T) {
 		t.Errorf("records are %q, expected one without the token", records)
 	}
 }
+
+func TestRedactedKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	f, key := startFixture(t, singleGroupTopology), "redacted:"+strings.Repeat("5f", 16)
+	checkError(t, getError(f.hospital.ReserveBudget(f.ctx, newReserveRequest(key, selectTokens(f.tokens[0])))), apierror.InvalidArgument, "redacted key")
+	checkError(t, getError(f.hospital.GetTransaction(f.ctx, &pomonav1.GetTransactionRequest{Key: key})), apierror.InvalidArgument, "redacted key")
+	checkEqual(t, "charged_count", f.chargeTokens("redacted:survey", 1, f.tokens[0]), 1)
+}

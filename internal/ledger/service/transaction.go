@@ -36,6 +36,9 @@ func (service *Service) findTransaction(ctx context.Context, key string) (*pomon
 	if offset := strings.IndexFunc(key, unicode.IsControl); offset >= 0 {
 		return nil, 0, apierror.New(apierror.InvalidArgument, "key has a control character at byte %d, expected none", offset)
 	}
+	if decision.IsRedactedKey(key) {
+		return nil, 0, apierror.New(apierror.InvalidArgument, "key has the form of a log's redacted key, expected the transaction's own key")
+	}
 	return &pomonav1.TransactionID{Hospital: getHospital(ctx), Key: key}, service.layout.GetDecisionGroup(key), nil
 }
 

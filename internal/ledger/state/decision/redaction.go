@@ -2,6 +2,7 @@ package decision
 
 import (
 	"encoding/hex"
+	"strings"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -14,6 +15,12 @@ import (
 //
 // The record is indexed and salted by that key, so a restore needs only the record and the group's secret key.
 const redactedKeyPrefix = "redacted:"
+
+// IsRedactedKey reports whether key has the form of a redacted one, and so could name another transaction's record.
+func IsRedactedKey(key string) bool {
+	digest, hasPrefix := strings.CutPrefix(key, redactedKeyPrefix)
+	return hasPrefix && len(digest) == 2*saltSize && strings.Trim(digest, "0123456789abcdef") == ""
+}
 
 // hasTokenForm must not change for any key, because stored commands and records depend on it.
 func hasTokenForm(key string) bool { return len(patient.FindTokens(key)) > 0 }

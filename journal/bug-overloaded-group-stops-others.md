@@ -12,7 +12,3 @@ A decision group that waits for its own followers has its own pool and gate, so 
 that commits promptly through other followers.
 
 **Tests.** `TestReservationOmitsOneOverloadedShard`, `TestMarkedCallIsRepeatedAfterOverloadUntilItsDeadline` and `TestSlowDecisionGroupShedsNoRoundOfAnother`.
-
-**Open.** A node's direct transactions share one limit, which follows their median duration, so a slow group that has most of them lowers it for the others.
-A batch is admitted as a whole, so a pool for each group needs batches to be split first. That was not tried.
-`TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions` is the expected failure.

@@ -60,6 +60,8 @@ type Request struct {
 	// Round and Stage are set for PriorityRound.
 	Round Round
 	Stage RoundStage
+	// TransactionGroup is the decision group of a call for direct transactions, and zero for any other call.
+	TransactionGroup sharding.GroupID
 	// Cost is the call's work, in multiples of the smallest call's. Only its ratio to other costs matters.
 	Cost float64
 	// UnreadBytes is the length of the call's body, if that has not been read.
@@ -98,9 +100,8 @@ type Controller struct {
 	// Log counts all of the node's refusals, including those of other limits.
 	shedding.Log
 
-	mutex                sync.Mutex // guards the fields below, and all tickets
-	smallPool, largePool pool
-	// roundLane has the rounds of all decision groups but those of slowLanes.
+	mutex sync.Mutex // guards the fields below, and all tickets
+	// roundLane has all calls but the rounds and direct transactions of the decision groups of slowLanes.
 	roundLane
 	slowLanes map[sharding.GroupID]*roundLane
 	coreCount int
@@ -121,8 +122,6 @@ func NewController() *Controller {
 
 func newControllerForCores(coreCount int) *Controller {
 	return &Controller{
-		smallPool:  newPool(newCostLimit(coreCount, 1), 1),
-		largePool:  newPool(newCostLimit(coreCount, 1), 1),
 		roundLane:  *newRoundLane(coreCount),
 		slowLanes:  map[sharding.GroupID]*roundLane{},
 		coreCount:  coreCount,
@@ -217,11 +216,11 @@ func waitForStart(ctx context.Context, ticket *ticket) {
 func (controller *Controller) selectPool(request Request) *pool {
 	switch {
 	case request.Priority == PriorityRound:
-		return &controller.selectLane(request.Round).roundPool
+		return &controller.selectLane(request.Round.Group).roundPool
 	case request.Cost > maxSmallCost:
-		return &controller.largePool
+		return &controller.selectLane(request.TransactionGroup).largePool
 	default:
-		return &controller.smallPool
+		return &controller.selectLane(request.TransactionGroup).smallPool
 	}
 }
 

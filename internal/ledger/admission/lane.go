@@ -4,32 +4,44 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
-// roundLane admits the rounds of some decision groups. A group that waits for its own followers has a lane of its own,
-// so that its delay sheds only its own rounds. The controller's mutex guards every lane.
+// roundLane admits the rounds and direct transactions of some decision groups. A group that waits for its own followers
+// has a lane of its own, so that its delay sheds only its own work. The controller's mutex guards every lane.
 type roundLane struct {
-	roundPool pool
-	rounds    roundGate
+	smallPool, largePool, roundPool pool
+	rounds                          roundGate
 	// peakLogPressure is the decaying peak of the ratio of the log delay to targetLogDelay.
 	peakLogPressure float64
 }
 
 func newRoundLane(coreCount int) *roundLane {
-	return &roundLane{roundPool: newPool(newCostLimit(coreCount, 4), minRoundCallCount)}
+	return &roundLane{
+		smallPool: newPool(newCostLimit(coreCount, 1), 1),
+		largePool: newPool(newCostLimit(coreCount, 1), 1),
+		roundPool: newPool(newCostLimit(coreCount, 4), minRoundCallCount),
+	}
 }
 
 // selectLane requires the mutex.
-func (controller *Controller) selectLane(round Round) *roundLane {
-	if _, isSlow := controller.backlog.DelaysBySlowGroup[round.Group]; isSlow {
-		return controller.slowLanes[round.Group]
+func (controller *Controller) selectLane(group sharding.GroupID) *roundLane {
+	if _, isSlow := controller.backlog.DelaysBySlowGroup[group]; isSlow {
+		return controller.slowLanes[group]
 	}
 	return &controller.roundLane
 }
 
+// IsSlowGroup reports whether the calls of a decision group have limits of their own.
+func (controller *Controller) IsSlowGroup(group sharding.GroupID) bool {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	return controller.selectLane(group) != &controller.roundLane
+}
+
 // getRoundBottleneck requires the mutex.
 func (controller *Controller) getRoundBottleneck(round Round) pomonav1.Resource {
-	if controller.selectLane(round) != &controller.roundLane {
+	if controller.selectLane(round.Group) != &controller.roundLane {
 		return pomonav1.Resource_RESOURCE_NETWORK
 	}
 	return controller.bottleneck
@@ -58,7 +70,12 @@ func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64)
 	for id, lane := range controller.slowLanes {
 		delay, isSlow := backlog.DelaysBySlowGroup[id]
 		lane.updateRounds(delay+backlog.ApplyDelay, pressure)
-		if !isSlow && lane.roundPool.runningCount+lane.roundPool.waitingCount+len(lane.rounds.studies) == 0 {
+		callCount := lane.roundPool.runningCount + lane.roundPool.waitingCount
+		for _, pool := range []*pool{&lane.smallPool, &lane.largePool} {
+			pool.updateLimit(max(pressure, lane.peakLogPressure))
+			callCount += pool.runningCount + pool.waitingCount
+		}
+		if !isSlow && callCount+len(lane.rounds.studies) == 0 {
 			delete(controller.slowLanes, id)
 		}
 	}

@@ -100,7 +100,7 @@ func TestLaneOfARecoveredGroupIsRemovedWithItsStudies(t *testing.T) {
 		}
 		for _, expectedCount := range []int{1, 0} {
 			controller.UpdateLimit(Backlog{})
-			if len(controller.slowLanes) != expectedCount || controller.selectLane(round) != &controller.roundLane {
+			if len(controller.slowLanes) != expectedCount || controller.selectLane(round.Group) != &controller.roundLane {
 				t.Errorf("%d slow lanes remain, expected %d that get no new round", len(controller.slowLanes), expectedCount)
 			}
 			time.Sleep(2 * studyRetention)

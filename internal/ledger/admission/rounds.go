@@ -118,7 +118,7 @@ func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if study := controller.selectLane(round).rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
+	if study := controller.selectLane(round.Group).rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
 		return controller.newRoundRefusal(round)
 	}
 	return nil
@@ -129,7 +129,7 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	lane := controller.selectLane(round)
+	lane := controller.selectLane(round.Group)
 	study := lane.rounds.getStudy(round)
 	isNewSlot := study.isNewSlot(round)
 	if isNewSlot {
@@ -155,7 +155,7 @@ func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 // trained yet. The study has lost its turn, so its next slot is admitted. The caller holds the mutex.
 func (controller *Controller) shedOpenRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
-	study := controller.selectLane(round).rounds.getStudy(round)
+	study := controller.selectLane(round.Group).rounds.getStudy(round)
 	study.slot, study.decisionTime, study.isShed, study.isOpen, study.credit = round.Slot, time.Now(), true, false, 1
 	controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.getRoundBottleneck(round))
 	return controller.newRoundRefusal(round)

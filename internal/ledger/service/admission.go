@@ -14,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -156,6 +157,11 @@ func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
 // admitDecodedCall waits until the call may start. It returns the call's cost, or zero if it needs no admission here.
 func (service *Service) admitDecodedCall(ctx context.Context, method string, message any) (cost float64, err error) {
 	state, class := ctx.Value(admissionStateKey{}).(*admissionState), findMethodClass(ctx, method)
+	transactionGroup := service.findTransactionGroup(message)
+	if state.finishCall.Load() != nil && service.admission.IsSlowGroup(transactionGroup) {
+		// A large body was admitted before its group was known.
+		state.endAdmission()
+	}
 	if class.isExempt || state.finishCall.Load() != nil {
 		return 0, nil
 	}
@@ -163,6 +169,7 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		state.bodyBytes = int64(proto.Size(message.(proto.Message)))
 	}
 	call := class.newRequest(ctx, method, state)
+	call.TransactionGroup = transactionGroup
 	switch message := message.(type) {
 	case *pomonav1.BatchTransactionsRequest:
 		call.Method, call.Priority = "CommitBudget", admission.PriorityFinishing
@@ -198,6 +205,17 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		call.Round.Attempt, call.Sender = attempt.GetAttempt(), transport.GetPrincipal(ctx).Name
 	}
 	return call.Cost, state.admitCall(ctx, service.admission, call)
+}
+
+// findTransactionGroup returns zero unless message is a call for direct transactions. The client library batches the calls
+// of each group separately, so a batch counts for the group of its first call.
+func (service *Service) findTransactionGroup(message any) sharding.GroupID {
+	switch message.(type) {
+	case interface{ GetKey() string }, *pomonav1.BatchTransactionsRequest:
+		return service.layout.FindGroup(message)
+	default:
+		return 0
+	}
 }
 
 // endRoundAdmission precedes the response to a round's call. All aggregators are one tenant, so the calls of a paused one

@@ -8,9 +8,6 @@ although both ceilings were 0.25. The allowance itself held.
 **Fix.** The merge's last step names the duplicates' policies. The shard denies the kept token whenever one of them has no cost, which is
 exactly when that duplicate would have been denied, for a transaction and for a study alike.
 
-**Cost.** One patient set for each such policy on a shard. A merge of version 2 gets the rule when it is repeated.
+**Cost.** One patient set for each such policy on a shard. A merge of version 2 gets the rule [at the upgrade](bug-second-version-merge-keeps-laxer-ceiling.md).
 
 **Test.** `TestMergedPersonKeepsTheStricterCeiling` and `TestKeptTokenIsDeniedWithoutACostUnderItsDuplicatesPolicy`.
-
-A model tester found that no upgrade step gave a person merged by version 2 both ceilings. The changelog now has the operator repeat each
-merge of tokens with different policies.

@@ -37,6 +37,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_UpdatePolicy
 	//	*CatalogCommand_RecordMerge
 	//	*CatalogCommand_ConfirmMerge
+	//	*CatalogCommand_AdvanceCeilingCursor
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,6 +179,15 @@ func (x *CatalogCommand) GetConfirmMerge() *ConfirmMerge {
 	return nil
 }
 
+func (x *CatalogCommand) GetAdvanceCeilingCursor() *AdvanceCeilingCursor {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_AdvanceCeilingCursor); ok {
+			return x.AdvanceCeilingCursor
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -229,6 +239,10 @@ type CatalogCommand_ConfirmMerge struct {
 	ConfirmMerge *ConfirmMerge `protobuf:"bytes,51,opt,name=confirm_merge,json=confirmMerge,proto3,oneof"`
 }
 
+type CatalogCommand_AdvanceCeilingCursor struct {
+	AdvanceCeilingCursor *AdvanceCeilingCursor `protobuf:"bytes,52,opt,name=advance_ceiling_cursor,json=advanceCeilingCursor,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -251,6 +265,8 @@ func (*CatalogCommand_RecordMerge) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_ConfirmMerge) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_AdvanceCeilingCursor) isCatalogCommand_Operation() {}
+
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -260,6 +276,7 @@ type CatalogQuery struct {
 	//	*CatalogQuery_GetManifest
 	//	*CatalogQuery_GetPerson
 	//	*CatalogQuery_ListUnconfirmedMerges
+	//	*CatalogQuery_ListUncheckedPersons
 	Operation     isCatalogQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -347,6 +364,15 @@ func (x *CatalogQuery) GetListUnconfirmedMerges() *ListUnconfirmedMerges {
 	return nil
 }
 
+func (x *CatalogQuery) GetListUncheckedPersons() *ListUncheckedPersons {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_ListUncheckedPersons); ok {
+			return x.ListUncheckedPersons
+		}
+	}
+	return nil
+}
+
 type isCatalogQuery_Operation interface {
 	isCatalogQuery_Operation()
 }
@@ -371,6 +397,10 @@ type CatalogQuery_ListUnconfirmedMerges struct {
 	ListUnconfirmedMerges *ListUnconfirmedMerges `protobuf:"bytes,51,opt,name=list_unconfirmed_merges,json=listUnconfirmedMerges,proto3,oneof"`
 }
 
+type CatalogQuery_ListUncheckedPersons struct {
+	ListUncheckedPersons *ListUncheckedPersons `protobuf:"bytes,52,opt,name=list_unchecked_persons,json=listUncheckedPersons,proto3,oneof"`
+}
+
 func (*CatalogQuery_ListPolicies) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
@@ -380,6 +410,8 @@ func (*CatalogQuery_GetManifest) isCatalogQuery_Operation() {}
 func (*CatalogQuery_GetPerson) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_ListUnconfirmedMerges) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_ListUncheckedPersons) isCatalogQuery_Operation() {}
 
 // CatalogResult answers a command or a query.
 type CatalogResult struct {
@@ -399,7 +431,8 @@ type CatalogResult struct {
 	// For RecordMerge and GetPerson.
 	Person *PersonRecord `protobuf:"bytes,50,opt,name=person,proto3" json:"person,omitempty"`
 	// For ListUnconfirmedMerges. For RecordMerge: that merge, if it is unconfirmed.
-	UnconfirmedMerges []*RecordMerge `protobuf:"bytes,51,rep,name=unconfirmed_merges,json=unconfirmedMerges,proto3" json:"unconfirmed_merges,omitempty"`
+	UnconfirmedMerges []*RecordMerge  `protobuf:"bytes,51,rep,name=unconfirmed_merges,json=unconfirmedMerges,proto3" json:"unconfirmed_merges,omitempty"`
+	UncheckedPersons  []*PersonRecord `protobuf:"bytes,52,rep,name=unchecked_persons,json=uncheckedPersons,proto3" json:"unchecked_persons,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -486,6 +519,13 @@ func (x *CatalogResult) GetPerson() *PersonRecord {
 func (x *CatalogResult) GetUnconfirmedMerges() []*RecordMerge {
 	if x != nil {
 		return x.UnconfirmedMerges
+	}
+	return nil
+}
+
+func (x *CatalogResult) GetUncheckedPersons() []*PersonRecord {
+	if x != nil {
+		return x.UncheckedPersons
 	}
 	return nil
 }
@@ -1647,6 +1687,90 @@ func (*ListUnconfirmedMerges) Descriptor() ([]byte, []int) {
 	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
+// AdvanceCeilingCursor states that the shard of each person's kept token, up to
+// kept_digest, has the policies of its duplicates. The cursor never moves back.
+type AdvanceCeilingCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeptDigest    []byte                 `protobuf:"bytes,1,opt,name=kept_digest,json=keptDigest,proto3" json:"kept_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceCeilingCursor) Reset() {
+	*x = AdvanceCeilingCursor{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceCeilingCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceCeilingCursor) ProtoMessage() {}
+
+func (x *AdvanceCeilingCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceCeilingCursor.ProtoReflect.Descriptor instead.
+func (*AdvanceCeilingCursor) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AdvanceCeilingCursor) GetKeptDigest() []byte {
+	if x != nil {
+		return x.KeptDigest
+	}
+	return nil
+}
+
+// ListUncheckedPersons reads the first persons after that cursor, in order of
+// their kept token's digest.
+type ListUncheckedPersons struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUncheckedPersons) Reset() {
+	*x = ListUncheckedPersons{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUncheckedPersons) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUncheckedPersons) ProtoMessage() {}
+
+func (x *ListUncheckedPersons) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUncheckedPersons.ProtoReflect.Descriptor instead.
+func (*ListUncheckedPersons) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
+}
+
 type GetPerson struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
@@ -1656,7 +1780,7 @@ type GetPerson struct {
 
 func (x *GetPerson) Reset() {
 	*x = GetPerson{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1792,7 @@ func (x *GetPerson) String() string {
 func (*GetPerson) ProtoMessage() {}
 
 func (x *GetPerson) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1805,7 @@ func (x *GetPerson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
 func (*GetPerson) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetPerson) GetTokenDigest() []byte {
@@ -1701,7 +1825,7 @@ type PersonRecord struct {
 
 func (x *PersonRecord) Reset() {
 	*x = PersonRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1837,7 @@ func (x *PersonRecord) String() string {
 func (*PersonRecord) ProtoMessage() {}
 
 func (x *PersonRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1850,7 @@ func (x *PersonRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
 func (*PersonRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PersonRecord) GetTokenDigests() [][]byte {
@@ -1740,7 +1864,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x97\x06\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xf6\x06\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1754,16 +1878,18 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x15raise_cluster_version\x18\x15 \x01(\v2$.pomona.state.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12D\n" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
 	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMerge\x12D\n" +
-	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMergeB\v\n" +
-	"\toperation\"\x8a\x03\n" +
+	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMerge\x12]\n" +
+	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursorB\v\n" +
+	"\toperation\"\xe9\x03\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
 	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12A\n" +
 	"\fget_manifest\x18\x14 \x01(\v2\x1c.pomona.state.v1.GetManifestH\x00R\vgetManifest\x12;\n" +
 	"\n" +
 	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPerson\x12`\n" +
-	"\x17list_unconfirmed_merges\x183 \x01(\v2&.pomona.state.v1.ListUnconfirmedMergesH\x00R\x15listUnconfirmedMergesB\v\n" +
-	"\toperation\"\x98\x03\n" +
+	"\x17list_unconfirmed_merges\x183 \x01(\v2&.pomona.state.v1.ListUnconfirmedMergesH\x00R\x15listUnconfirmedMerges\x12]\n" +
+	"\x16list_unchecked_persons\x184 \x01(\v2%.pomona.state.v1.ListUncheckedPersonsH\x00R\x14listUncheckedPersonsB\v\n" +
+	"\toperation\"\xe4\x03\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
@@ -1772,7 +1898,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\bmanifest\x18\x15 \x01(\fR\bmanifest\x12)\n" +
 	"\x10manifest_digests\x18\x16 \x03(\fR\x0fmanifestDigests\x125\n" +
 	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\x12K\n" +
-	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\"v\n" +
+	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\x12J\n" +
+	"\x11unchecked_persons\x184 \x03(\v2\x1d.pomona.state.v1.PersonRecordR\x10uncheckedPersons\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"q\n" +
@@ -1848,7 +1975,11 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"9\n" +
 	"\fConfirmMerge\x12)\n" +
 	"\x10duplicate_digest\x18\x01 \x01(\fR\x0fduplicateDigest\"\x17\n" +
-	"\x15ListUnconfirmedMerges\".\n" +
+	"\x15ListUnconfirmedMerges\"7\n" +
+	"\x14AdvanceCeilingCursor\x12\x1f\n" +
+	"\vkept_digest\x18\x01 \x01(\fR\n" +
+	"keptDigest\"\x16\n" +
+	"\x14ListUncheckedPersons\".\n" +
 	"\tGetPerson\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\"3\n" +
 	"\fPersonRecord\x12#\n" +
@@ -1866,7 +1997,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -1889,13 +2020,15 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*RecordMerge)(nil),            // 18: pomona.state.v1.RecordMerge
 	(*ConfirmMerge)(nil),           // 19: pomona.state.v1.ConfirmMerge
 	(*ListUnconfirmedMerges)(nil),  // 20: pomona.state.v1.ListUnconfirmedMerges
-	(*GetPerson)(nil),              // 21: pomona.state.v1.GetPerson
-	(*PersonRecord)(nil),           // 22: pomona.state.v1.PersonRecord
-	(*v1.ListPoliciesRequest)(nil), // 23: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 24: pomona.v1.Error
-	(*v1.Policy)(nil),              // 25: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 26: pomona.v1.LedgerNode
-	(*Caller)(nil),                 // 27: pomona.state.v1.Caller
+	(*AdvanceCeilingCursor)(nil),   // 21: pomona.state.v1.AdvanceCeilingCursor
+	(*ListUncheckedPersons)(nil),   // 22: pomona.state.v1.ListUncheckedPersons
+	(*GetPerson)(nil),              // 23: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 24: pomona.state.v1.PersonRecord
+	(*v1.ListPoliciesRequest)(nil), // 25: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 26: pomona.v1.Error
+	(*v1.Policy)(nil),              // 27: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 28: pomona.v1.LedgerNode
+	(*Caller)(nil),                 // 29: pomona.state.v1.Caller
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
@@ -1908,33 +2041,36 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
 	18, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
 	19, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
-	23, // 10: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	12, // 11: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	9,  // 12: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	21, // 13: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	20, // 14: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
-	24, // 15: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	25, // 16: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	13, // 17: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	22, // 18: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	18, // 19: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
-	5,  // 20: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	25, // 21: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	26, // 22: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 23: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	13, // 24: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	25, // 25: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	13, // 26: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	26, // 27: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	15, // 28: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	26, // 29: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	15, // 30: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	27, // 31: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
+	25, // 11: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	12, // 12: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	9,  // 13: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	23, // 14: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	20, // 15: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	22, // 16: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
+	26, // 17: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	27, // 18: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	13, // 19: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	24, // 20: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	18, // 21: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	24, // 22: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
+	5,  // 23: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	27, // 24: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	28, // 25: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 26: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	13, // 27: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	27, // 28: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	13, // 29: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	28, // 30: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	15, // 31: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	28, // 32: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	15, // 33: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	29, // 34: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -1955,6 +2091,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_UpdatePolicy)(nil),
 		(*CatalogCommand_RecordMerge)(nil),
 		(*CatalogCommand_ConfirmMerge)(nil),
+		(*CatalogCommand_AdvanceCeilingCursor)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
@@ -1962,6 +2099,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogQuery_GetManifest)(nil),
 		(*CatalogQuery_GetPerson)(nil),
 		(*CatalogQuery_ListUnconfirmedMerges)(nil),
+		(*CatalogQuery_ListUncheckedPersons)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
@@ -1973,7 +2111,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

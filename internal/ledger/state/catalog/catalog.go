@@ -70,6 +70,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	if command.GetConfirmMerge() != nil {
 		return catalog.confirmMerge(command.GetConfirmMerge())
 	}
+	if command.GetAdvanceCeilingCursor() != nil {
+		return catalog.advanceCeilingCursor(command.GetAdvanceCeilingCursor())
+	}
 	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
 	if err != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Error: err})
@@ -92,6 +95,9 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 	}
 	if query.GetListUnconfirmedMerges() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{UnconfirmedMerges: catalog.listUnconfirmedMerges(nil)})
+	}
+	if query.GetListUncheckedPersons() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{UncheckedPersons: catalog.listUncheckedPersons()})
 	}
 	if query.GetGetManifest() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{

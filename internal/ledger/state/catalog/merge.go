@@ -17,15 +17,19 @@ import (
 //	"m" duplicate's digest:16   the kept token's digest
 //	"p" kept token's digest:16  PersonRecord
 //	"u" duplicate's digest:16   RecordMerge, until its tokens are known to be suspended (cluster version 3)
+//	"#ceilings"                the digest of the latest AdvanceCeilingCursor (cluster version 3)
 const (
 	duplicatePrefix   = "m"
 	personPrefix      = "p"
 	unconfirmedPrefix = "u"
+	ceilingCursorKey  = "#ceilings"
 
 	// MaxPersonTokenCount bounds the calls of one merge.
 	MaxPersonTokenCount = 64
 	// maxListedMergeCount bounds one answer to ListUnconfirmedMerges.
 	maxListedMergeCount = 1000
+	// maxListedPersonCount bounds one answer to ListUncheckedPersons.
+	maxListedPersonCount = 64
 )
 
 // ReadPerson returns the person that has digest. A token that was never merged is a person by itself.
@@ -46,6 +50,23 @@ func (catalog *Catalog) ListPersons() (persons []*statev1.PersonRecord) {
 		return true
 	})
 	return persons
+}
+
+func (catalog *Catalog) listUncheckedPersons() (persons []*statev1.PersonRecord) {
+	cursor, _ := catalog.store.Get([]byte(ceilingCursorKey))
+	start := slices.Concat([]byte(personPrefix), cursor, []byte{0})
+	catalog.store.Scan(start, statestore.GetPrefixEnd([]byte(personPrefix)), func(_, encoded []byte) bool {
+		persons = append(persons, decodePerson(encoded))
+		return len(persons) < maxListedPersonCount
+	})
+	return persons
+}
+
+func (catalog *Catalog) advanceCeilingCursor(command *statev1.AdvanceCeilingCursor) []byte {
+	if cursor, _ := catalog.store.Get([]byte(ceilingCursorKey)); bytes.Compare(command.KeptDigest, cursor) > 0 {
+		catalog.store.Set([]byte(ceilingCursorKey), command.KeptDigest)
+	}
+	return statestore.Marshal(&statev1.CatalogResult{})
 }
 
 func decodePerson(encoded []byte) *statev1.PersonRecord {

@@ -28,6 +28,8 @@ func (catalog *Catalog) PrepareRestore() (policies []*pomonav1.Policy, lostNodes
 	if lostNodes = catalog.record.Placement.GetNodes(); len(lostNodes) > 0 {
 		lostNodes = catalog.InheritRemovedNodes(lostNodes)
 	}
+	// A shard's backup may precede the commands that the cursor covers.
+	catalog.store.Delete([]byte(ceilingCursorKey))
 	catalog.record.Placement = nil
 	catalog.saveRecord()
 	return policies, lostNodes

@@ -8,7 +8,13 @@ which later declarations were added.
 
 **Fix.** From version 3 that sum is a lower bound of the declared total.
 
-**Cost.** Until its hospitals repeat their imports, another hospital's new value counts only beyond that bound. A patient whom version 2
-enrolled again keeps the overstated total, because its charge is not stored separately.
+**Not fixed.** Two cases remain, for lack of stored data.
+
+- The restored total has no hospitals. With a total of 30, south's 35 is either its own raised value, for a total of 35, or a new one beside north's,
+  for 65. Adding it would double every raised value for good. The lower bound errs low only until north repeats its import, which a restore requires.
+  `TestNewValueIsAddedToALostTotalOfSecondVersion` is the expected failure.
+- For a patient whom version 2 enrolled again, the undeclared part left the balance like a transaction's cost. It depends on the first import's value,
+  which later imports overwrite and no access record has. The shard cannot tell it from true spend, so a refund could lower that.
+  `TestUpgradeCorrectsAValueDoubledAfterARestore` is the expected failure.
 
 **Test.** `TestLostTotalOfSecondVersionIsALowerBound`.

@@ -488,7 +488,7 @@ type GroupStatus struct {
 	// Zero when no leader is reachable.
 	LeaderNodeId uint64           `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	Replicas     []*ReplicaStatus `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// For a budget shard.
+	// For a budget shard. A merged person counts once, at the kept token's shard.
 	PatientCount uint64 `protobuf:"varint,5,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
 	// A shard's holds, or a decision group's undecided transactions.
 	ReservationCount uint64 `protobuf:"varint,6,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`

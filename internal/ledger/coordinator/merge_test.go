@@ -391,3 +391,17 @@ func TestSeparateValuesAfterAMergeAreAdded(t *testing.T) {
 	}
 	t.Skip("expected failure: separate values of 6 and 5 count as 6")
 }
+
+// This test shows an open bug, and is expected to fail: version 2 did not store whether a value preceded the merge.
+func TestUpgradeCorrectsAValueDoubledForADuplicate(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third-1, 2)
+	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
+	ledger.mergeAtSecondVersion(0, 1, 4, 0)
+	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 4))
+	ledger.enterVersion(clusterversion.Third)
+	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 4))
+	if units := ledger.readBudget(0).CommittedUnits; units != 8 {
+		t.Fatalf("committed_units is %d: if it is 4, the bug is fixed, so make this the expected result and delete the known issue", units)
+	}
+	t.Skip("expected failure: one value of 4, restated for the kept token, counts as 8")
+}

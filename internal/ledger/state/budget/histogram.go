@@ -55,7 +55,7 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 	}
 	balances := shard.readBalances(0, len(shard.remainingUnits))
 	isDuplicate := func(slot uint32) bool {
-		return balances[slot] == 0 && len(shard.readKeptDigest(patient.MakeIndex(shard.id, slot))) > 0
+		return balances[slot] == 0 && shard.duplicates.Contains(patient.MakeIndex(shard.id, slot))
 	}
 	if query.Study == "" {
 		for slot := range shard.iteratePatientSlots {

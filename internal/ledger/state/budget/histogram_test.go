@@ -15,7 +15,7 @@ func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
 		remainingUnits: []uint64{0, 9, 10, 989, 990, 1000, 0, accounting.MaxCapacityUnits, 5, 500},
 		policyIDs:      []uint8{0, 0, 0, 0, 0, 0, 2, 2, 0, 0},
 		withdrawn:      patient.NewSet(8, 9),
-		withExcess:     patient.NewSet(),
+		duplicates:     patient.NewSet(),
 	}
 	shard.policies[0], shard.policies[2] = &pomonav1.Policy{
 		CapacityUnits: 1000,

@@ -5,8 +5,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // This test shows an open bug, and is expected to fail: version 1 stored no owner of a prior spend.
@@ -53,4 +56,36 @@ func TestUpgradeCorrectsTotalsOfSecondVersion(t *testing.T) {
 		}
 	}
 	t.Skip("expected failure: the upgrade keeps the totals of version 2")
+}
+
+// newSecondVersionRestore has no patient, and lostUnits as the total that a restore of version 2 kept for patient 0.
+func newSecondVersionRestore(t *testing.T, lostUnits uint64) *testShard {
+	shard := newTestShard(t, 0)
+	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(&statev1.GapHistoryRecord{Gaps: []*statev1.GapRecord{{}}}))
+	shard.store.Set(makeLostPatientKey(patient.Digest(makeDigests([]int{0}))), statestore.Marshal(&statev1.LostPatientRecord{PriorSpendUnits: lostUnits}))
+	return shard
+}
+
+// This test shows an open bug, and is expected to fail: version 2 charged the lost total like a transaction.
+func TestUpgradeCorrectsAValueDoubledAfterARestore(t *testing.T) {
+	shard, values := newSecondVersionRestore(t, 30), []testValue{{"west", 0, 8, false}, {"north", 30, 8, false}}
+	for _, value := range values {
+		shard.mustApply(value.makeCommand())
+	}
+	versioned.WriteVersion(shard.store, clusterversion.Third)
+	if units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), values); units != 60 {
+		t.Fatalf("spend is %d: if it is 30, the bug is fixed, so make this the expected result and delete the known issue", units)
+	}
+	t.Skip("expected failure: north's 30 units count twice")
+}
+
+// This test shows an open bug, and is expected to fail: a restore of version 2 kept no hospital of a lost total.
+func TestNewValueIsAddedToALostTotalOfSecondVersion(t *testing.T) {
+	// North stated the 30, and has not repeated its import.
+	shard := newSecondVersionRestore(t, 30)
+	versioned.WriteVersion(shard.store, clusterversion.Third)
+	if units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), []testValue{{"south", 35, 8, false}}); units != 35 {
+		t.Fatalf("prior spend is %d: if it is 65, the bug is fixed, so make this the expected result and delete the known issue", units)
+	}
+	t.Skip("expected failure: south's 35 units hide north's 30")
 }

@@ -3,6 +3,7 @@ package budget
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -181,9 +182,31 @@ func (shard *Shard) addMergeState(balance *statev1.Balance) {
 	balance.DuplicatePriorSpendUnits = sumPersonPriorSpend(record.Merge.Duplicates, 0).units
 }
 
+// loadDuplicates reads only the records of patients with an excess, because every duplicate has one.
+func (shard *Shard) loadDuplicates() error {
+	shard.duplicates = patient.NewSet()
+	for _, index := range shard.withExcess.ToArray() {
+		var record statev1.PriorSpendRecord
+		encoded, _ := shard.store.Get(makePriorSpendKey(index))
+		if err := proto.Unmarshal(encoded, &record); err != nil {
+			return fmt.Errorf("decode the prior spend of index %d: %w", index, err)
+		}
+		shard.indexDuplicate(index, &record)
+	}
+	return nil
+}
+
+func (shard *Shard) indexDuplicate(index patient.Index, record *statev1.PriorSpendRecord) {
+	if len(record.Merge.GetKeptDigest()) > 0 {
+		shard.duplicates.Add(index)
+	} else {
+		shard.duplicates.Remove(index)
+	}
+}
+
 // readKeptDigest returns nil unless the patient is a duplicate.
 func (shard *Shard) readKeptDigest(index patient.Index) []byte {
-	if !shard.withExcess.Contains(index) {
+	if !shard.duplicates.Contains(index) {
 		return nil
 	}
 	return shard.readPriorSpend(index).Merge.GetKeptDigest()

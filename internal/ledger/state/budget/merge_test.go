@@ -96,3 +96,22 @@ func TestKeptTokenIsDeniedWithoutACostUnderItsDuplicatesPolicy(t *testing.T) {
 	}
 	shard.expectRemaining(100-5, 100-35)
 }
+
+func TestStatisticsAndHistogramCountAMergedPersonOnce(t *testing.T) {
+	shard := newTestShard(t, 3)
+	shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2}))
+	shard.mustApply(makeMergeUpdate(1, &statev1.MergeState{TokenCount: 2, KeptDigest: makeDigests([]int{0})}))
+	for range 2 {
+		statistics := shard.answerQuery(&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStatistics{}}).Statistics
+		var histogramCount uint64
+		for _, histogram := range shard.getAllowanceHistogram(&pomonav1.GetAllowanceHistogramRequest{}).AllowanceHistograms.Histograms {
+			for _, count := range histogram.PatientCounts {
+				histogramCount += count
+			}
+		}
+		if statistics.PatientCount != 2 || histogramCount != 2 {
+			t.Errorf("the statistics count %d patients and the histogram %d, expected 2", statistics.PatientCount, histogramCount)
+		}
+		shard.restart()
+	}
+}

@@ -31,6 +31,7 @@ func (shard *Shard) mayHaveEnrolled(hospitalName string, index patient.Index) bo
 func (shard *Shard) writePriorSpend(index patient.Index, record *statev1.PriorSpendRecord) {
 	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
 	shard.itemized.Add(index)
+	shard.indexDuplicate(index, record)
 	totalUnits, _ := sumPriorAndMergedUnits(record)
 	shard.chargePriorSpend(index, totalUnits)
 }

@@ -235,9 +235,9 @@ func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits
 	}
 }
 
-// CountPatients returns the number of slots that are not retired.
+// CountPatients returns the number of slots that are neither retired nor the duplicate of a merge.
 func (shard *Shard) CountPatients() uint64 {
-	patientCount := uint64(len(shard.remainingUnits))
+	patientCount := uint64(len(shard.remainingUnits)) - shard.duplicates.GetCardinality()
 	for _, gap := range shard.readGaps() {
 		patientCount -= uint64(gap.RetiredSlotCount)
 	}

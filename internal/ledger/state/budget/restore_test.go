@@ -9,7 +9,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -68,9 +67,7 @@ func TestRestatedPriorSpendDoesNotReturnTheGapCharge(t *testing.T) {
 
 func TestLostTotalOfSecondVersionIsALowerBound(t *testing.T) {
 	for seed := range uint64(20) {
-		shard, random := newTestShard(t, 0), rand.New(rand.NewPCG(seed, 0))
-		shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(&statev1.GapHistoryRecord{Gaps: []*statev1.GapRecord{{}}}))
-		shard.store.Set(makeLostPatientKey(patient.Digest(makeDigests([]int{0}))), statestore.Marshal(&statev1.LostPatientRecord{PriorSpendUnits: 30}))
+		shard, random := newSecondVersionRestore(t, 30), rand.New(rand.NewPCG(seed, 0))
 		versioned.WriteVersion(shard.store, clusterversion.Third)
 		if units := shard.applyShuffled(random, []testValue{{"west", 0, 8, false}, {"south", 10, 8, false}}); units != 30 {
 			t.Fatalf("seed %d: prior spend is %d before north's import, expected 30", seed, units)

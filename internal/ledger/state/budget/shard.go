@@ -75,6 +75,8 @@ type Shard struct {
 	// declared it as shared. Neither applies to itemized patients. itemized and withExcess are as in priorspend.go.
 	declarers, sharers   *statestore.Table[string, *hospital]
 	itemized, withExcess *patient.Set
+	// duplicates has the tokens that are merged into another. It is derived from their records.
+	duplicates *patient.Set
 	// keptByDuplicatePolicy has the kept tokens that have a duplicate under another policy, by that policy's ID.
 	keptByDuplicatePolicy map[uint8]*patient.Set
 	// earlierHolds has the holds that may be older than some patient's excess. Nil stands for all holds.

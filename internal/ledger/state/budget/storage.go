@@ -152,7 +152,7 @@ func (shard *Shard) loadState() (err error) {
 	if shard.studies, err = statestore.OpenTable(shard.store, studyCodec); err != nil {
 		return err
 	}
-	return errors.Join(shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
+	return errors.Join(shard.loadDuplicates(), shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
 }
 
 func (shard *Shard) loadColumns(patientCount int) error {

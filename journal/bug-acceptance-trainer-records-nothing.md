@@ -10,3 +10,5 @@ recorded nothing, and each of the six checks lacked their charges.
 **Fix.** The flag is in shared memory. No check, limit or workload has changed.
 
 **Test.** `test_each_interface_records_each_trained_patient_once` runs the program in CI, which does not run the acceptance check.
+A copy of the package that trains one patient twice in place of another fails `exactly-once`, `committed`, `rounds` and `accounts`, with
+and without `vectorize`.

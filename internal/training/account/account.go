@@ -114,7 +114,11 @@ type selection struct {
 	costUnits                 []uint64
 }
 
-func (account *Account) dividePatients(state *state, attempt Attempt, patients []patient.Index) (selection, error) {
+// dividePatients omits the keys of omittedDuplicates. Any other duplicate needs its own allowance, and its
+// person's allowance for one cost of each token.
+func (account *Account) dividePatients(
+	state *state, attempt Attempt, patients []patient.Index, omittedDuplicates map[patient.Index]patient.Index,
+) (selection, error) {
 	costUnits, err := state.computeCosts(attempt.NoiseMultiplier, attempt.SamplingRate)
 	if err != nil {
 		return selection{}, err
@@ -127,26 +131,41 @@ func (account *Account) dividePatients(state *state, attempt Attempt, patients [
 			result.unknown = append(result.unknown, index)
 			continue
 		}
+		isAllowed, isAllowedWithoutHolds := account.checkAllowance(state, stored, costUnits, 1)
 		if len(state.keptIndexes) > 0 {
-			combined, isBounded := state.combineEntries(*stored, duplicates[index])
-			if _, isDuplicate := state.keptIndexes[index]; isDuplicate || !isBounded {
+			kept, others, costCount := stored, duplicates[index], 1
+			if keptIndex, isDuplicate := state.keptIndexes[index]; isDuplicate {
+				kept, others = state.findPersonEntries(keptIndex, duplicates[keptIndex])
+				costCount += len(others)
+			}
+			combined, isBounded := state.combineEntries(*kept, others)
+			if _, isOmitted := omittedDuplicates[index]; isOmitted || !isBounded {
 				continue
 			}
-			stored = &combined
+			isPersonAllowed, isPersonAllowedWithoutHolds := account.checkAllowance(state, &combined, costUnits, costCount)
+			isAllowed, isAllowedWithoutHolds = isAllowed && isPersonAllowed, isAllowedWithoutHolds && isPersonAllowedWithoutHolds
 		}
-		spentUnits := stored.settled.MaxUnits
-		if account.options.IsStrict {
-			spentUnits = stored.settled.WorstCaseUnits
-		}
-		requiredUnits := addUnits(spentUnits, costUnits[stored.policyID])
-		switch capacityUnits := state.policies[stored.policyID].CapacityUnits; {
-		case addUnits(requiredUnits, stored.heldUnits) <= capacityUnits:
+		switch {
+		case isAllowed:
 			result.allowed = append(result.allowed, index)
-		case requiredUnits <= capacityUnits:
+		case isAllowedWithoutHolds:
 			result.blocked = append(result.blocked, index)
 		}
 	}
 	return result, nil
+}
+
+// checkAllowance reports whether stored has the allowance for costCount times its policy's value of costUnits.
+func (account *Account) checkAllowance(state *state, stored *entry, costUnits []uint64, costCount int) (isAllowed, isAllowedWithoutHolds bool) {
+	requiredUnits := stored.settled.MaxUnits
+	if account.options.IsStrict {
+		requiredUnits = stored.settled.WorstCaseUnits
+	}
+	for range costCount {
+		requiredUnits = addUnits(requiredUnits, costUnits[stored.policyID])
+	}
+	capacityUnits := state.policies[stored.policyID].CapacityUnits
+	return addUnits(requiredUnits, stored.heldUnits) <= capacityUnits, requiredUnits <= capacityUnits
 }
 
 // SelectPatients returns those of patients, in order, who have the allowance for attempt. It calls the ledger only
@@ -162,8 +181,8 @@ func (account *Account) SelectPatients(
 	var queried []*statev1.PendingUpload
 	var mergeCandidates []patient.Index
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
-		selected, err = account.dividePatients(state, attempt, patients)
-		account.store.startJoin(attempt.ID)
+		selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
+		account.store.startJoin(attempt.ID, state.keptIndexes)
 		queried = state.scheduleQueries(attempt.ID, selected.blocked, time.Now())
 		if account.isMergeQueryDue(time.Now(), state.entryCount+len(selected.unknown)) {
 			mergeCandidates = state.listMergeCandidates()
@@ -178,7 +197,7 @@ func (account *Account) SelectPatients(
 	}
 	if len(selected.blocked)+len(selected.unknown) > 0 {
 		err = account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
-			selected, err = account.dividePatients(state, attempt, patients)
+			selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
 			return nil, err
 		})
 	}
@@ -247,7 +266,8 @@ func (account *Account) tryHold(attempt Attempt, admission Admission, canDefer b
 		if err != nil {
 			return nil, err
 		}
-		selected, err := account.dividePatients(state, attempt, patients)
+		// The ledger admitted a later duplicate before its merge, and charges it whether or not the update has it.
+		selected, err := account.dividePatients(state, attempt, patients, account.store.findJoin(attempt.ID).keptIndexes)
 		for _, upload := range state.uploads {
 			if canDefer && slices.ContainsFunc(selected.blocked, upload.hasPatient) {
 				blocking = append(blocking, upload.PendingUpload)

@@ -2,6 +2,7 @@ package account
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,8 @@ import (
 type joinState struct {
 	attemptID *pomonav1.AttemptID
 	uploads   []*statev1.PendingUpload
+	// keptIndexes is a copy of state.keptIndexes from the start of the join.
+	keptIndexes map[patient.Index]patient.Index
 	// isIncomplete means that a file was replaced before this agent had read it.
 	isIncomplete bool
 }
@@ -29,9 +32,9 @@ func (store *store) findJoin(id *pomonav1.AttemptID) *joinState {
 	return nil
 }
 
-func (store *store) startJoin(id *pomonav1.AttemptID) {
+func (store *store) startJoin(id *pomonav1.AttemptID, keptIndexes map[patient.Index]patient.Index) {
 	if store.findJoin(id) == nil {
-		store.joins[id.GetStudy()] = &joinState{attemptID: id}
+		store.joins[id.GetStudy()] = &joinState{attemptID: id, keptIndexes: maps.Clone(keptIndexes)}
 	}
 }
 

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,6 +52,18 @@ func (state *state) groupDuplicates() map[patient.Index][]*entry {
 		}
 	}
 	return groups
+}
+
+// findPersonEntries returns the entry whose policy binds a person, and the person's other entries. Without an entry for
+// keptIndex, the first is that of duplicates with the lowest order. duplicates must not be empty.
+func (state *state) findPersonEntries(keptIndex patient.Index, duplicates []*entry) (kept *entry, others []*entry) {
+	if kept = state.entries.findEntry(keptIndex); kept != nil && !kept.isRetired {
+		return kept, duplicates
+	}
+	sorted := slices.SortedFunc(slices.Values(duplicates), func(left, right *entry) int {
+		return cmp.Or(cmp.Compare(state.policies[left.policyID].Order, state.policies[right.policyID].Order), cmp.Compare(left.index, right.index))
+	})
+	return sorted[0], sorted[1:]
 }
 
 // combineEntries returns kept with the spend and the holds of duplicates. A cost at one order bounds that at a lower

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,5 +76,62 @@ func TestNewPatientGetsPolicyOfReassignedID(t *testing.T) {
 	joinAttempt(t, openAccount(t, options), makeAttempt("third", 2, 1, makeCommit(1, costUnits)))
 	if spend := testutil.Must(readState(options.Path)).entries.findEntry(3).settled; spend.MinUnits != costUnits {
 		t.Errorf("spend is %+v, expected MinUnits %d", spend, costUnits)
+	}
+}
+
+// The ledger admits patient 2, and another agent then records in the shared account that 2 is a duplicate.
+func TestHoldKeepsPatientWhoWasMergedDuringTheJoin(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		capacityCount                         uint64
+		keptIndex                             patient.Index
+		isKnownBeforeJoin                     bool
+		admittedPatients, expectedHeldIndexes []patient.Index
+	}{
+		"both tokens":               {4, 1, false, []patient.Index{1, 2}, []patient.Index{1, 2}},
+		"only the duplicate":        {4, 1, false, []patient.Index{2}, []patient.Index{2}},
+		"kept token is elsewhere":   {2, 9, false, []patient.Index{2}, []patient.Index{2}},
+		"allowance for one token":   {3, 1, false, []patient.Index{1, 2}, []patient.Index{1}},
+		"exhausted person":          {2, 1, false, []patient.Index{1, 2}, nil},
+		"merge precedes the select": {4, 1, true, []patient.Index{1, 2}, []patient.Index{1}},
+	} {
+		ledger := newMockLedger(testCase.capacityCount * worstCaseUnits)
+		options := makeOptions(t, ledger)
+		account, other := openAccount(t, options), openAccount(t, options)
+		joinAttempt(t, account, makeAttempt("study", 1, 1, nil), 1, 2)
+		recordMerge := func() {
+			ledger.setMerge(2, testCase.keptIndex)
+			if err := other.fetchMerges(t.Context(), []patient.Index{1, 2}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if testCase.isKnownBeforeJoin {
+			recordMerge()
+		}
+		attempt := makeAttempt("study", 2, 1, makeCommit(1, worstCaseUnits))
+		testutil.Must(account.SelectPatients(t.Context(), attempt, testCase.admittedPatients))
+		recordMerge()
+		admission := Admission{Patients: testCase.admittedPatients, MaxNoiseMultiplier: testNoiseMultiplier}
+		if hold := testutil.Must(account.HoldAllowance(attempt, admission)); !slices.Equal(hold.Patients, testCase.expectedHeldIndexes) {
+			t.Errorf("%s: patients are %v, expected %v", name, hold.Patients, testCase.expectedHeldIndexes)
+		}
+	}
+}
+
+func TestMergeDuringTheJoinKeepsCapacityOfDuplicate(t *testing.T) {
+	ledger := newMockLedger(10 * worstCaseUnits)
+	account := openAccount(t, makeOptions(t, ledger))
+	joinAttempt(t, account, makeAttempt("first", 1, 1, nil), 1)
+	ledger.policy = newMockLedger(worstCaseUnits).policy
+	ledger.policy.Name = "strict"
+	attempt := makeAttempt("second", 1, 1, nil)
+	testutil.Must(account.SelectPatients(t.Context(), attempt, []patient.Index{2}))
+	joinAttempt(t, account, makeAttempt("third", 1, 1, nil), 2)
+	ledger.setMerge(2, 1)
+	if err := account.fetchMerges(t.Context(), []patient.Index{2}); err != nil {
+		t.Fatal(err)
+	}
+	admission := Admission{Patients: []patient.Index{2}, MaxNoiseMultiplier: testNoiseMultiplier}
+	if hold := testutil.Must(account.HoldAllowance(attempt, admission)); len(hold.Patients) != 0 {
+		t.Errorf("patients are %v, expected none, because another study holds the duplicate's capacity", hold.Patients)
 	}
 }

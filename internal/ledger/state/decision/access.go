@@ -97,6 +97,9 @@ func (group *Group) listAccessRecords(query *statev1.ListAccessRecords) *statev1
 		outcome := undecided.GetOutcome()
 		if outcome == nil {
 			outcome = group.readHistory(makeHistoryKey(stored.HistoryPosition)).Outcome
+		} else {
+			outcome = proto.CloneOf(outcome)
+			group.redactKey(outcome)
 		}
 		page.Response.Records = append(page.Response.Records, describeAccess(stored, outcome))
 	}

@@ -62,3 +62,19 @@ func TestRedactedKeyOutlivesABackupWithoutASaltKey(t *testing.T) {
 	}
 	t.Skip("expected failure: the retry opens a second transaction")
 }
+
+func TestAccessLogRedactsTheKeyOfAnUndecidedTransaction(t *testing.T) {
+	group, key := newGroupAtVersion(t, clusterversion.Third), strings.Repeat("5f", 32)
+	group.mustApply(makeSetSaltKey(1))
+	_, commit := group.reserveAsActor(key, "dave")
+	readKey := func() string {
+		return group.query(&statev1.ListAccessRecords{}).AccessRecords.Records[0].Transaction.GetTransaction().Key
+	}
+	undecidedKey := readKey()
+	if committedKey := group.mustApply(commit).Outcome.GetTransaction().Key; committedKey != key {
+		t.Errorf("the commit returned key %q, expected %q", committedKey, key)
+	}
+	if decidedKey := readKey(); undecidedKey != decidedKey || !strings.HasPrefix(decidedKey, redactedKeyPrefix) {
+		t.Errorf("the record has key %q and then %q, expected one redacted key", undecidedKey, decidedKey)
+	}
+}

@@ -176,11 +176,6 @@ func runNode(
 		Stopping:   ctx.Done(),
 		CheckPeer:  guard.CheckPeer,
 	}
-	running.Go(func() {
-		if guard.WaitForConfirmation(backgroundCtx) {
-			members.Run(backgroundCtx)
-		}
-	})
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
@@ -208,9 +203,14 @@ func runNode(
 		Logger: logger, Refusals: &controller.Log,
 	})
 	if err != nil {
-		announceStop(host, placements)
 		return err
 	}
+	// A replica's request to recover voids the notice of its last clean stop, so none starts unless the node can serve.
+	running.Go(func() {
+		if guard.WaitForConfirmation(backgroundCtx) {
+			members.Run(backgroundCtx)
+		}
+	})
 	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory)
 	logger.Info("ledger node is listening",
 		"node", configuration.Ledger.NodeID, "address", server.GetAddress(), "placement_version", placements.GetPlacement().Version)

@@ -28,13 +28,14 @@ type attempt struct {
 	// joiningCount counts the calls of Join in progress, and missingCount the members without a vector.
 	joiningCount, missingCount int
 	membersByName              map[string]*member
-	// The first admission sets uploadDeadline, flushTime and flushTimer.
+	// The first admission sets uploadDeadline and uploadWindow, and the first vector flushTime, forwardTime and flushTimer.
 	uploadDeadline, flushTime time.Time
+	uploadWindow, forwardTime time.Duration
 	flushTimer                *time.Timer
 	sumsByID                  map[uint64]*sum
 	// openSum takes further vectors. At most one other sum is being forwarded.
-	openSum      *sum
-	isForwarding bool
+	openSum                    *sum
+	isForwarding, isSuperseded bool
 }
 
 func newAttempt(

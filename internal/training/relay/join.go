@@ -133,7 +133,7 @@ func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, 
 		attempt.missingCount++
 	}
 	if attempt.uploadDeadline.IsZero() {
-		attempt.scheduleFlush(uploadDeadline)
+		attempt.uploadDeadline, attempt.uploadWindow = uploadDeadline, time.Until(uploadDeadline)
 	}
 	response.UploadTimeLeft = roundwire.ComputeTimeLeft(uploadDeadline)
 	return response, nil

@@ -82,12 +82,13 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 		defer model.traffic.ModelBytes.Store(0)
-		client := countTraffic(*model.study.relay.vectors, &model.traffic)
+		client, startTime := countTraffic(*model.study.relay.vectors, &model.traffic), time.Now()
 		// An interrupted download is resumed for as long as each request makes progress.
 		for receivedBytes := -1; len(file) > receivedBytes; {
 			receivedBytes = len(file)
 			file, err = roundwire.FetchModel(ctx, file, client, model.holder.address, model.study.name, model.version)
 			if err == nil {
+				model.study.margin.recordDownload(time.Since(startTime))
 				return file, nil
 			}
 		}

@@ -104,6 +104,9 @@ func TestDownloadIsCanceledOnlyIfItCannotFinishInTime(t *testing.T) {
 				err != nil && !apierror.IsRetryable(err) {
 				t.Errorf("%s: error is %v after %s, expected %+v", name, err, duration, testCase)
 			}
+			if forwardTime := study.margin.getForwardTime(); testCase.isFetched && forwardTime != testCase.expectedDuration {
+				t.Errorf("%s: forwardTime is %s before the first sum, expected the download's duration", name, forwardTime)
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ const (
 	marginFactor     = 4
 	minMargin        = 500 * time.Millisecond
 	minMarginDivisor = 8
+	// A download of less than minDownloadSample measures latency rather than the link's rate.
+	minDownloadSample = time.Second
 )
 
 var forwardRetryPolicy = transport.RetryPolicy{MaxAttemptCount: 3}
@@ -38,6 +41,8 @@ var forwardRetryPolicy = transport.RetryPolicy{MaxAttemptCount: 3}
 // sum is the masked vectors that one upload carries to the aggregator.
 type sum struct {
 	id uint64
+	// openTime is when the first vector arrived.
+	openTime time.Time
 	// vector is the sum of exactly the contributors' vectors. Both are nil once done is closed.
 	vector       []uint32
 	contributors []*pomonav1.Contributor
@@ -51,8 +56,17 @@ type sum struct {
 // marginEstimator follows how long one study's sums take to forward. It rises at once and decays by
 // a quarter with each sum, since a margin that is too short costs a hospital its round.
 type marginEstimator struct {
-	mutex       sync.Mutex // guards forwardTime
-	forwardTime time.Duration
+	mutex sync.Mutex // guards the fields below
+	// downloadTime stands in for forwardTime until the first sum, which has about the model's size.
+	forwardTime, downloadTime time.Duration
+}
+
+func (estimator *marginEstimator) recordDownload(downloadTime time.Duration) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	if downloadTime >= minDownloadSample {
+		estimator.downloadTime = downloadTime
+	}
 }
 
 func (estimator *marginEstimator) addSample(forwardTime time.Duration) {
@@ -61,28 +75,33 @@ func (estimator *marginEstimator) addSample(forwardTime time.Duration) {
 	estimator.forwardTime = max(forwardTime, estimator.forwardTime*3/4)
 }
 
-func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
+func (estimator *marginEstimator) getForwardTime() time.Duration {
 	estimator.mutex.Lock()
 	defer estimator.mutex.Unlock()
-	return min(uploadWindow/2, max(marginFactor*estimator.forwardTime, minMargin, uploadWindow/minMarginDivisor))
+	return cmp.Or(estimator.forwardTime, estimator.downloadTime)
 }
 
-// scheduleFlush requires mutex.
-func (attempt *attempt) scheduleFlush(uploadDeadline time.Time) {
-	attempt.uploadDeadline = uploadDeadline
-	attempt.flushTime = uploadDeadline.Add(-attempt.study.margin.computeMargin(time.Until(uploadDeadline)))
-	attempt.flushTimer = time.AfterFunc(time.Until(attempt.flushTime), attempt.stopSumming)
+func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
+	return min(uploadWindow/2, max(marginFactor*estimator.getForwardTime(), minMargin, uploadWindow/minMarginDivisor))
+}
+
+// scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
+func (attempt *attempt) scheduleFlush() {
+	attempt.forwardTime = attempt.study.margin.getForwardTime()
+	attempt.flushTime = attempt.uploadDeadline.Add(-attempt.study.margin.computeMargin(attempt.uploadWindow))
+	attempt.flushTimer = time.AfterFunc(time.Until(attempt.flushTime), func() {
+		attempt.mutex.Lock()
+		defer attempt.mutex.Unlock()
+		attempt.forwardIfDue()
+	})
 }
 
 // stopSumming forwards the open sum, and from now on each vector as soon as possible.
 func (attempt *attempt) stopSumming() {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
-	if attempt.flushTimer != nil {
-		attempt.flushTimer.Stop()
-		attempt.flushTime = time.Now()
-		attempt.forwardIfDue()
-	}
+	attempt.isSuperseded = true
+	attempt.forwardIfDue()
 }
 
 func (relay *relay) serveUpload(writer http.ResponseWriter, request *http.Request) {
@@ -138,9 +157,12 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			if err := attempt.study.relay.reserveSumMemory(len(vector)*roundwire.WordSize + len(sealedShares)); err != nil {
 				return nil, err
 			}
+			if attempt.flushTimer == nil {
+				attempt.scheduleFlush()
+			}
 			// Clients fetch the model while they join, so it is rarely needed once one has trained.
 			attempt.model.freeFile()
-			open = &sum{id: rand.Uint64(), vector: slices.Clone(vector), done: make(chan struct{})}
+			open = &sum{id: rand.Uint64(), openTime: now, vector: slices.Clone(vector), done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open
 		case open.shareBytes >= maxShareBytes:
 			return nil, apierror.New(apierror.Overloaded, "the relay's sum has %d bytes of shares, expected less than %d",
@@ -160,11 +182,17 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 		attempt.missingCount--
 		attempt.forwardIfDue()
 	}
-	// The relay gets half of the margin, and the client's direct upload the other half.
-	fallbackTime := attempt.uploadDeadline.Add(-min(attempt.uploadDeadline.Sub(attempt.flushTime), attempt.uploadDeadline.Sub(now)) / 2)
 	return &pomonav1.UploadResponse{
-		Receipt: &pomonav1.UploadReceipt{SumId: member.sum.id, FallbackTimeLeft: roundwire.ComputeTimeLeft(fallbackTime)},
+		Receipt: &pomonav1.UploadReceipt{SumId: member.sum.id, FallbackTimeLeft: roundwire.ComputeTimeLeft(attempt.computeFallbackTime())},
 	}, nil
+}
+
+// computeFallbackTime returns when a client whose vector arrives now uploads directly. The relay gets half of what is left of
+// the margin, and at least marginFactor times forwardTime: on a slow link, the direct uploads would starve the sum, and none
+// would arrive. It requires mutex.
+func (attempt *attempt) computeFallbackTime() time.Time {
+	timeLeft := min(attempt.uploadDeadline.Sub(attempt.flushTime), time.Until(attempt.uploadDeadline))
+	return attempt.uploadDeadline.Add(-max(0, min(timeLeft/2, timeLeft-marginFactor*attempt.forwardTime)))
 }
 
 // reserveSumMemory counts byteCount against the relay's limit until forwardSum has ended. Its error sends a client to the
@@ -183,10 +211,30 @@ func (attempt *attempt) forwardIfDue() {
 		return
 	}
 	isComplete := attempt.missingCount == 0 && attempt.joiningCount == 0
-	if isComplete || !time.Now().Before(attempt.flushTime) || open.shareBytes >= flushShareBytes {
-		attempt.openSum, attempt.isForwarding = nil, true
-		go attempt.forwardSum(open, attempt.uploadDeadline)
+	if !isComplete && !attempt.isSuperseded && open.shareBytes < flushShareBytes {
+		if time.Now().Before(attempt.flushTime) {
+			return
+		}
+		if delay := attempt.computeForwardDelay(open); delay > 0 {
+			attempt.flushTimer.Reset(delay)
+			return
+		}
 	}
+	attempt.openSum, attempt.isForwarding = nil, true
+	go attempt.forwardSum(open, attempt.uploadDeadline)
+}
+
+// computeForwardDelay returns how long an incomplete sum still takes vectors after flushTime. If no later sum could arrive by
+// the deadline, it uses at least half of its slack, and waits briefly even without any, because forwardTime may be too
+// high. It requires mutex.
+func (attempt *attempt) computeForwardDelay(open *sum) time.Duration {
+	forwardTime, timeLeftAtOpen := attempt.forwardTime, attempt.uploadDeadline.Sub(open.openTime)
+	maxReservedSlack := forwardTime / 4
+	if time.Until(attempt.uploadDeadline) >= 2*(forwardTime+maxReservedSlack) {
+		return 0
+	}
+	slack := timeLeftAtOpen - forwardTime
+	return time.Until(open.openTime.Add(max(slack-maxReservedSlack, slack/2, min(forwardTime, timeLeftAtOpen)/16)))
 }
 
 // forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that
@@ -204,7 +252,8 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 		return roundwire.SendUpload(relay.vectors, request)
 	})
 	duration := time.Since(startTime)
-	attempt.study.margin.addSample(duration)
+	// Time after the deadline may be spent behind the clients' direct uploads.
+	attempt.study.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
 	attributes := []any{
 		"study",
 		attempt.study.name,

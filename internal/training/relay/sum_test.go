@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestMarginFollowsForwardingTime(t *testing.T) {
@@ -45,7 +47,7 @@ func TestSumsAreBoundedAndFreed(t *testing.T) {
 		startAttempt := func() *attempt {
 			started := newAttempt(&study{relay: relay}, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
 			started.missingCount = 4
-			started.scheduleFlush(time.Now().Add(uploadWindow))
+			started.uploadDeadline, started.uploadWindow = time.Now().Add(uploadWindow), uploadWindow
 			return started
 		}
 		checkUpload := func(description string, target *attempt, isAccepted bool) {
@@ -63,6 +65,71 @@ func TestSumsAreBoundedAndFreed(t *testing.T) {
 		time.Sleep(uploadWindow)
 		if !relay.sumMemory.TryAcquire(capacityBytes) {
 			t.Error("sumMemory is still in use after the sum was forwarded")
+		}
+	})
+}
+
+// delayedTransport answers every request with an empty body after that duration.
+type delayedTransport time.Duration
+
+func (delay delayedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	time.Sleep(time.Duration(delay))
+	return fileTransport{}.RoundTrip(request)
+}
+
+// Eight clients upload at equal intervals. Each one's sum must arrive before the deadline, and before that client's fallback.
+func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
+	const millisecond, uploadWindow, senderCount = time.Millisecond, 17 * time.Second, 8
+	for name, testCase := range map[string]struct {
+		linkTime, estimatedTime, firstTimeLeft, uploadInterval time.Duration
+		dropoutCount                                           int
+		expectedFallbackTimeLeft                               time.Duration
+	}{
+		"fast link":              {10 * millisecond, 10 * millisecond, 5 * time.Second, millisecond, 1, uploadWindow / 16},
+		"time for one sum":       {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, millisecond, 0, 0},
+		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 400 * millisecond, 1, 0},
+		"uploads use the slack":  {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, 70 * millisecond, 1, 0},
+		"estimate is too high":   {2500 * millisecond, 4 * time.Second, 3500 * millisecond, millisecond, 1, 0},
+		"several sums":           {1500 * millisecond, 1500 * millisecond, 5500 * millisecond, 400 * millisecond, 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(testCase.linkTime)}, sumMemory: semaphore.NewWeighted(100),
+			}}
+			study.margin.addSample(testCase.estimatedTime)
+			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+			current.missingCount = senderCount + testCase.dropoutCount
+			deadline := time.Now().Add(uploadWindow)
+			current.uploadDeadline, current.uploadWindow = deadline, uploadWindow
+			time.Sleep(uploadWindow - testCase.firstTimeLeft)
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			for index := range senderCount {
+				senders.Go(func() {
+					time.Sleep(time.Duration(index) * testCase.uploadInterval)
+					sender := &member{}
+					response := testutil.Must(current.addVector(sender, nil, []uint32{1}))
+					fallbackTime := time.Now().Add(response.GetReceipt().GetFallbackTimeLeft().AsDuration())
+					<-sender.sum.done
+					if timeLeft := deadline.Sub(fallbackTime); time.Now().After(fallbackTime) || timeLeft != testCase.expectedFallbackTimeLeft {
+						t.Errorf("%s: client %d is confirmed with %s left and falls back with %s left, expected a later fallback with %s left",
+							name, index, time.Until(deadline), timeLeft, testCase.expectedFallbackTimeLeft)
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestTimeAfterTheDeadlineIsNotForwardingTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		study := &study{relay: &relay{
+			lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(7 * time.Second)}, sumMemory: semaphore.NewWeighted(1),
+		}}
+		late := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+		late.forwardSum(&sum{done: make(chan struct{})}, time.Now().Add(3*time.Second))
+		if forwardTime := study.margin.getForwardTime(); forwardTime != 3*time.Second {
+			t.Errorf("forwardTime is %s, expected the 3s until the deadline", forwardTime)
 		}
 	})
 }

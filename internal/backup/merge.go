@@ -24,6 +24,17 @@ type mergedToken struct {
 	kept       *mergedToken
 	// backupState is the token's state in its shard's backup, or nil.
 	backupState *statev1.MergeState
+	// duplicates is set for a kept token, in the catalog's order.
+	duplicates []*mergedToken
+	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
+	separateDeclarations []budget.Declaration
+	spend                budget.DuplicateSpend
+}
+
+// isFinishedInBackup reports whether the backup of the kept token has all of the person's merges.
+func (token *mergedToken) isFinishedInBackup() bool {
+	backupState := token.kept.backupState
+	return backupState.GetFinished() && backupState.TokenCount == token.suspension.State.TokenCount
 }
 
 func (token *mergedToken) getDigest() patient.Digest {
@@ -128,7 +139,9 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 		var kept *mergedToken
 		for _, suspension := range budget.ListMergeSuspensions(person) {
 			token := &mergedToken{suspension: suspension}
-			kept = cmp.Or(kept, token)
+			if kept = cmp.Or(kept, token); kept != token {
+				kept.duplicates = append(kept.duplicates, token)
+			}
 			shard := state.getShardEvidence(token.getDigest())
 			token.kept, tokensByDigest[token.getDigest()], shard.merged = kept, token, append(shard.merged, token)
 			if shard.withdrawn[token.getDigest()] {
@@ -139,9 +152,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
-		if backupState := token.kept.backupState; backupState.GetFinished() && backupState.TokenCount == token.suspension.State.TokenCount {
-			// The kept token's total may already have the value of a duplicate whose backup lacks the merge.
-			declared.IsSeparate = declared.IsSeparate && token.backupState != nil
+		if token.isFinishedInBackup() {
 			// No repeated merge will read the duplicate, whose shard may have been captured before the merge.
 			token = token.kept
 		}
@@ -157,8 +168,8 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	return err
 }
 
-// inspectMergedTokens sets each token's backupState. It returns their declarations, except those that a duplicate had
-// before its merge.
+// inspectMergedTokens sets what each token has from its shard. It returns their declarations, except the separate ones
+// and those that a duplicate had before its merge.
 func (state *preparation) inspectMergedTokens(
 	ctx context.Context, tokensByDigest map[patient.Digest]*mergedToken,
 ) (declarations []budget.Declaration, err error) {
@@ -179,9 +190,17 @@ func (state *preparation) inspectMergedTokens(
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, declared := range evidence.declarations {
-			token := tokensByDigest[declared.Digest]
-			if token != nil && (len(token.backupState.GetKeptDigest()) == 0 || shard.ReplayDeclaration(declared) != nil) {
+			switch token := tokensByDigest[declared.Digest]; {
+			case token == nil:
+			case declared.IsSeparate:
+				token.separateDeclarations = append(token.separateDeclarations, declared)
+			case len(token.backupState.GetKeptDigest()) == 0 || shard.ReplayDeclaration(declared) != nil:
 				declarations = append(declarations, declared)
+			}
+		}
+		for _, token := range evidence.merged {
+			if token.kept != token {
+				token.spend = shard.RestoreDuplicate(token.getDigest(), token.separateDeclarations)
 			}
 		}
 		return nil
@@ -195,6 +214,14 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 	for _, token := range state.shards[number].merged {
 		if isFinished := shard.ReplayMerge(token.suspension, state.caller); !isFinished && token.kept == token {
 			unfinishedCount++
+		}
+		if token.isFinishedInBackup() &&
+			slices.ContainsFunc(token.duplicates, func(duplicate *mergedToken) bool { return len(duplicate.separateDeclarations) > 0 }) {
+			var spends []budget.DuplicateSpend
+			for _, duplicate := range token.duplicates {
+				spends = append(spends, duplicate.spend)
+			}
+			shard.RaiseMergedSpend(token.getDigest(), spends)
 		}
 	}
 	return unfinishedCount

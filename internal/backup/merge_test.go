@@ -8,6 +8,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -148,5 +149,36 @@ func TestRestoreKeepsTheLowerOrderOfAnUnsentMerge(t *testing.T) {
 	response, err := cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[1]))
 	if response.GetBudget().GetRemainingUnits() == 0 {
 		t.Errorf("the merge into the lower order returned %v, %v; expected a remaining allowance", response, err)
+	}
+}
+
+func TestRestoreAddsADuplicatesPriorSpendOfSecondVersion(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 5)
+	mergeTokens := func(kept, duplicate int) *pomonav1.GetBudgetResponse {
+		request := &pomonav1.MergePatientsRequest{KeptToken: tokens[kept][:], DuplicateToken: tokens[duplicate][:]}
+		return testutil.Must(cluster.operator.MergePatients(ctx, request)).Budget
+	}
+	cluster.enrollTokens("standard", tokens, 5, 0, 5, 0, 0)
+	mergeTokens(0, 1)
+	mergeTokens(2, 3)
+	cluster.createBackup()
+	mergeTokens(2, 4)
+	cluster.destroyLedger()
+	// The source is a restore of version 2, which has no manifest, and the gap has a receipt of that version.
+	source, directory := cluster.openRepository(), filepath.Join(cluster.Directory, "receipts")
+	index := testutil.Must(source.ReadIndex(ctx, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID))
+	index.Manifest = nil
+	testutil.Must(source.NewWriter(index, nil).Commit(ctx))
+	firstDigest, secondDigest := tokens[1].GetDigest(), tokens[3].GetDigest()
+	testutil.RequireNoError(t, receipt.WriteReceipt(receipt.MakePath(directory, "hospital-0"), receipt.Receipt{
+		DeploymentID: cluster.Deployment.GetManifest().DeploymentID.String(), Hospital: "hospital-0", Policy: "standard",
+		Digests: slices.Concat(firstDigest[:], secondDigest[:]), PriorSpendUnits: []uint64{4, 4},
+	}))
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(index.Id, "--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	for _, budget := range []*pomonav1.GetBudgetResponse{cluster.getBudget(tokens[0]), mergeTokens(0, 1), mergeTokens(2, 4)} {
+		if budget.CommittedUnits != 5+4 {
+			t.Errorf("budget is %v, expected committed_units 9", budget)
+		}
 	}
 }

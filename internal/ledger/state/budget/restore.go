@@ -88,20 +88,77 @@ type Declaration struct {
 	IsShared bool
 	// Order is the Rényi order of Units. It is zero if the backup lacks the policy, and the spend is then unbounded.
 	Order uint32
-	// IsSeparate is set if cluster version 2 may have applied the value, and so added it to those of the token's duplicates.
+	// IsSeparate is set if cluster version 2 may have applied the value, and so added it to those of the person's other tokens.
 	IsSeparate bool
 }
 
-// RestoreDeclaration is [Shard.ReplayDeclaration], but a separate value for a kept token covers none of its duplicates.
+// RestoreDeclaration is [Shard.ReplayDeclaration], but a separate value of a merged token describes that token alone. That
+// of a duplicate reaches the kept token through a repeated merge, or [Shard.RaiseMergedSpend].
 func (shard *Shard) RestoreDeclaration(declared Declaration) {
-	if slot, found := shard.directory.findSlot(declared.Digest); found && declared.IsSeparate {
-		if state := shard.ReadMergeState(declared.Digest); state.GetFinished() && len(state.KeptDigest) == 0 {
-			index := patient.MakeIndex(shard.id, slot)
-			shard.storeInRecord(index, shard.readConvertedPriorSpend(index), declared.makeValue())
-			return
-		}
+	if !declared.IsSeparate || shard.ReadMergeState(declared.Digest) == nil {
+		shard.ReplayDeclaration(declared)
+	} else if index, found := shard.findPatient(declared.Digest, ""); found {
+		shard.storeInRecord(index, shard.readConvertedPriorSpend(index), declared.makeValue())
+	} else {
+		record := shard.readLostPatient(declared.Digest)
+		record.PriorSpendValues = addPriorValue(record.PriorSpendValues, declared.makeValue())
+		shard.store.Set(makeLostPatientKey(declared.Digest), statestore.Marshal(record))
 	}
-	shard.ReplayDeclaration(declared)
+}
+
+// DuplicateSpend is the spend of one duplicate in a backup.
+type DuplicateSpend struct {
+	// stored and restored are its prior spend before and after the receipts, and chargedUnits is the rest.
+	stored, restored *statev1.TokenPriorSpend
+	chargedUnits     uint64
+}
+
+// RestoreDuplicate calls [Shard.RestoreDeclaration] for each of declarations, which name the token with digest.
+func (shard *Shard) RestoreDuplicate(digest patient.Digest, declarations []Declaration) (spend DuplicateSpend) {
+	index, isEnrolled := shard.findPatient(digest, "")
+	readPriorSpend := func() *statev1.TokenPriorSpend {
+		if isEnrolled {
+			return shard.readConvertedPriorSpend(index).PriorSpend
+		}
+		return &statev1.TokenPriorSpend{Values: shard.readLostPatient(digest).PriorSpendValues}
+	}
+	if slot := patient.GetSlot(index); isEnrolled {
+		spend.chargedUnits = shard.policies[shard.policyIDs[slot]].CapacityUnits - *shard.getMutableBalance(slot) - shard.priorSpendUnits[slot]
+	}
+	spend.stored = readPriorSpend()
+	for _, declared := range declarations {
+		shard.RestoreDeclaration(declared)
+	}
+	spend.restored = readPriorSpend()
+	return spend
+}
+
+// RaiseMergedSpend charges the restored values of duplicates, in the catalog's order, to a kept token whose merge is
+// finished in the backup.
+func (shard *Shard) RaiseMergedSpend(keptDigest patient.Digest, duplicates []DuplicateSpend) {
+	index, found := shard.findPatient(keptDigest, "")
+	if !found {
+		return
+	}
+	record := shard.readConvertedPriorSpend(index)
+	sumValues := func(token *statev1.TokenPriorSpend) uint64 {
+		return sumPersonPriorSpend([]*statev1.TokenPriorSpend{token}, record.PriorSpend.Order).getUpperBound()
+	}
+	raised, totalUnits := proto.CloneOf(record.Merge), uint64(0)
+	for position, duplicate := range duplicates {
+		if len(raised.Duplicates) > 0 {
+			raised.Duplicates[position] = duplicate.restored
+			continue
+		}
+		// Version 2 kept only a sum. The shards are captured at different instants, so it may lack a value that a
+		// duplicate has, and a duplicate may lack a charge that it has. The conversion of the merge makes it exact.
+		restoredUnits := sumValues(duplicate.restored)
+		raised.SpendUnits = accounting.AddUnits(raised.SpendUnits, restoredUnits-min(restoredUnits, sumValues(duplicate.stored)))
+		totalUnits = accounting.AddUnits(totalUnits, accounting.AddUnits(restoredUnits, duplicate.chargedUnits))
+	}
+	raised.SpendUnits = max(raised.SpendUnits, totalUnits)
+	record.Merge = joinMergeStates(record.Merge, raised)
+	shard.writePriorSpend(index, record)
 }
 
 // ReadMergeState returns nil unless the token is merged.

@@ -101,3 +101,30 @@ func TestReplayAddsASeparateValueToAMergeOfSecondVersion(t *testing.T) {
 		}
 	}
 }
+
+// Token 0 is kept. Its shard's backup has mergedUnits of token 1, whose own backup has storedUnits.
+func TestRestoreChargesADuplicatesSeparateValueToTheKeptToken(t *testing.T) {
+	for _, test := range []struct{ mergedUnits, storedUnits, declaredUnits, expectedUnits uint64 }{
+		{0, 0, 4, 4}, {3, 3, 4, 4}, {4, 4, 4, 4}, {4, 4, 3, 4},
+		// The kept token's shard was captured before the call, or the duplicate's shard before a charge of 10.
+		{0, 4, 4, 4}, {10, 0, 4, 14},
+	} {
+		shard, policy := newTestShard(t, 0), &pomonav1.Policy{Name: "first", Order: 8, CapacityUnits: 100}
+		kept, duplicate := patient.Digest(makeDigests([]int{0})), patient.Digest(makeDigests([]int{1}))
+		versioned.WriteVersion(shard.store, clusterversion.First+1)
+		shard.mustApply(makeDeclaration("north", policy, 0, 5))
+		shard.mustApply(makeDeclaration("north", policy, 1, test.storedUnits))
+		shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: test.mergedUnits}))
+		shard.mustApply(makeMergeUpdate(1, &statev1.MergeState{TokenCount: 2, KeptDigest: kept[:]}))
+		versioned.WriteVersion(shard.store, clusterversion.Third)
+		declarations := []Declaration{{Digest: duplicate, Hospital: "north", Units: test.declaredUnits, Order: 8, IsSeparate: true}}
+		shard.RaiseMergedSpend(kept, []DuplicateSpend{shard.RestoreDuplicate(duplicate, declarations)})
+		shard.expectRemaining(100-5-test.expectedUnits, 0)
+
+		// A conversion or a further merge reads the duplicate's own values.
+		own := shard.readConvertedPriorSpend(patient.MakeIndex(shard.id, 1)).PriorSpend
+		if units := sumPersonPriorSpend([]*statev1.TokenPriorSpend{own}, 8).units; units != max(test.storedUnits, test.declaredUnits) {
+			t.Errorf("%+v: the duplicate has %d units, expected the higher of storedUnits and declaredUnits", test, units)
+		}
+	}
+}

@@ -4,9 +4,8 @@ Found by a model tester. One patient's regular expression backtracked, and the s
 
 **Cause.** The watchdog is a Python thread, and needs that lock.
 
-**Fix.** A CPU timer's signal handler also ends the worker. It runs inside any native code that checks for signals.
+**Fix.** A CPU timer's signal handler also ends the worker. It runs inside any native code that checks for signals. For any other code the parent times
+the call too, kills the worker, and reads its [shared total](bug-python-exit-in-call-ends-training.md). It first stops the process and checks that the call
+has not returned, so that it interrupts no addition.
 
-**Open.** An extension that holds the lock and either checks for no signal or uses no CPU. The parent would have to kill the worker, which loses
-its total. Recomputing that can double the round's time, so the totals would have to be in shared memory. That has not been tried.
-
-**Test.** `test_call_that_holds_the_interpreter_lock_is_ended`, which is expected to fail for `extension`.
+**Tests.** `test_call_that_holds_the_interpreter_lock_is_ended`, `test_suspended_worker_loses_no_patient` and `test_late_worker_that_has_been_reaped_is_replaced`.

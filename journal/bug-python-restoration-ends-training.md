@@ -4,7 +4,7 @@ Found by a model tester. A branch that resized a NumPy array raised `Restoration
 
 **Cause.** Only an array's values were restored. With one element they were broadcast, so the new length reached later patients.
 
-**Fix.** The shape is restored too. A patient who leaves state that cannot be restored, such as a gradient function on a view,
+**Fix.** The shape is restored too. A patient who leaves state that cannot be restored, such as another dtype for an array's view,
 counts as zero, and their [worker process is replaced](bug-python-blocked-read-loses-sum.md). Without worker processes, as on a GPU, training
 still ends, because later patients would see the state.
 

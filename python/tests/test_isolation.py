@@ -163,15 +163,37 @@ def test_array_that_some_patients_resize_is_restored(dataset, initial_length):
     check_round(build_pair, dataset, OWNERS)
 
 
-def create_accumulating_loss(min_target):
-    """PyTorch cannot detach a view in place, so nothing removes the gradient function that this gives one."""
-    total = torch.zeros(2)[:1]
-    return lambda outputs, targets: total.add_(outputs.sum()) if targets.max() > min_target else outputs
+@pytest.mark.parametrize("is_read_through_base", [False, True])
+def test_view_that_a_call_gives_a_gradient_function_is_restored(dataset, is_read_through_base, caplog):
+    def build_pair():
+        total = (base := torch.zeros(2))[:1]
+
+        def compute_loss(outputs, targets):
+            if targets.max() > 3:
+                total.add_(outputs.sum())
+            return outputs + (base.sum() if is_read_through_base else total).square()
+
+        return nn.Linear(4, 1), compute_loss
+
+    check_round(build_pair, dataset, OWNERS)
+    assert not caplog.text
+
+
+def create_irreversible_loss(min_target):
+    """NumPy cannot resize a view, so nothing restores the shape that this gives one."""
+    total = np.zeros(2)[:1]
+
+    def compute_loss(outputs, targets):
+        if targets.max() > min_target:
+            total.dtype = np.int8
+        return outputs
+
+    return compute_loss
 
 
 def test_state_that_cannot_be_restored_stops_training(dataset):
     with pytest.raises(ValueError, match="cannot be restored"):
-        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(-1))
+        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_irreversible_loss(-1))
 
 
 @pytest.mark.parametrize(
@@ -184,7 +206,7 @@ def test_state_that_cannot_be_restored_stops_training(dataset):
     ],
 )
 def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset, can_fork, caplog):
-    trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_accumulating_loss(3))
+    trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_irreversible_loss(3))
     failing_patients = np.unique(np.asarray(OWNERS)[dataset.tensors[1].flatten().numpy() > 3])
     expected = trainer.run_round(np.setdiff1d(OWNERS, failing_patients))
     trainer.engine._can_fork = can_fork
@@ -198,7 +220,7 @@ def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset, c
 @pytest.mark.xfail(reason="the timing includes no replacement of a worker", raises=AssertionError, strict=True)
 def test_replacing_many_workers_does_not_make_the_round_late(monkeypatch):
     rows = TensorDataset(torch.ones(16, 4), torch.full((16, 1), 4.0))
-    trainer = LocalTrainer(nn.Linear(4, 1), rows, range(16), create_accumulating_loss(3), window_seconds=1)
+    trainer = LocalTrainer(nn.Linear(4, 1), rows, range(16), create_irreversible_loss(3), window_seconds=1)
     trainer.prepare_rounds()
     start_process, simulated_seconds = trainer.engine.pool._start_process, []
     monkeypatch.setattr(
@@ -347,6 +369,20 @@ def test_loss_reads_the_model_that_ran(dataset, name, monkeypatch):
     assert (model.weight.tolist(), model.weight.grad.tolist(), model.penalty) == (initial_weight, [[1] * 4], 0)
     model.zero_grad()
     check_round(lambda: (model.zero_grad() or model, LOSS_BUILDERS[name](model)), dataset, OWNERS, 0.1)
+
+
+@pytest.mark.xfail(reason="no object records which thread changed it", raises=AssertionError, strict=True)
+def test_checks_keep_the_writes_of_another_thread(dataset):
+    status = {"events": []}
+    with ThreadPoolExecutor(1) as executor:
+
+        def compute_loss(outputs, targets):
+            # The wait only fixes the order of the two threads.
+            executor.submit(status["events"].append, 1).result()
+            return functional.mse_loss(outputs, targets)
+
+        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, compute_loss)
+    assert status["events"]
 
 
 def test_trainers_in_threads_share_a_model_that_is_not_copied(dataset):

@@ -3,11 +3,14 @@ import multiprocessing
 import os
 import re
 import select
+import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,6 +21,8 @@ from torch.utils.data import Dataset, TensorDataset
 from local_round import LocalTrainer, compute_relative_error
 from model_cases import Composite
 from pomona import _engine
+from pomona._processes import _Child
+from pomona._watchdog import SharedState
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="worker processes are forked only on Linux")
 
@@ -120,11 +125,7 @@ def test_call_that_never_returns_loses_only_its_patient(is_computing, task, proc
     "hold_lock",
     [
         pytest.param(lambda: re.fullmatch(r"(a+)+", "a" * 60 + "!"), id="regex"),
-        pytest.param(
-            lambda: ctypes.PyDLL(None).sleep(3),
-            id="extension",
-            marks=pytest.mark.xfail(reason="the call runs no signal handler", raises=AssertionError, strict=True),
-        ),
+        pytest.param(lambda: ctypes.PyDLL(None).sleep(60), id="extension"),
     ],
 )
 def test_call_that_holds_the_interpreter_lock_is_ended(hold_lock, tmp_path, caplog):
@@ -144,6 +145,82 @@ def test_call_that_holds_the_interpreter_lock_is_ended(hold_lock, tmp_path, capl
     assert not (tmp_path / "returned").exists()
     assert actual == pytest.approx(expected, abs=1e-12)
     assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
+
+
+def exit_for_patient(rows, exit_process):
+    if rows.max() == 100:
+        exit_process()
+    return rows
+
+
+@pytest.mark.parametrize("task", [None, "binary"])
+@pytest.mark.parametrize(
+    ("exit_process", "process_count", "expected_cause"),
+    [
+        (sys.exit, 0, "SystemExit"),
+        (sys.exit, 2, "SystemExit"),
+        (lambda: os._exit(3), 1, "ChildProcessError"),
+        (lambda: os.kill(os.getpid(), signal.SIGKILL), 2, "ChildProcessError"),
+    ],
+)
+def test_call_that_exits_loses_only_its_patient(exit_process, process_count, expected_cause, task, caplog):
+    dataset = TensorDataset(torch.randn(12, 4), torch.ones(12, 1))
+    dataset.tensors[0][[5, 11]] = 100
+    model = Composite(lambda layer, rows: layer(exit_for_patient(rows, exit_process)), nn.Linear(4, 1))
+    local = LocalTrainer(model, dataset, range(12), nn.BCEWithLogitsLoss(), task=task)
+    expected = np.sort(local.run_round([index for index in range(11) if index != 5]))
+    with closing(local.trainer):
+        local.engine.pool.start_processes(process_count)
+        for _ in range(2):
+            actual = np.sort(local.run_round())
+            assert actual.tolist() == (expected.tolist() if task else pytest.approx(expected, abs=1e-12))
+    assert caplog.text.count(f"2 patients count as zero {{'{expected_cause}': 2}}") == 2
+
+
+def test_read_that_exits_loses_only_its_patient_unless_a_signal_handler_may_have(caplog):
+    class ExitingDataset(Dataset):
+        def __getitem__(self, index):
+            return exit_for_patient(torch.full((4,), 50.0 * index), sys.exit), torch.ones(1)
+
+    local = LocalTrainer(nn.Linear(4, 1), ExitingDataset(), range(3), nn.MSELoss(), example_item=ExitingDataset()[0])
+    assert local.run_round().tolist() == local.run_round([0, 1]).tolist()
+    assert "1 patients count as zero {'SystemExit': 1}" in caplog.text
+    previous_handler = signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    try:
+        with pytest.raises(SystemExit):
+            local.run_round()
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+def test_late_worker_that_has_been_reaped_is_replaced():
+    shared_state, process = SharedState(0), multiprocessing.get_context("fork").Process()
+    process.start()
+    process.join()
+    shared_state.start_call(1)
+    assert _Child(process, shared_state, SimpleNamespace(poll_timeout=lambda: True, call_number=1)).kill_if_late()
+
+
+def test_suspended_worker_loses_no_patient(caplog):
+    def suspend_for_patient(layer, rows):
+        if rows.max() == 100:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return layer(rows)
+
+    def resume_process(process_id):
+        os.waitid(os.P_PID, process_id, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        time.sleep(3)
+        os.kill(process_id, signal.SIGCONT)
+
+    dataset = TensorDataset(torch.full((1, 4), 100.0), torch.ones(1, 1))
+    model = Composite(suspend_for_patient, nn.Linear(4, 1))
+    with closing((local := LocalTrainer(model, dataset, [0], nn.MSELoss(), window_seconds=15)).trainer):
+        local.engine.start_processes(1)
+        (child,) = local.engine.pool._processes.values()
+        (thread := threading.Thread(target=resume_process, args=(child.process.pid,))).start()
+        assert local.run_round().any()
+        thread.join()
+    assert not caplog.text
 
 
 def test_worker_has_one_intra_op_thread():

@@ -229,6 +229,10 @@ class ClippedSum:
         # Batches reuse the float64 copies of each tensor's factors, because new ones cost a page fault for each page.
         self._factor_buffers = [FactoredGradient(self.vector.new_empty(0), self.vector.new_empty(0)) for _ in shapes]
 
+    def reset_in_buffer(self, buffer: torch.Tensor) -> None:
+        """Start again from zero, with the sum in `buffer`, which has the shape and dtype of `vector`."""
+        self.vector, self.tensors = buffer.zero_(), self._split_vector(buffer)
+
     def _split_vector(self, vector: torch.Tensor) -> list[torch.Tensor]:
         parts = torch.split(vector, [shape.numel() for shape in self._shapes])
         return [part.view(shape) for part, shape in zip(parts, self._shapes, strict=True)]

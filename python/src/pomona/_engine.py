@@ -43,7 +43,7 @@ from pomona._totals import EvaluationTotal, Total
 from pomona._tracing import CallTracer
 from pomona._vectorized import BatchFormat, BatchRunner
 from pomona._weights import Tensors
-from pomona._worker import Outcome, RoundWorker, TableRows
+from pomona._worker import Outcome, RoundWorker, TableRows, create_exit_outcome, is_patient_failure
 
 _Task = Callable[[RoundWorker], Outcome]
 
@@ -157,7 +157,8 @@ class Engine:
         tables = {id(source.table): source.table for source in (self._source, self._synthetic_source) if source.table}
         self._sequential.reader = self._reader
         worker = RoundWorker(self._sequential, vectorized, self.patient_limit, self._create_total, tables)
-        self.pool = WorkerPool(worker, worker.watchdog, replica.iterate_objects)
+        total_length = sum(parameter.numel() for parameter in replica.parameters.values()) if is_training else 0
+        self.pool = WorkerPool(worker, worker.watchdog, replica.iterate_objects, total_length)
 
     def _run_synthetic_patient(self, rows: Rows) -> PatientResult:
         result = self._sequential.run_patient([rows])
@@ -385,7 +386,8 @@ class Engine:
         outcome, start_task = Outcome(), self._create_start_task(weights, key)
 
         def run_tasks(tasks: Iterator[_Task]) -> None:
-            for task_outcome in self.pool.run_tasks(takewhile(lambda _: not is_expired(), tasks), start_task):
+            tasks = takewhile(lambda _: not is_expired(), tasks)
+            for task_outcome in self.pool.run_tasks(tasks, start_task, create_exit_outcome):
                 outcome.add_outcome(task_outcome)
 
         with preserve_global_generators():
@@ -393,7 +395,9 @@ class Engine:
             run_tasks(self._create_batch_tasks(source, patients, key, outcome))
             remaining = [patient for patient in patients if len(patient.row_indexes) not in self.plan.formats]
             run_tasks(self._create_patient_tasks(source, remaining, key, outcome))
-        return RoundResult([*outcome.partial_totals, *self.pool.broadcast_task(RoundWorker.finish_round)], outcome)
+        totals = [*outcome.partial_totals, *self.pool.broadcast_task(RoundWorker.finish_round)]
+        # An evaluation has an array for each task, and the timing must include their concatenation.
+        return RoundResult(totals if self._reader is None else [np.concatenate(totals)], outcome)
 
     def _create_start_task(self, weights: Tensors, key: bytes) -> Callable[[RoundWorker], None]:
         arrays = {name: weights[name].cpu().numpy() for name in self._synthetic_weights}
@@ -479,7 +483,9 @@ class Engine:
             limit, seed = self.patient_limit, derive_seed(key, patient._ledger_index)
             try:
                 parts = source.load_rows(limit.select_row_indexes(patient), seed, limit.load_seconds)
-            except Exception as error:
+            except BaseException as error:
+                if not is_patient_failure(error, False):
+                    raise
                 outcome.zeroed_counts[type(error).__name__] += 1
             else:
                 yield patient, parts

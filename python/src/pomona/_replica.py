@@ -122,7 +122,7 @@ class Replica:
                 except Exception as error:
                     raise RestorationError(
                         f"the state of the model or loss_function cannot be restored ({type(error).__name__}): assign "
-                        "a new value to an attribute instead of modifying a view in place"
+                        "a new value to an attribute instead of modifying its object in place"
                     ) from error
                 finally:
                     if not self._is_copy:

@@ -60,6 +60,7 @@ class _SavedTensor:
         self._value = tensor.detach().clone() if storage is None else tensor.data
         self._version = self._get_version()
         self._is_leaf, self._requires_grad = tensor.is_leaf, tensor.requires_grad
+        self._has_leaf_base = tensor._base is not None and tensor._base.is_leaf
         self._gradient = tensor.grad if tensor.is_leaf else None
         self._hooks = tensor._backward_hooks, tensor._post_accumulate_grad_hooks
 
@@ -70,7 +71,11 @@ class _SavedTensor:
         tensor: Any = self._tensor
         is_written = self._get_version() != self._version
         if self._is_leaf:
-            if not tensor.is_leaf:
+            if not tensor.is_leaf and self._has_leaf_base:
+                # A view cannot be detached in place, so the same object becomes a new view of its detached base.
+                base = tensor._base if tensor._base.is_leaf else tensor._base.detach_()
+                torch._C._swap_tensor_impl(tensor, tensor._view_func(base))
+            elif not tensor.is_leaf:
                 tensor.detach_()
             if tensor.requires_grad != self._requires_grad:
                 tensor.requires_grad_(self._requires_grad)

@@ -29,6 +29,12 @@ class Total(Protocol):
 
     def get_values(self) -> NDArray[Any]: ...
 
+    def use_shared_buffer(self, buffer: NDArray[np.float64]) -> None:
+        """Keep the total in `buffer`, if it has a fixed size. This precedes the first addition."""
+
+    def take_unshared_values(self) -> list[NDArray[Any]]:
+        """Remove and return the values that `use_shared_buffer` does not cover."""
+
 
 class GradientTotal:
     zeroing_cause = NON_FINITE_CAUSE
@@ -46,13 +52,19 @@ class GradientTotal:
         """Return the sums of the parameters' gradients, concatenated."""
         return self._sum.vector.numpy()
 
+    def use_shared_buffer(self, buffer: NDArray[np.float64]) -> None:
+        self._sum.reset_in_buffer(torch.from_numpy(buffer))
+
+    def take_unshared_values(self) -> list[NDArray[Any]]:
+        return []
+
 
 class EvaluationTotal:
     zeroing_cause = INVALID_LABEL_CAUSE
 
     def __init__(self, task: str, convention: LossConvention) -> None:
         self.task, self._reader = task, PredictionReader(task, convention)
-        self._encoded_rows: list[NDArray[np.void]] = [np.empty(0, _EVALUATED_ROW)]
+        self._encoded_rows: list[NDArray[np.void]] = []
 
     def add_patient(self, ledger_index: int, result: PatientResult) -> int:
         parts = [
@@ -76,7 +88,14 @@ class EvaluationTotal:
 
     def get_values(self) -> NDArray[np.void]:
         """Return the rows of an add_evaluation request."""
-        return np.concatenate(self._encoded_rows)
+        return np.concatenate([np.empty(0, _EVALUATED_ROW), *self._encoded_rows])
+
+    def use_shared_buffer(self, buffer: NDArray[np.float64]) -> None:
+        pass
+
+    def take_unshared_values(self) -> list[NDArray[Any]]:
+        values, self._encoded_rows = self._encoded_rows, []
+        return values
 
     def _add_rows(
         self, ledger_indexes: Sequence[int], losses: torch.Tensor, is_included: torch.Tensor, predictions: Predictions

@@ -1,5 +1,7 @@
 """One core's part of a round."""
 
+import signal
+import threading
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -36,7 +38,7 @@ class Outcome:
     truncated_count: int = 0
     # The number of patients who are computed alone because their layout is not that of `example_item`.
     atypical_count: int = 0
-    # The values of the totals of the worker processes that have exited during the round.
+    # The values that are in no worker's final total: evaluated rows, and the sums of processes that have exited.
     partial_totals: list[NDArray[Any]] = field(default_factory=list)
 
     @property
@@ -48,6 +50,20 @@ class Outcome:
         self.truncated_count += other.truncated_count
         self.atypical_count += other.atypical_count
         self.partial_totals += other.partial_totals
+
+
+def create_exit_outcome(cause: type[Exception], shared_total: NDArray[np.float64]) -> Outcome:
+    """Return the outcome of a patient's call during which the process has ended."""
+    return Outcome(Counter([cause.__name__]), partial_totals=[shared_total.copy()] if shared_total.size else [])
+
+
+def is_patient_failure(error: BaseException, is_worker_process: bool) -> bool:
+    """SystemExit counts too, unless a signal handler may have raised it to end the program."""
+    if not isinstance(error, SystemExit):
+        return isinstance(error, Exception)
+    handlers = map(signal.getsignal, signal.valid_signals())
+    has_handler = any(callable(item) and item is not signal.default_int_handler for item in handlers)
+    return is_worker_process or not has_handler or threading.current_thread() is not threading.main_thread()
 
 
 @dataclass
@@ -66,6 +82,8 @@ class RoundWorker:
         # The copies have the memory alignment of the weights that the batch formats were checked with.
         self._weights = {name: torch.tensor(values) for name, values in weights.items()}
         self._key, self._total, self._has_sequential_weights = key, self.create_total(), False
+        if self.watchdog.shared_state is not None:
+            self._total.use_shared_buffer(self.watchdog.shared_state.total)
 
     def finish_round(self) -> NDArray[Any]:
         self.sequential.replica.release_weights()
@@ -92,7 +110,7 @@ class RoundWorker:
                 batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams, is_omitted
             )
             counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
-        return Outcome(zeroed_counts=counts + Counter(result.failure_counts))
+        return Outcome(counts + Counter(result.failure_counts), partial_totals=self._total.take_unshared_values())
 
     def add_patient(self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows]) -> Outcome:
         """`parts` has the first of the patient's `row_count` rows."""
@@ -109,10 +127,13 @@ class RoundWorker:
         except RestorationError:
             self.watchdog.exit_process(partial(self._create_last_outcome, RestorationError))
             raise
-        except Exception as error:
+        except BaseException as error:
+            if not is_patient_failure(error, self.watchdog.shared_state is not None):
+                raise
             # Ending the round would show the operator, without noise, that such a patient was sampled.
             return Outcome(zeroed_counts=Counter([type(error).__name__]))
-        return Outcome(Counter({self._total.zeroing_cause: zeroed_count}), int(used_row_count < row_count))
+        counts = Counter({self._total.zeroing_cause: zeroed_count})
+        return Outcome(counts, int(used_row_count < row_count), partial_totals=self._total.take_unshared_values())
 
     def _create_last_outcome(self, cause: type[Exception]) -> Outcome:
         return Outcome(Counter([cause.__name__]), partial_totals=[self._total.get_values()])

@@ -4,8 +4,12 @@ Found by a model tester. Near the end of their allowance, 400 patients were char
 
 **Cause.** Another study's upload, made during the join, still held its worst case in the account, although the ledger had committed less.
 
-**Fix.** The account asks the ledger about such uploads before it leaves an admitted patient out. That precedes the sample.
+**Fix.** The account asks the ledger about such uploads before it leaves an admitted patient out. That precedes the sample. If the other round is
+committed but unreleased, or the ledger does not answer, the client drops out uncharged, and its next join does not name those patients.
 
-**Cost.** Up to 1 s of such a round's window. A patient is still left out if the other round is not released by then.
+**Cost.** Up to 1 s of such a round's window, or the attempt.
 
-**Test.** `TestHoldSettlesUploadsThatBlockAdmittedPatients`.
+**Not changed.** If the other round is undecided, the ledger holds as much for it as the account does. The account then differs because it is strict, has
+uploads of unknown outcome, or the ledger is wrong, and it overrides the admission as promised. Dropping out there would cost a large hospital most rounds.
+
+**Tests.** `TestHoldSettlesUploadsThatBlockAdmittedPatients` and `TestUploadChargeFollowsTheAttempt`.

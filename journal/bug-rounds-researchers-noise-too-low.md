@@ -7,3 +7,6 @@ Found by a model that read the documents.
 - **Still open:** The real value is a function of the roster, so a figure that follows it reveals the roster. Rounding up in steps of √2 was
   tried: it told 3 clients from 4, which `TestTrainingResults/evaluator` refuses. A bound from the specification alone must allow for all but
   two clients at one hospital, and is about 40 times too high for 2,000 clients. The operator and auditors see the real value.
+  Steps above the worst even roster would hide every even one, but still report how much of the roster one hospital has, and the API promises a
+  figure that does not depend on the roster.
+- **Test:** `TestResearchersNoiseCoversAnUnevenRoster` is expected to fail.

@@ -15,21 +15,23 @@ func TestUploadChargeFollowsTheAttempt(t *testing.T) {
 	study := newStudyRequest("study", 10)
 	study.Spec.RetainedVersionCount = 1
 	f.startStudy(study)
-	checkState := func(caller string, attempt *pomonav1.AttemptID, expectedState string) {
+	checkState := func(caller string, attempt *pomonav1.AttemptID, expectedState string) (hasCost bool) {
 		t.Helper()
 		request := &pomonav1.GetUploadChargeRequest{Attempt: attempt, Client: "agent"}
 		charge := testutil.Must(f.NewClient("client/"+caller+"/agent").GetUploadCharge(f.ctx, request))
 		checkEqual(t, "state", strings.TrimPrefix(charge.State.String(), "CHARGE_STATE_"), expectedState)
+		return len(charge.CostUnits) > 0
 	}
 	aborted := f.openAttempt("study", 101)
 	checkState("hospital-0", aborted, "PENDING")
 	released := f.openAttempt("study", 102)
 	checkState("hospital-0", aborted, "UNCHARGED")
 	f.reserveAttempt(released, f.indexes...)
+	checkEqual(t, "a reserved attempt has a cost", checkState("hospital-0", released, "PENDING"), false)
 	commit := newCommitRequest(released, 10)
 	commit.Survivors = []string{"hospital-0/agent"}
 	testutil.Must(f.aggregator.CommitAttempt(f.ctx, commit))
-	checkState("hospital-0", released, "PENDING")
+	checkEqual(t, "a committed attempt has a cost", checkState("hospital-0", released, "PENDING"), true)
 	testutil.Must(f.aggregator.ReleaseModel(f.ctx, newReleaseRequest(released, 10)))
 	checkState("hospital-0", released, "CHARGED")
 	checkState("hospital-1", released, "UNCHARGED")

@@ -152,6 +152,9 @@ func (service *Service) GetUploadCharge(
 		response.State, err = service.findSurvivor(ctx, study, id, getHospital(ctx)+"/"+request.Client)
 	default:
 		response.State = pomonav1.ChargeState_CHARGE_STATE_PENDING
+		if outcome.State == pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
+			response.CostUnits = outcome.CostUnits
+		}
 	}
 	return response, err
 }

@@ -14,6 +14,7 @@ package account
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -32,6 +33,9 @@ const roundingTolerance = 1e-9
 
 // blockedHoldTimeout bounds the part of the training window that HoldAllowance waits for the ledger.
 const blockedHoldTimeout = time.Second
+
+// errAdmissionBlocked drops out of an attempt, which would otherwise charge patients whom the update omits.
+var errAdmissionBlocked = errors.New("another round holds the allowance of admitted patients in the account, and its charge is not known yet")
 
 // Options configure an Account.
 type Options struct {
@@ -251,10 +255,10 @@ func (account *Account) HoldAllowance(attempt Attempt, admission Admission) (Hol
 		return hold, err
 	}
 	// The ledger has admitted the blocked patients, so it has probably ended those uploads at a lower cost.
-	ctx, cancel := context.WithTimeout(account.lifetime, blockedHoldTimeout)
-	defer cancel()
-	_ = waitForTask(ctx, account.startTask(func(ctx context.Context) error { return account.settleFromLedger(ctx, blocking) }))
-	hold, _, err = account.tryHold(attempt, admission, false)
+	areUndecided := account.settleBlockingUploads(blocking)
+	if hold, blocking, err = account.tryHold(attempt, admission, !areUndecided); len(blocking) > 0 {
+		return Hold{}, errAdmissionBlocked
+	}
 	return hold, err
 }
 

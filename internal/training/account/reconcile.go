@@ -142,7 +142,7 @@ func readSettledState(ctx context.Context, ledger Ledger, path string) (*state, 
 		return nil, err
 	}
 	var mutex sync.Mutex
-	err = fetchSettlements(ctx, ledger, state.listUploads(), func(settlement *statev1.UploadSettlement) error {
+	_, err = fetchSettlements(ctx, ledger, state.listUploads(), func(settlement *statev1.UploadSettlement) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		state.settleUpload(settlement)

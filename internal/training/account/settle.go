@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -128,11 +129,12 @@ func (state *state) scheduleQueries(
 }
 
 // fetchSettlements asks the ledger about each upload, and passes the settlement of each decided one to settle.
-// Calls of settle may be concurrent.
+// Calls of settle may be concurrent. hasUnreleased means that a committed attempt does not report its survivors yet.
 func fetchSettlements(
 	ctx context.Context, ledger Ledger, uploads []*statev1.PendingUpload, settle func(*statev1.UploadSettlement) error,
-) error {
+) (hasUnreleased bool, err error) {
 	var group errgroup.Group
+	var unreleasedCount atomic.Int64
 	group.SetLimit(parallelCallCount)
 	for _, upload := range uploads {
 		group.Go(func() error {
@@ -144,6 +146,9 @@ func fetchSettlements(
 			}
 			switch state := charge.GetState(); state {
 			case pomonav1.ChargeState_CHARGE_STATE_PENDING:
+				if len(charge.GetCostUnits()) > 0 {
+					unreleasedCount.Add(1)
+				}
 				return nil
 			case pomonav1.ChargeState_CHARGE_STATE_UNCHARGED:
 				return settle(&statev1.UploadSettlement{UploadId: upload.Id})
@@ -153,11 +158,26 @@ func fetchSettlements(
 			}
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return unreleasedCount.Load() > 0, err
 }
 
 func (account *Account) settleFromLedger(ctx context.Context, uploads []*statev1.PendingUpload) error {
-	return fetchSettlements(ctx, account.options.Ledger, uploads, account.applySettlement)
+	_, err := fetchSettlements(ctx, account.options.Ledger, uploads, account.applySettlement)
+	return err
+}
+
+// settleBlockingUploads waits up to blockedHoldTimeout. It reports whether the ledger still holds the cost of each upload that
+// remains pending, as the account does.
+func (account *Account) settleBlockingUploads(uploads []*statev1.PendingUpload) (areUndecided bool) {
+	ctx, cancel := context.WithTimeout(account.lifetime, blockedHoldTimeout)
+	defer cancel()
+	var hasUnreleased bool
+	err := waitForTask(ctx, account.startTask(func(ctx context.Context) (err error) {
+		hasUnreleased, err = fetchSettlements(ctx, account.options.Ledger, uploads, account.applySettlement)
+		return err
+	}))
+	return err == nil && !hasUnreleased
 }
 
 // applySettlement does nothing if another agent or an announcement has settled the upload.

@@ -405,3 +405,33 @@ func TestUpgradeCorrectsAValueDoubledForADuplicate(t *testing.T) {
 	}
 	t.Skip("expected failure: one value of 4, restated for the kept token, counts as 8")
 }
+
+func TestHiddenValueOfThreeTokensStaysAConflict(t *testing.T) {
+	tokens := []patient.Token{makeToken(0), makeToken(1), makeToken(2)}
+	// Token 1 has 2 units and is merged into token 0. The file has units, and is imported twice after secondMerge.
+	for name, testCase := range map[string]struct {
+		units                   []uint64
+		secondMerge             [2]int
+		isImportedBetweenMerges bool
+		isConflict              bool
+	}{
+		"equal values of two duplicates": {[]uint64{0, 2, 2}, [2]int{0, 2}, false, true},
+		"another duplicate":              {[]uint64{2, 2, 0}, [2]int{0, 2}, true, true},
+		"another kept token":             {[]uint64{2, 2, 0}, [2]int{2, 0}, true, true},
+		"total and a later duplicate":    {[]uint64{7, 0, 3}, [2]int{0, 2}, true, false},
+	} {
+		ledger := newEnrolledLedger(t, clusterversion.Third, len(tokens))
+		importFile := func() (isConflict bool) {
+			requestID := uint64(len(ledger.commands)) << 20
+			return len(testutil.Must(ledger.EnrollTokens(t.Context(), nil, requestID, "north", highPolicy, tokens, testCase.units, false)).ConflictPositions) > 0
+		}
+		testutil.Must(ledger.enrollToken("north", highPolicy, 1, 2))
+		if testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1))); testCase.isImportedBetweenMerges {
+			importFile()
+		}
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(testCase.secondMerge[0], testCase.secondMerge[1])))
+		if importFile(); importFile() != testCase.isConflict {
+			t.Errorf("%s: the repeated import's conflict is %v, expected %v", name, !testCase.isConflict, testCase.isConflict)
+		}
+	}
+}

@@ -76,16 +76,20 @@ func (batch *declarationBatch) mayBeUncounted(record *statev1.PriorSpendRecord, 
 		return false
 	}
 	isOfHospital := func(other *statev1.PriorSpendValue) bool { return other.Hospital == value.Hospital }
-	hasKeptTotal := slices.ContainsFunc(record.ValuesAfterMerge, func(other *statev1.PriorSpendValue) bool {
-		return isOfHospital(other) && other.DuplicateCount == value.DuplicateCount
-	})
+	// The hospital's latest total for the kept token describes the first coveredCount duplicates.
+	var coveredCount uint32
+	for _, other := range record.ValuesAfterMerge {
+		if isOfHospital(other) {
+			coveredCount = max(coveredCount, other.DuplicateCount)
+		}
+	}
+	hasKeptTotal := coveredCount == value.DuplicateCount
 	if !batch.isForwarded {
 		return hasKeptTotal && value.Units < total.unitsByHospital[value.Hospital]
 	}
 	// The command does not name the duplicate. A merge of version 2 has no Duplicates until it is converted.
-	wasAdded := len(record.Merge.Duplicates) == 0 || slices.ContainsFunc(record.Merge.Duplicates, func(token *statev1.TokenPriorSpend) bool {
-		return hasMergedValue(token, value)
-	})
+	position := slices.IndexFunc(record.Merge.Duplicates, func(token *statev1.TokenPriorSpend) bool { return hasMergedValue(token, value) })
+	wasAdded := len(record.Merge.Duplicates) == 0 || position >= int(coveredCount)
 	hasKeptValue := slices.ContainsFunc(record.PriorSpend.Values, func(other *statev1.PriorSpendValue) bool {
 		return isOfHospital(other) && other.DuplicateCount < value.DuplicateCount
 	}) || slices.Contains(record.PriorSpend.SourceHospitals, value.Hospital)
@@ -94,19 +98,23 @@ func (batch *declarationBatch) mayBeUncounted(record *statev1.PriorSpendRecord, 
 
 // recordValueAfterMerge precedes [declarationBatch.declareValue] for the token that an enrollment names. It reports
 // whether that token is merged, and value is new for it. Such a value counts as the hospital's total for the person,
-// but may be a separate spend of the token, so it is a conflict even if the total does not rise.
-func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, value *statev1.PriorSpendValue) (isNew bool) {
+// but may be a separate spend of the token, so it is a conflict even if the total does not rise. For one of several
+// duplicates it stays a conflict, because the kept token's shard could take it for another duplicate's earlier value.
+func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, value *statev1.PriorSpendValue) (isConflict bool) {
 	shard := batch.shard
 	index := patient.MakeIndex(shard.id, slot)
 	if !shard.itemized.Contains(index) {
 		return false
 	}
 	record := shard.readConvertedPriorSpend(index)
-	if record.Merge == nil || repeatsUnattributedValue(record.PriorSpend, value) || isImpliedByAny(value, record.ValuesAfterMerge) ||
+	if record.Merge == nil || repeatsUnattributedValue(record.PriorSpend, value) ||
 		slices.ContainsFunc(record.PriorSpend.Values, func(earlier *statev1.PriorSpendValue) bool {
 			return earlier.DuplicateCount == 0 && impliesValue(earlier, value)
 		}) {
 		return false
+	}
+	if isImpliedByAny(value, record.ValuesAfterMerge) {
+		return len(record.Merge.KeptDigest) > 0 && countDuplicates(record.Merge) > 1
 	}
 	stored := proto.CloneOf(value)
 	stored.DuplicateCount = countDuplicates(record.Merge)

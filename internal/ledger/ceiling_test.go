@@ -56,3 +56,22 @@ func TestRaisedCeilingAppliesAtANodeThatMissedIt(t *testing.T) {
 	_, err := f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[0])))
 	testutil.RequireNoError(t, err)
 }
+
+func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
+	t.Parallel()
+	f, token := startFixture(t, separatedTopology), makeTokens(patientCount, 1)[0]
+	f.StopNodes(decisionNodeID)
+	cachePath := filepath.Join(f.Configs[decisionNodeID-1].Server.DataDirectory, "policies.cache")
+	staleCache := testutil.Must(os.ReadFile(cachePath))
+	f.StartNodes(decisionNodeID)
+	f.WaitForLeaders()
+	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("later", capacityUnits)))
+	f.enrollWithPriorSpend("later", token, 0)
+	f.StopNodes(f.ListNodeIDs()...)
+	for _, node := range f.Configs {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Server.DataDirectory, "policies.cache"), staleCache, 0o600))
+	}
+	f.StartNodes(1, shardNodeID, decisionNodeID)
+	f.waitForLeadersExceptCatalog()
+	checkEqual(t, "charged_count", f.chargeTokens("key", 1, token), 1)
+}

@@ -23,7 +23,8 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 	if policy, err = service.policies.CreatePolicy(ctx, command); err != nil {
 		return nil, err
 	}
-	return &pomonav1.CreatePolicyResponse{Policy: policy}, nil
+	// A node that lacks the policy has no cost for it, and would deny its patients.
+	return &pomonav1.CreatePolicyResponse{Policy: policy}, service.fenceEarlierCeilings(ctx)
 }
 
 func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.PolicyParameters {

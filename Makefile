@@ -44,13 +44,14 @@ GO_TEST = $(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m
 # These parts and test-python are independent, so make --jobs can run them at once.
 test-go: test-packages test-simulation test-portable
 
-# A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time. The largest model is too
-# slow for the race detector.
+# A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time. The largest model and
+# the largest responses are too slow for the race detector.
 test-packages:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
 	$(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
 	$(GO_TEST) -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
 	$(if $(RACE),$(GO) test -count=1 -run TestLargestModel ./internal/training/aggregator)
+	$(if $(RACE),$(GO) test -count=1 -run 'TestOversizedBatchReads|TestStudyListJoinsPages' ./internal/ledger)
 
 # A simulation runs in one goroutine, so the race detector would only slow it.
 test-simulation:

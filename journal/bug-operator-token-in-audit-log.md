@@ -14,4 +14,8 @@ backup of version 2 in which the group had no salt key yet, a redacted key of th
 
 **Test.** `TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens`, `TestKeyWithPatientTokenIsRefused`, `TestKeyWithAnotherHospitalsTokenIsRedacted` and
 `TestRedactedKeyKeepsItsOutcome`.
-`TestKeyOfSecondVersionIsRedactedAfterTheUpgrade` is the expected failure for earlier records.
+
+**Not fixed.** A record from before version 3 keeps its key. Changing it breaks the hash chain, so every earlier export and receipt would show a rewritten log.
+The log can withhold only a prefix. Withholding it up to the last key with the form of a token would hide nearly all of it wherever one hospital
+uses hashes as keys, so hospitals could not verify their own charges, and it would recall no export that they already have.
+`TestKeyOfSecondVersionIsRedactedAfterTheUpgrade` is the expected failure.

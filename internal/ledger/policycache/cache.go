@@ -3,7 +3,7 @@
 //
 // Policies are only appended, and each change of a ceiling raises an update count, so the newer of two lists has the
 // higher [ComputeVersion]. A stale copy cannot overspend: a reservation then has no cost for a new policy, which denies
-// its patients. From cluster version 3, the decision groups reject a node that has missed a change of a ceiling.
+// its patients. From cluster version 3, the decision groups reject a node that has missed a policy or a ceiling.
 package policycache
 
 import (
@@ -72,8 +72,11 @@ func (cache *Cache) WatchPolicies() ([]*pomonav1.Policy, <-chan struct{}) {
 
 // ListPolicies returns the catalog's list. With an error, it returns the cached one.
 func (cache *Cache) ListPolicies(ctx context.Context) ([]*pomonav1.Policy, error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
+	if len(cache.GetPolicies()) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, exchangeTimeout)
+		defer cancel()
+	}
 	result, err := cache.router.QueryCatalog(ctx,
 		&statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListPolicies{ListPolicies: &pomonav1.ListPoliciesRequest{}}})
 	return cache.MergePolicies(result.GetPolicies()), err

@@ -14,8 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
-// surveyTimeout bounds a call that asks every node or group, and reports those
-// that do not answer.
+// surveyTimeout bounds a call that asks every node, and reports those that do not answer.
 const surveyTimeout = 1500 * time.Millisecond
 
 // groupSurveyTimeout bounds the status query to each group. It covers the router's search for a route around a cut link.

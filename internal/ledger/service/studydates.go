@@ -3,18 +3,14 @@ package service
 import (
 	"context"
 	"sync"
-	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
-// studyDateTimeout bounds a statement's wait for decision groups, without which its amounts are still right.
-const studyDateTimeout = 2 * time.Second
-
-// addStudyDates sets the times of each study whose decision group answers.
+// addStudyDates sets the times of each study whose decision group answers. The amounts are right without them.
 func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.Statement) {
-	ctx, cancel := context.WithTimeout(ctx, studyDateTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
 	listAttempts := func(page *pomonav1.ListAttemptsRequest) []*pomonav1.Outcome {
 		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,9 @@ const (
 	studyPageBytes = 16 << 20
 	// The first page reads all groups. A later one reads at most maxContinuedGroupCount, so that any study fits its group's part.
 	maxContinuedGroupCount = 16
+	// optionalReadTimeout bounds the queries to a decision group whose failure leaves an answer incomplete. It covers a page on
+	// a slow link or a busy node. The router fails a query to a group without a leader much earlier.
+	optionalReadTimeout = 15 * time.Second
 )
 
 // ListStudies implements LedgerService.
@@ -90,7 +94,7 @@ func (service *Service) readStudyPage(ctx context.Context, cursors []*pomonav1.S
 			cursors = append(cursors, &pomonav1.StudyCursor{DecisionGroup: index})
 		}
 	}
-	results, errs := service.queryStudyPages(ctx, cursors)
+	results, errs := queryStudyPages(ctx, service.router.QueryDecisions, cursors)
 	// With no answer at all, this node may be the one that is cut off.
 	if isFirstPage && !slices.Contains(errs, nil) {
 		return nil, errs[0]
@@ -113,14 +117,17 @@ func (service *Service) readStudyPage(ctx context.Context, cursors []*pomonav1.S
 	return page, nil
 }
 
-func (service *Service) queryStudyPages(ctx context.Context, cursors []*pomonav1.StudyCursor) ([]*statev1.DecisionResult, []error) {
-	ctx, cancel := context.WithTimeout(router.WithLargeResult(ctx), surveyTimeout)
+func queryStudyPages(
+	ctx context.Context, queryGroup func(context.Context, sharding.GroupID, *statev1.DecisionQuery) (*statev1.DecisionResult, error),
+	cursors []*pomonav1.StudyCursor,
+) ([]*statev1.DecisionResult, []error) {
+	ctx, cancel := context.WithTimeout(router.WithLargeResult(ctx), optionalReadTimeout)
 	defer cancel()
 	results, errs := make([]*statev1.DecisionResult, len(cursors)), make([]error, len(cursors))
 	var running sync.WaitGroup
 	for index, cursor := range cursors {
 		running.Go(func() {
-			results[index], errs[index] = service.router.QueryDecisions(ctx, sharding.MakeDecisionGroupID(cursor.DecisionGroup),
+			results[index], errs[index] = queryGroup(ctx, sharding.MakeDecisionGroupID(cursor.DecisionGroup),
 				&statev1.DecisionQuery{
 					Operation: &statev1.DecisionQuery_ListStudies{ListStudies: &pomonav1.ListStudiesRequest{}},
 					StudyPage: &statev1.StudyPage{AfterName: cursor.AfterName, MaxBytes: uint64(studyPageBytes / len(cursors))},

@@ -34,3 +34,15 @@ func TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions(t *testing.T) {
 		})
 	}
 }
+
+// This test shows an open bug, and is expected to fail: only a group's leader lists it as slow.
+func TestForwardedTransactionsOfASlowGroupKeepTheLimitOfOthers(t *testing.T) {
+	controller, other := newControllerForCores(2), Request{Cost: 1, TransactionGroup: sharding.MakeDecisionGroupID(0)}
+	initialLimit := controller.selectPool(other).limit.value
+	controller.selectPool(Request{Cost: 1, TransactionGroup: sharding.MakeDecisionGroupID(1)}).limit.recordCall(1, 3*targetCallDuration)
+	controller.UpdateLimit(Backlog{})
+	if limit := controller.selectPool(other).limit.value; limit >= initialLimit {
+		t.Fatalf("the limit is %v: the bug is fixed, so make this the expected result and delete the known issue", limit)
+	}
+	t.Skip("expected failure: a slow call of another group lowered the limit")
+}

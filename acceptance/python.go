@@ -22,6 +22,8 @@ const (
 	// pythonMaxDropout makes h of docs/privacy-officer/privacy.md equal pythonHonestCount, for three clients and for four.
 	pythonMaxDropout  = 0.4
 	pythonHonestCount = 1
+	// emptyAttemptPosition is the patient index that trainer.py records for an attempt without patients.
+	emptyAttemptPosition = -1
 )
 
 //go:embed trainer.py
@@ -143,7 +145,9 @@ func (run *run) stopPythonClients(ctx context.Context) error {
 				}
 				run.record.PythonAttempts = append(run.record.PythonAttempts, current)
 			}
-			current.End, current.Patients = observed, append(current.Patients, patients[position])
+			if current.End = observed; position != emptyAttemptPosition {
+				current.Patients = append(current.Patients, patients[position])
+			}
 		}
 	}
 	return nil

@@ -4,7 +4,8 @@ Arguments: INTERFACE (loop, torch or vectorized), STUDY, COORDINATE, TOKEN_FILE,
 
 Each patient has two rows and the gradient 5 at COORDINATE, which must be clipped to 1. Before an attempt is submitted,
 EVENT_FILE gets one line for each patient: the monotonic time in nanoseconds, the SHA-256 of the weights, and the
-patient's line index in TOKEN_FILE. An empty line separates two attempts.
+patient's line index in TOKEN_FILE. An attempt without patients gets one line with the index -1. An empty line
+separates two attempts.
 """
 
 import hashlib
@@ -39,6 +40,11 @@ def record_patient(weights, patient_index):
     os.write(event_descriptor, f"{time.monotonic_ns()} {digest} {patient_index}\n".encode())
 
 
+def record_empty_attempt(current):
+    if not current.patients:
+        record_patient(current.weights["weights"], -1)
+
+
 def record_separator():
     os.write(event_descriptor, b"\n")
 
@@ -49,6 +55,7 @@ def train_with_loop():
     with pomona.open_study(study_name, tokens * 2) as study:
         for current in study:
             record_separator()
+            record_empty_attempt(current)
             for position, patient in enumerate(current.patients):
                 if position == len(current.patients) // 2:
                     time.sleep(0.3)  # Limits the rate of rounds, and makes most faults interrupt a partial sum.
@@ -60,9 +67,9 @@ def train_with_torch():
     import torch
 
     from pomona._vectorized import BatchRunner
-    from pomona.torch import train_model
+    from pomona.torch import _Trainer, train_model
 
-    vectorize, run_batch = interface == "vectorized", BatchRunner.run_batch
+    vectorize, run_batch, train_round = interface == "vectorized", BatchRunner.run_batch, _Trainer.train_round
 
     def record_rows(weights, row_values):
         for index in np.unique(row_values.tolist()):
@@ -72,6 +79,10 @@ def train_with_torch():
         """A batch runs a trace of forward, which therefore cannot record. A patient in two batches counts twice."""
         record_rows(weights["weights"], rows.columns[0])
         return run_batch(runner, batch_format, weights, rows, *arguments)
+
+    def train_recorded_round(trainer, current, dataset):
+        record_empty_attempt(current)
+        train_round(trainer, current, dataset)
 
     class Model(torch.nn.Module):
         def __init__(self):
@@ -85,7 +96,10 @@ def train_with_torch():
 
     indexes = torch.arange(len(tokens)).repeat(2)
     dataset = torch.utils.data.TensorDataset(indexes, indexes)
-    with patch.object(BatchRunner, "run_batch", run_recorded_batch):
+    with (
+        patch.object(BatchRunner, "run_batch", run_recorded_batch),
+        patch.object(_Trainer, "train_round", train_recorded_round),
+    ):
         train_model(study_name, Model(), dataset, tokens * 2, lambda outputs, _: outputs.mean(), vectorize=vectorize)
 
 

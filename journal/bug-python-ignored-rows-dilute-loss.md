@@ -4,7 +4,7 @@ Found by a model tester. With `reduction="none"` and labels of -100, the loss wa
 
 **Cause.** Rows with `ignore_index` were left to the loss function, whose zeros counted in the mean. Regression omitted no row.
 
-**Fix.** The loss function receives neither kind of row.
+**Fix.** The loss function receives neither kind of row, [unless it masks them and reduces](bug-python-omitted-rows-misalign-loss.md).
 
 **Cost.** If the model combines rows, a patient with such a row is computed alone.
 

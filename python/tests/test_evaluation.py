@@ -10,7 +10,7 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import TensorDataset
 
-from local_round import LocalTrainer
+from local_round import LocalTrainer, compute_losses
 from model_cases import Composite
 from pomona._predictions import EvaluationError
 
@@ -387,6 +387,60 @@ def test_regression_omits_rows_whose_targets_are_nan(vectorize, combines_rows):
     rows = evaluate_rows(model, dataset, nn.MSELoss(), "regression", vectorize)
     assert rows["patient"].tolist() == [0, 2]
     assert rows["loss"] == pytest.approx([0.25, 1])
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("arrange_outputs", "loss_function"),
+    [
+        (lambda means: (means, means + 1), lambda outputs, targets: functional.mse_loss(outputs[0], targets)),
+        (lambda means: (means, means, None), lambda outputs, targets: (outputs[0] - targets).square().nanmean()),
+        (
+            lambda means: torch.distributions.Normal(means, 1),
+            lambda outputs, targets: (outputs.loc - targets).square().nanmean(),
+        ),
+        (
+            lambda means: (means, torch.distributions.Normal(means, 1)),
+            lambda outputs, targets: (outputs[1].loc - targets).square().nanmean(),
+        ),
+    ],
+    ids=["tuple", "masking loss", "distribution", "tensor and distribution"],
+)
+def test_regression_with_nan_targets_accepts_any_outputs(arrange_outputs, loss_function, vectorize, caplog):
+    dataset = TensorDataset(torch.zeros(6, 1), torch.tensor([math.nan, 0.5, math.nan, math.nan, 1, 1])[:, None])
+    model = build_identity(1, lambda outputs: arrange_outputs(outputs + outputs.mean(0)))
+    rows = evaluate_rows(model, dataset, loss_function, "regression", vectorize)
+    assert rows["patient"].tolist() == [0, 2]
+    assert rows["loss"] == pytest.approx([0.25, 1])
+    assert not caplog.text
+
+
+def compute_masked_error(outputs, targets):
+    mask = ~targets.isnan()
+    return ((outputs - targets.nan_to_num()) * mask).square().sum() / mask.sum().clamp(min=1)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("task", "arrange_outputs", "loss_function"),
+    [
+        ("regression", lambda x: x, lambda outputs, targets: compute_masked_error(outputs[:-1], targets[1:])),
+        ("regression", lambda x: x, lambda x, targets: (x.roll(1, 0) - targets).nan_to_num().square().T[:1]),
+        ("regression", lambda x: x[None], lambda outputs, targets: compute_masked_error(outputs[0], targets)),
+        ("regression", lambda x: x.mean(0), lambda outputs, targets: compute_masked_error(outputs[2], targets)),
+        ("multiclass", lambda x: x, lambda x, labels: functional.cross_entropy(x, labels) + x.square().sum()),
+    ],
+    ids=["next row", "unreduced", "batch dimension", "pooled vector", "penalty"],
+)
+def test_loss_that_masks_unlabeled_rows_receives_all_rows(task, arrange_outputs, loss_function, vectorize, caplog):
+    targets = LABELS.clone() if task == "multiclass" else LABELS[:, None].expand(-1, 3).float().clone()
+    targets[[1, 3]] = -100 if task == "multiclass" else math.nan
+    model, dataset = build_identity(3, arrange_outputs), TensorDataset(torch.linspace(0, 1, 18).view(6, 3), targets)
+    rows = evaluate_rows(model, dataset, loss_function, task, vectorize)
+    expected = [loss.item() for loss in compute_losses(model, dataset, OWNERS, loss_function)]
+    assert set(rows["patient"]) == {0, 2}
+    assert rows["loss"] == pytest.approx([expected[patient] for patient in rows["patient"]])
+    assert not caplog.text
 
 
 @pytest.mark.parametrize("multiply", [torch.matmul, functional.linear])

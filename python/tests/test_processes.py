@@ -1,3 +1,4 @@
+import asyncio
 import ctypes
 import multiprocessing
 import os
@@ -147,6 +148,10 @@ def test_call_that_holds_the_interpreter_lock_is_ended(hold_lock, tmp_path, capl
     assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
 
 
+def cancel_call():
+    raise asyncio.CancelledError
+
+
 def exit_for_patient(rows, exit_process):
     if rows.max() == 100:
         exit_process()
@@ -159,6 +164,9 @@ def exit_for_patient(rows, exit_process):
     [
         (sys.exit, 0, "SystemExit"),
         (sys.exit, 2, "SystemExit"),
+        (cancel_call, 0, "CancelledError"),
+        (cancel_call, 1, "CancelledError"),
+        (lambda: signal.default_int_handler(0, None), 1, "KeyboardInterrupt"),
         (lambda: os._exit(3), 1, "ChildProcessError"),
         (lambda: os.kill(os.getpid(), signal.SIGKILL), 2, "ChildProcessError"),
     ],

@@ -1,7 +1,9 @@
 """Finds how a loss function interprets the logits and the labels, from the PyTorch calls that receive them."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from numbers import Real
@@ -15,7 +17,7 @@ from torch.utils._pytree import tree_leaves
 
 from pomona._keywords import restore_keywords
 from pomona._loss_agreement import check_loss_agreement
-from pomona._predictions import EvaluationError, LossConvention, select_tensor
+from pomona._predictions import EvaluationError, LossConvention, select_regression_labels, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
 
@@ -155,12 +157,14 @@ def find_loss_convention(
 ) -> LossConvention:
     """Raise EvaluationError if the calls for the synthetic `patients` leave the meaning of a tensor ambiguous."""
     if task == "regression":
-        return LossConvention()
+        largest = max(patients, key=lambda rows: rows.row_count)
+        return LossConvention(masks_rows=_masks_nan_targets(replica, largest))
     attribute_value = _find_ignore_index(replica.loss_function)
     # These apply if no loss of PyTorch receives the tensor.
     defaults: dict[str, Any] = {} if attribute_value is None else {"ignore_index": attribute_value}
     observed: dict[str, set[Any]] = defaultdict(set)
     has_ambiguous_outputs = has_single_probability = False
+    has_row_losses = True
     for rows in patients:
         inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
         recorder = _OriginRecorder([*replica.tensors, *tree_leaves((inputs, targets))])
@@ -173,7 +177,7 @@ def find_loss_convention(
             score_count = scores.numel() // rows.row_count
             logits.consumer_names.clear()
             recorder.output_origins.add(logits)
-            replica.compute_loss(outputs, targets)
+            has_row_losses &= replica.loss_function(outputs, targets).shape[:1] == (rows.row_count,)
         if task == "binary" and score_count == 1 and logits.function_name == "log_softmax":
             raise EvaluationError("the outputs are one column of log_softmax, which is no logit: return both columns")
         defaults["has_probabilities"] = logits.function_name in _PROBABILITY_FUNCTIONS
@@ -217,9 +221,26 @@ def find_loss_convention(
                 f"loss_function passes the logits or the labels to losses that differ in {name} {sorted(values)}, "
                 "and evaluation rounds need one interpretation: use losses that agree"
             )
+    # The mean of an unreduced loss would count the zeros of its masked rows.
+    defaults["masks_rows"] = not has_row_losses and ("ignore_index" in observed or isinstance(attribute_value, Real))
     convention = LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
     check_loss_agreement(replica, rows, convention, max(score_count, 2))
     return convention
+
+
+def _masks_nan_targets(replica: Replica, rows: Rows) -> bool:
+    """Return whether the loss is reduced and finite if the targets of the first, a middle or the last row are NaN."""
+    for row in {0, rows.row_count // 2, rows.row_count - 1}:
+        inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
+        is_masked = False
+        with replica.isolate_call(0), suppress(Exception):
+            if (labels := select_regression_labels(targets)) is not None:
+                labels[row] = math.nan
+                loss = replica.loss_function(replica.call_model(inputs), targets)
+                is_masked = loss.shape[:1] != (rows.row_count,) and bool(loss.isfinite().all())
+        if not is_masked:
+            return False
+    return True
 
 
 def _find_ignore_index(function: Any) -> Any:

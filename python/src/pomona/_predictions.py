@@ -30,12 +30,14 @@ class LossConvention(NamedTuple):
     # Whether the outputs are probabilities instead of logits, and whether the labels are -1 and 1.
     has_probabilities: bool = False
     has_signed_labels: bool = False
+    # Whether the loss function combines the rows, and itself masks `ignore_index` or, in a regression, NaN targets.
+    masks_rows: bool = False
 
 
 class PredictionReader:
     def __init__(self, task: str, convention: LossConvention) -> None:
         self._task = task
-        self._ignore_index, self._has_probabilities, self._has_signed_labels = convention
+        self._ignore_index, self._has_probabilities, self._has_signed_labels, self._masks_rows = convention
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -47,7 +49,7 @@ class PredictionReader:
         """
         if self._task == "regression":
             zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
-            values, is_labeled = _select_regression_labels(targets), zeros == 0
+            values, is_labeled = select_regression_labels(targets), zeros == 0
             if values is not None:
                 is_labeled = ~_find_nan_rows(select_slots(values))[:, None]
             return Predictions(zeros, zeros, is_labeled, zeros == 0)
@@ -65,12 +67,23 @@ class PredictionReader:
         return Predictions(classes, self._read_logits(logits), is_labeled, is_valid)
 
     def find_omitted_rows(self, targets: Any, row_count: int) -> torch.Tensor:
-        """Return whether each row has no label."""
+        """Return whether each row has no label, and the loss function does not mask it."""
         if self._task == "regression":
-            values = _select_regression_labels(targets)
+            values = None if self._masks_rows else select_regression_labels(targets)
             return torch.zeros(row_count, dtype=torch.bool) if values is None else _find_nan_rows(values)
         labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)
-        return ~self._read_labels(labels, 2)[1][0]
+        is_omitted = ~self._read_labels(labels, 2)[1][0]
+        if self._masks_rows and labels.shape[2] == 1:
+            is_omitted &= labels[0, :, 0] != self._ignore_index
+        return is_omitted
+
+    def can_omit_rows(self, outputs: Any) -> bool:
+        """An object of another class than PyTorch's containers cannot be rebuilt with fewer rows."""
+        leaves = tree_leaves(outputs)
+        if self._task == "regression":  # Its loss function may use any of the outputs.
+            return all(isinstance(leaf, torch.Tensor | int | float | str | None) for leaf in leaves)
+        logits = select_tensor(outputs, "outputs", "logits")
+        return any(leaf is logits for leaf in leaves)
 
     def _read_logits(self, logits: torch.Tensor) -> torch.Tensor:
         if self._task == "multiclass":
@@ -107,7 +120,7 @@ def select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
     return tensors[0]
 
 
-def _select_regression_labels(targets: Any) -> torch.Tensor | None:
+def select_regression_labels(targets: Any) -> torch.Tensor | None:
     """Return None if `targets` is empty or has no unique tensor of labels, which a regression task allows."""
     try:
         labels = select_tensor(targets, "targets", "labels")

@@ -12,7 +12,7 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
 from pomona._keywords import restore_keywords
-from pomona._predictions import PredictionReader, select_tensor
+from pomona._predictions import PredictionReader
 from pomona._replica import Replica
 from pomona._rows import Rows
 
@@ -122,9 +122,7 @@ def _select_labeled_rows(reader: PredictionReader, pair: Any, row_count: int) ->
     is_omitted = reader.find_omitted_rows(pair[1], row_count)
     if is_omitted.all():
         return None
-    # An object of another class than PyTorch's containers cannot be rebuilt with fewer rows.
-    logits = select_tensor(pair[0], "outputs", "logits") if is_omitted.any() else None
-    if logits is None or not any(leaf is logits for leaf in tree_leaves(pair[0])):
+    if not is_omitted.any() or not reader.can_omit_rows(pair[0]):
         return pair
     return tree_map_only(torch.Tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item, pair)
 

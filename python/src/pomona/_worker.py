@@ -58,12 +58,12 @@ def create_exit_outcome(cause: type[Exception], shared_total: NDArray[np.float64
 
 
 def is_patient_failure(error: BaseException, is_worker_process: bool) -> bool:
-    """SystemExit counts too, unless a signal handler may have raised it to end the program."""
-    if not isinstance(error, SystemExit):
-        return isinstance(error, Exception)
+    """SystemExit and the like count too, unless a signal handler may have raised `error` to end the program."""
+    if isinstance(error, Exception) or is_worker_process or threading.current_thread() is not threading.main_thread():
+        return True
     handlers = map(signal.getsignal, signal.valid_signals())
     has_handler = any(callable(item) and item is not signal.default_int_handler for item in handlers)
-    return is_worker_process or not has_handler or threading.current_thread() is not threading.main_thread()
+    return not has_handler and not isinstance(error, KeyboardInterrupt)
 
 
 @dataclass

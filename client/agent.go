@@ -94,13 +94,16 @@ func (agent *Agent) OpenStudy(ctx context.Context, approval Approval) (*Study, e
 	return &Study{study}, nil
 }
 
-// Study is one agent's handle on an approved study. It holds no resources, and is safe for
-// concurrent use.
+// Study is one agent's handle on an approved study. It is safe for concurrent use.
 //
 // The stages of an attempt are AwaitAttempt, [Attempt.FetchModel], [Attempt.Join],
 // [Update.AddGradient], [Update.Seal] and [Upload.Send]. To drop out, stop at any of them. Each
 // retries transient failures by itself, until its context or its stage of the attempt ends.
 type Study struct{ study *agent.Study }
+
+// Close frees the study's cached model once all of the hospital's handles on it are closed. AwaitAttempt also
+// frees it when it returns ErrStudyEnded.
+func (study *Study) Close() { study.study.Close() }
 
 // GetSpec returns the approved specification, which the caller must not modify.
 func (study *Study) GetSpec() *pomonav1.StudySpec { return study.study.GetSpec() }

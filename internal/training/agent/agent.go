@@ -137,6 +137,7 @@ func (agent *Agent) OpenStudy(ctx context.Context, name string, approvedHash sec
 	if hash := feed.study.SpecificationHash; hash != approvedHash {
 		return nil, fmt.Errorf("study %q has specification hash %x, but the approved hash is %x", name, hash, approvedHash)
 	}
+	feed.studyCount.Add(1)
 	return &Study{agent: agent, feed: feed}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,11 @@ type Study struct {
 	returned           atomic.Pointer[announcement]
 	trainer, evaluator trainerState
 	stall              stallMonitor
+	closeOnce          sync.Once
 }
+
+// Close frees the study's cached model, unless another Study of the hospital is open.
+func (study *Study) Close() { study.closeOnce.Do(study.feed.releaseStudy) }
 
 // GetSpec returns the approved specification, which the caller must not modify.
 func (study *Study) GetSpec() *pomonav1.StudySpec { return study.feed.spec.StudySpec }

@@ -43,6 +43,8 @@ type feed struct {
 	polls   flight.Flight[struct{}]
 	// cacheEntry is the feed's value in site.feeds.
 	cacheEntry any
+	// studyCount is the number of Studies that are not closed.
+	studyCount atomic.Int64
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder
@@ -106,6 +108,19 @@ func newFeed(site *site, name string, record *pomonav1.Study) (*feed, error) {
 func (feed *feed) evictFromCaches() {
 	feed.site.feeds.CompareAndDelete(feed.study.Name, feed.cacheEntry)
 	feed.site.shared.models.Delete(feed.spec.Hash)
+}
+
+// releaseStudy evicts the feed once no Study is open. A Study that opens meanwhile still works, with a feed of its own.
+func (feed *feed) releaseStudy() {
+	if feed.studyCount.Add(-1) > 0 {
+		return
+	}
+	feed.evictFromCaches()
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if feed.cancelPrefetch != nil {
+		feed.cancelPrefetch()
+	}
 }
 
 func (feed *feed) getLatest() *announcement {

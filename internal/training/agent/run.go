@@ -39,6 +39,7 @@ func (agent *Agent) Run(
 	if err != nil {
 		return err
 	}
+	defer study.Close()
 	// Without an evaluator, training can finish only if it all precedes the first evaluation round.
 	spec := study.GetSpec()
 	interval := spec.GetEvaluation().GetInterval()

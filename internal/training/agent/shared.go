@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"time"
+	"weak"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -39,8 +40,9 @@ type Shared struct {
 }
 
 type hashedModel struct {
-	hash  secagg.Hash
-	model *model.Model
+	hash secagg.Hash
+	// model is weak, because a download can finish after its feed's eviction.
+	model weak.Pointer[model.Model]
 }
 
 // NewShared returns empty caches for the deployment of manifests.
@@ -55,11 +57,13 @@ func NewShared(manifests *identity.ManifestStore) (*Shared, error) {
 // alias file.
 func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file []byte) (*model.Model, error) {
 	if cached, found := shared.models.Load(spec.Hash); found && cached.(*hashedModel).hash == hash {
-		return cached.(*hashedModel).model, nil
+		if decoded := cached.(*hashedModel).model.Value(); decoded != nil {
+			return decoded, nil
+		}
 	}
 	decoded, err := spec.ViewWeights(file)
 	if err == nil {
-		shared.models.Store(spec.Hash, &hashedModel{hash, decoded})
+		shared.models.Store(spec.Hash, &hashedModel{hash, weak.Make(decoded)})
 	}
 	return decoded, err
 }

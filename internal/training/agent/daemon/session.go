@@ -63,6 +63,11 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 	})
 
 	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx}
+	defer func() {
+		if session.study != nil {
+			session.study.Close()
+		}
+	}()
 	for {
 		var read readResult
 		select {

@@ -41,7 +41,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	// This error also fails NewAgent, so there is then no account in which to record tokens.
 	accountDirectory, _ := config.getAccountDirectory(local.GetPrincipal().Role)
 	tokenAccount := newTokenAccount(accountDirectory, local)
-	return &Ledger{service, receiptWriter{config.ReceiptDirectory, config.DiscardReceipts, local}, tokenAccount, func() {
+	return &Ledger{service, newReceiptWriter(config, local), tokenAccount, func() {
 		tokenAccount.closeAccount()
 		stopFollowing()
 		service.Close()

@@ -93,9 +93,23 @@ func (ledger *Ledger) UpdateNodes(
 
 type receiptWriter struct {
 	// directory is empty for the default.
-	directory  string
-	isDisabled bool
-	caller     *identity.Identity
+	directory string
+	// markerDirectory is empty if directory is a default, which is not on separate storage. See [receipt.Location].
+	markerDirectory string
+	isDisabled      bool
+	caller          *identity.Identity
+}
+
+func newReceiptWriter(config Config, caller *identity.Identity) receiptWriter {
+	writer := receiptWriter{directory: config.ReceiptDirectory, isDisabled: config.DiscardReceipts, caller: caller}
+	if source := config.Deployment.source; source != nil && writer.directory == source.GetReceiptDirectory() {
+		writer.markerDirectory = source.GetReceiptMarkerDirectory()
+	} else if source != nil && writer.directory != "" {
+		writer.markerDirectory = filepath.Dir(source.ManifestPath)
+	} else if userDirectory, err := os.UserConfigDir(); err == nil && writer.directory != "" {
+		writer.markerDirectory = filepath.Join(userDirectory, "pomona")
+	}
+	return writer
 }
 
 // pendingReceipt is the receipt of a call in progress. It is written before the call, because an interrupted call may
@@ -130,7 +144,10 @@ func (pending *pendingReceipt) storeContent() {
 		}
 		pending.path = receipt.MakePath(directory, receipt.FormatParty(pending.writer.caller.GetPrincipal()))
 	}
-	pending.writeErr = receipt.WriteReceipt(pending.path, pending.content)
+	location := receipt.Location{Path: filepath.Dir(pending.path), MarkerDirectories: []string{pending.writer.markerDirectory}}
+	if pending.writeErr = location.PrepareDirectory(); pending.writeErr == nil {
+		pending.writeErr = receipt.WriteReceipt(pending.path, pending.content)
+	}
 	pending.isStored = pending.writeErr == nil
 }
 

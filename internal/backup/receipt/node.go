@@ -16,17 +16,12 @@ import (
 // subdirectory creates an empty one, which a restore must not take for the complete record.
 const creationFileName = ".created"
 
-// These files are in a node's data directory, because the receipts' storage cannot report its own outage.
-const (
-	// locationFileName has the path of the subdirectory that the node has created.
-	locationFileName = "receipts.location"
-	// firstStartFileName exists from the initialization of the node's replicas until its first start.
-	firstStartFileName = "receipts.first-start"
-)
+// firstStartFileName exists in a node's data directory from the initialization of its replicas until its first start.
+const firstStartFileName = "receipts.first-start"
 
 // NodeWriter writes the receipts of a ledger node. It is safe for concurrent use.
 type NodeWriter struct {
-	directory, party, locationPath string
+	directory, party string
 	// IsRequired is set if the subdirectory has ever existed, so that a restore would not miss one of its receipts.
 	IsRequired bool
 }
@@ -36,26 +31,23 @@ func MarkFirstStart(dataDirectory string) error {
 	return config.WriteSyncedFile(filepath.Join(dataDirectory, firstStartFileName), nil, 0o600)
 }
 
-// OpenNodeWriter creates the node's subdirectory, unless it has done so before: a missing one may be on storage that
-// is not mounted, and that would hide the new one at its return. The writer is usable even with an error.
+// OpenNodeWriter creates the node's subdirectory, as [Location] allows. The writer is usable even with an error.
 func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 	dataDirectory := configuration.Server.DataDirectory
-	writer := NodeWriter{
-		directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID),
-		locationPath: filepath.Join(dataDirectory, locationFileName), IsRequired: true,
-	}
-	location, err := filepath.Abs(filepath.Join(writer.directory, writer.party))
-	if stored, _ := os.ReadFile(writer.locationPath); err != nil || string(stored) == location {
-		return writer, errors.Join(err, writer.checkDirectory())
+	writer := NodeWriter{directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID)}
+	location := Location{
+		Path:              filepath.Join(writer.directory, writer.party),
+		MarkerDirectories: []string{dataDirectory, configuration.GetReceiptMarkerDirectory()},
 	}
 	creationTime := time.Now()
 	if os.Remove(filepath.Join(dataDirectory, firstStartFileName)) == nil && config.SyncDirectory(dataDirectory) == nil {
 		creationTime = time.Time{}
 	}
-	err = CreateNodeDirectory(writer.directory, writer.party, creationTime)
-	if writer.IsRequired = writer.checkDirectory() == nil; writer.IsRequired {
-		err = errors.Join(err, config.WriteSyncedFile(writer.locationPath, []byte(location), 0o600))
+	err := location.PrepareDirectory()
+	if err == nil {
+		err = CreateNodeDirectory(writer.directory, writer.party, creationTime)
 	}
+	writer.IsRequired = location.hasMarker() || writer.checkDirectory() == nil
 	return writer, err
 }
 
@@ -66,8 +58,8 @@ func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
 
 func (writer NodeWriter) checkDirectory() error {
 	if _, found := ReadCreationTime(writer.directory, writer.party); !found {
-		return fmt.Errorf("cannot read %s: attach its storage or, if that is lost, delete any %s and restart the node",
-			filepath.Join(writer.directory, writer.party, creationFileName), writer.locationPath)
+		return fmt.Errorf("cannot read %s: mount its storage or, if that is lost, create its directory with mode 0700 and restart the node",
+			filepath.Join(writer.directory, writer.party, creationFileName))
 	}
 	return nil
 }

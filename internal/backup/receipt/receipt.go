@@ -145,11 +145,12 @@ func MakePath(directory, party string) string {
 }
 
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.
+// The directory of path must exist.
 func WriteReceipt(path string, receipt Receipt) error {
 	receipt.FormatVersion, receipt.Time = formatVersion, time.Now().UTC()
 	receipt.setChecksums()
 	encoded, err := json.Marshal(receipt)
-	if err := cmp.Or(err, config.CreatePrivateDirectory(filepath.Dir(path))); err != nil {
+	if err := cmp.Or(err, config.CheckPrivatePath(filepath.Dir(path))); err != nil {
 		return err
 	}
 	return config.WriteSyncedFile(path, append(encoded, '\n'), 0o600)

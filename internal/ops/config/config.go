@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"path/filepath"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -100,6 +101,15 @@ func (config *Config) NewDialer() *transport.Dialer {
 // GetReceiptDirectory returns where the caller keeps its receipts of withdrawals and prior spend.
 func (config *Config) GetReceiptDirectory() string {
 	return config.resolvePath(cmp.Or(config.ReceiptDirectory, "receipts"))
+}
+
+// GetReceiptMarkerDirectory returns where to record that receipt_directory, which may be on other storage, has been
+// used. It is empty if that key is not set.
+func (config *Config) GetReceiptMarkerDirectory() string {
+	if config.ReceiptDirectory == "" {
+		return ""
+	}
+	return filepath.Dir(config.ManifestPath)
 }
 
 // CheckRole returns an error unless the configuration's certificate has the expected role. After it

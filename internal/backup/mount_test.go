@@ -1,0 +1,80 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// setReceiptDirectory makes a new mount point the receipt_directory of a configuration. unmountStorage leaves it empty.
+func (cluster *fixture) setReceiptDirectory(name string) (mountPoint string, unmountStorage, mountStorage func()) {
+	t, mountPoint := cluster.t, filepath.Join(cluster.t.TempDir(), "mount")
+	var file config.File
+	testutil.RequireNoError(t, config.DecodeTOML(testutil.Must(os.ReadFile(cluster.GetConfigPath(name))), &file))
+	file.ReceiptDirectory = mountPoint
+	testutil.RequireNoError(t, os.WriteFile(cluster.GetConfigPath(name), testutil.Must(file.EncodeTOML()), 0o600))
+	return mountPoint,
+		func() {
+			testutil.RequireNoError(t, errors.Join(os.Rename(mountPoint, mountPoint+".storage"), os.Mkdir(mountPoint, 0o700)))
+		},
+		func() {
+			testutil.RequireNoError(t, errors.Join(os.Remove(mountPoint), os.Rename(mountPoint+".storage", mountPoint)))
+		}
+}
+
+func TestWithdrawalFailsWhileTheCallersReceiptStorageIsUnmounted(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	mountPoint, unmountStorage, mountStorage := cluster.setReceiptDirectory("hospital-0")
+	cluster.hospital = cluster.openLedger("hospital-0")
+	cluster.enrollTokens("standard", tokens)
+	withdrawConsent := func() error {
+		_, err := cluster.openLedger("hospital-0").WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
+		return err
+	}
+	unmountStorage()
+	testutil.RequireErrorText(t, withdrawConsent(), "mount its storage")
+	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
+		t.Error("the patient is not withdrawn")
+	}
+	mountStorage()
+	testutil.RequireNoError(t, withdrawConsent())
+
+	// The storage is lost for good.
+	unmountStorage()
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(mountPoint, "hospital-0"), 0o700))
+	testutil.RequireNoError(t, withdrawConsent())
+}
+
+func TestEmptiedNodeWritesNoReceiptBelowAnEmptyMountPoint(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	mountPoint, unmountStorage, mountStorage := cluster.setReceiptDirectory("ledger-1")
+	configuration := clustertest.LoadConfig(t, cluster.Cluster, "ledger-1")
+	testutil.Must(receipt.OpenNodeWriter(configuration))
+	unmountStorage()
+	configuration.Server.DataDirectory = t.TempDir()
+	writer, err := receipt.OpenNodeWriter(configuration)
+	testutil.RequireErrorText(t, err, "mount its storage")
+	testutil.RequireErrorText(t, writer.WriteReceipt(receipt.Receipt{}), "mount its storage")
+	if !writer.IsRequired {
+		t.Error("IsRequired is false, so a call without a receipt would succeed")
+	}
+	mountStorage()
+	testutil.RequireNoError(t, writer.WriteReceipt(receipt.Receipt{}))
+
+	// The storage is lost for good, which a restore must notice.
+	unmountStorage()
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(mountPoint, "_ledger-1"), 0o700))
+	testutil.RequireNoError(t, testutil.Must(receipt.OpenNodeWriter(configuration)).WriteReceipt(receipt.Receipt{}))
+	if creationTime, _ := receipt.ReadCreationTime(mountPoint, "_ledger-1"); creationTime.IsZero() {
+		t.Error("creationTime is zero, expected the time of the restart")
+	}
+}

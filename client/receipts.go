@@ -91,6 +91,23 @@ func (ledger *Ledger) UpdateNodes(
 	return response, err
 }
 
+// PublishManifest puts a signed manifest into force. It succeeds only once a receipt is durable in
+// [Config.ReceiptDirectory], so that a restore undoes no revocation.
+func (ledger *Ledger) PublishManifest(
+	ctx context.Context, request *pomonav1.PublishManifestRequest,
+) (*pomonav1.PublishManifestResponse, error) {
+	// A publication that fails may be abandoned for a rival, so no receipt precedes the call.
+	response, err := ledger.LedgerServiceClient.PublishManifest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := identity.ParseManifest(request.GetManifest())
+	if err != nil {
+		return response, err
+	}
+	return response, ledger.receipts.startReceipt(receipt.NewPublication(manifest)).finishCall(nil)
+}
+
 type receiptWriter struct {
 	// directory is empty for the default.
 	directory string
@@ -142,7 +159,7 @@ func (pending *pendingReceipt) storeContent() {
 			}
 			directory = filepath.Join(directory, "pomona", "receipts", pending.content.DeploymentID)
 		}
-		pending.path = receipt.MakePath(directory, receipt.FormatParty(pending.writer.caller.GetPrincipal()))
+		pending.path = pending.content.MakePath(directory, receipt.FormatParty(pending.writer.caller.GetPrincipal()))
 	}
 	location := receipt.Location{Path: filepath.Dir(pending.path), MarkerDirectories: []string{pending.writer.markerDirectory}}
 	if pending.writeErr = location.PrepareDirectory(); pending.writeErr == nil {

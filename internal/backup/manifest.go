@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -29,6 +31,23 @@ func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *confi
 		}
 		return adoptRecordedManifests(configuration, snapshot.index, opened.ReadManifest(0), opened.ListManifestDigests(), ignoresMissingManifest)
 	})
+}
+
+// adoptPublishedManifests moves configuration forward to the newest manifest that a receipt of the gap has.
+func (snapshot snapshot) adoptPublishedManifests(configuration *config.Config, receiptDirectories []string) error {
+	earliestTime := time.UnixMilli(snapshot.index.StartTimeUnixMs).Add(-maxReceiptAge)
+	adoptReceipt := func(_ string, stored receipt.Receipt) error {
+		if stored.Details.Publication == nil || stored.Time.Before(earliestTime) {
+			return nil
+		}
+		return adoptGzipManifest(configuration, stored.Details.Publication.GzipManifest)
+	}
+	for _, directory := range receiptDirectories {
+		if err := receipt.ReadPublications(directory, configuration.Identity.GetManifest().DeploymentID.String(), adoptReceipt); err != nil {
+			return fmt.Errorf("read receipts: %w", err)
+		}
+	}
+	return nil
 }
 
 // adoptRecordedManifests is adoptManifest for a catalog that has storedFile, in gzip, and digests.

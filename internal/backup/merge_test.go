@@ -171,7 +171,7 @@ func TestRestoreAddsADuplicatesPriorSpendOfSecondVersion(t *testing.T) {
 	index.Manifest = nil
 	testutil.Must(source.NewWriter(index, nil).Commit(ctx))
 	firstDigest, secondDigest := tokens[1].GetDigest(), tokens[3].GetDigest()
-	testutil.RequireNoError(t, receipt.WriteReceipt(receipt.MakePath(directory, "hospital-0"), receipt.Receipt{
+	testutil.RequireNoError(t, receipt.WriteReceipt(receipt.Receipt{}.MakePath(directory, "hospital-0"), receipt.Receipt{
 		DeploymentID: cluster.Deployment.GetManifest().DeploymentID.String(), Hospital: "hospital-0", Policy: "standard",
 		Digests: slices.Concat(firstDigest[:], secondDigest[:]), PriorSpendUnits: []uint64{4, 4},
 	}))

@@ -111,6 +111,9 @@ func writeRestore(
 	ctx context.Context, backup snapshot, restoreID string, configuration *config.Config,
 	evidence Evidence, worstCase WorstCase,
 ) (*Report, error) {
+	if err := backup.adoptPublishedManifests(configuration, evidence.ReceiptDirectories); err != nil {
+		return nil, err
+	}
 	if err := backup.adoptManifest(ctx, configuration, evidence.IgnoresMissingManifest); err != nil {
 		return nil, err
 	}

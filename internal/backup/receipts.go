@@ -100,6 +100,8 @@ func (state *preparation) hasNodeReceipts(directories []string, nodeID uint64) b
 
 func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {
 	switch party = stored.GetCaller(party); {
+	case stored.Details.Publication != nil:
+		// See adoptPublishedManifests.
 	case stored.Details.StoppedStudy != "":
 		if party == receipt.OperatorParty || party == receipt.ResearcherParty {
 			state.stoppedStudies = append(state.stoppedStudies, stored.Details)

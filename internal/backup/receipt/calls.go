@@ -74,6 +74,11 @@ func NewNodeAddition(request *pomonav1.UpdateNodesRequest, callErr error) (recei
 	return Receipt{Details: Details{NodeAddition: addition}}, isNeeded
 }
 
+// NewPublication returns the receipt of a manifest that is in force.
+func NewPublication(manifest *identity.Manifest) Receipt {
+	return Receipt{Details: Details{Publication: &Publication{manifest.EncodeGzip()}}}
+}
+
 // NewEnrollment returns the receipt of request, for hospital. It has only the name of a policy that policies lacks.
 func NewEnrollment(request *pomonav1.EnrollPatientsRequest, hospital string, policies []*pomonav1.Policy) Receipt {
 	policy := &pomonav1.Policy{Name: request.GetPolicy()}

@@ -53,7 +53,7 @@ func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 
 // WriteReceipt fails unless the node's own subdirectory is present before and after the write.
 func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
-	return cmp.Or(writer.checkDirectory(), WriteReceipt(MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
+	return cmp.Or(writer.checkDirectory(), WriteReceipt(receipt.MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
 }
 
 func (writer NodeWriter) checkDirectory() error {

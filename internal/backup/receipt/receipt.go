@@ -44,6 +44,8 @@ const (
 	formatVersion = 2
 	// maxFileBytes exceeds the receipt of the largest enrollment request.
 	maxFileBytes = 128 << 20
+	// publicationSuffix lets a restore find the manifests first, since it verifies its other evidence with the newest.
+	publicationSuffix = ".manifest.json"
 )
 
 // Receipt records one call. It contains token digests, and never a token.
@@ -83,6 +85,7 @@ type Details struct {
 	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.
 	RefusedMerge string        `json:"refused_merge,omitempty"`
 	NodeAddition *NodeAddition `json:"node_addition,omitempty"`
+	Publication  *Publication  `json:"publication,omitempty"`
 	// Checksum is the CRC-32 of the whole receipt's encoding, with this Checksum zero.
 	Checksum uint32 `json:"crc32"`
 }
@@ -92,6 +95,11 @@ type NodeAddition struct {
 	NodeIDs []uint64 `json:"node_ids"`
 	// AcceptedRequest is the marshalled pomona.v1.UpdateNodesRequest, with its removals. It is empty if the call failed.
 	AcceptedRequest []byte `json:"accepted_request,omitempty"`
+}
+
+// Publication has a manifest that was in force.
+type Publication struct {
+	GzipManifest []byte `json:"gzip_manifest"`
 }
 
 // Enrollment describes every token of an enrollment, with or without prior spend.
@@ -139,9 +147,12 @@ func (receipt *Receipt) setChecksums() {
 }
 
 // MakePath returns the path of a new receipt.
-func MakePath(directory, party string) string {
-	name := time.Now().UTC().Format("20060102-150405-") + rand.Text() + ".json"
-	return filepath.Join(directory, party, name)
+func (receipt Receipt) MakePath(directory, party string) string {
+	suffix := ".json"
+	if receipt.Details.Publication != nil {
+		suffix = publicationSuffix
+	}
+	return filepath.Join(directory, party, time.Now().UTC().Format("20060102-150405-")+rand.Text()+suffix)
 }
 
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.
@@ -166,6 +177,16 @@ func DeleteReceipt(path string) error {
 
 // ReadDirectory passes each receipt to visit, and returns the parties that have a subdirectory, even an empty one.
 func ReadDirectory(directory, deploymentID string, visit func(party string, receipt Receipt) error) ([]string, error) {
+	return readFiles(directory, deploymentID, "", visit)
+}
+
+// ReadPublications is [ReadDirectory] for only the receipts of manifests.
+func ReadPublications(directory, deploymentID string, visit func(party string, receipt Receipt) error) error {
+	_, err := readFiles(directory, deploymentID, publicationSuffix, visit)
+	return err
+}
+
+func readFiles(directory, deploymentID, suffix string, visit func(party string, receipt Receipt) error) ([]string, error) {
 	parties, err := listVisibleNames(directory)
 	if err != nil {
 		return nil, err
@@ -176,6 +197,9 @@ func ReadDirectory(directory, deploymentID string, visit func(party string, rece
 			return nil, fmt.Errorf("expected one subdirectory for each hospital: %w", err)
 		}
 		for _, name := range names {
+			if !strings.HasSuffix(name, suffix) {
+				continue
+			}
 			path := filepath.Join(directory, party, name)
 			receipt, err := config.ParseFile(path, maxFileBytes, parseReceipt)
 			if err != nil {

@@ -15,7 +15,7 @@ import (
 
 func writeDeclaration(t testing.TB) (directory, path string) {
 	directory = t.TempDir()
-	path = MakePath(directory, "north")
+	path = Receipt{}.MakePath(directory, "north")
 	testutil.RequireNoError(t, Location{Path: filepath.Dir(path)}.PrepareDirectory())
 	testutil.RequireNoError(t, WriteReceipt(path, Receipt{
 		DeploymentID: "deployment", Digests: make([]byte, patient.DigestSize), PriorSpendUnits: []uint64{1<<63 + 1},

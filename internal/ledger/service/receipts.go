@@ -23,7 +23,8 @@ import (
 )
 
 // NewReceiptInterceptor writes the receipts of callers who keep none, which are those of the API and of earlier releases,
-// before they get an answer. It also writes those of stops and changes of nodes, whose callers a restore cannot list.
+// before they get an answer. It also writes those of stops and changes of nodes, whose callers a restore cannot list, and
+// those of manifests, whose callers cannot tell whether a failed call has published one.
 //
 // A node that has never had a directory only logs that, because a restore misses it. A restore cannot miss one
 // receipt of an existing directory, so that call then fails, although it has taken effect.
@@ -40,7 +41,7 @@ func NewReceiptInterceptor(
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			keepsOwnReceipt := transport.GetCallerVersion(ctx) >= clusterversion.Third
-			if keepsOwnReceipt && !isStopOrNodeUpdate(request.Any()) {
+			if keepsOwnReceipt && !isAlwaysRecorded(request.Any()) {
 				return next(ctx, request)
 			}
 			update, _ := request.Any().(*pomonav1.UpdateNodesRequest)
@@ -49,12 +50,20 @@ func NewReceiptInterceptor(
 					return nil, err
 				}
 			}
+			previousManifest := configuration.Identity.GetManifest()
 			response, err := next(ctx, request)
 			var result any
 			if err == nil {
 				result = response.Any()
 			}
 			content, isNeeded := buildReceipt(request.Any(), result, err, transport.GetPrincipal(ctx), policies)
+			if _, isPublication := request.Any().(*pomonav1.PublishManifestRequest); isPublication {
+				// A chain is published in steps, so even a refused call may have put a manifest into force.
+				manifest := configuration.Identity.GetManifest()
+				if isNeeded = err == nil || manifest != previousManifest; isNeeded {
+					content = receipt.NewPublication(manifest)
+				}
+			}
 			if !isNeeded {
 				return response, err
 			}
@@ -88,9 +97,9 @@ func changesPatients(request any) bool {
 	}
 }
 
-func isStopOrNodeUpdate(request any) bool {
+func isAlwaysRecorded(request any) bool {
 	switch request.(type) {
-	case *pomonav1.SetStudyStateRequest, *pomonav1.UpdateNodesRequest:
+	case *pomonav1.SetStudyStateRequest, *pomonav1.UpdateNodesRequest, *pomonav1.PublishManifestRequest:
 		return true
 	default:
 		return false

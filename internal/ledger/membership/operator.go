@@ -103,7 +103,11 @@ func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode
 			node.Id, node.Address, err)
 	}
 	minVersion := callerversion.GetMinVersion(identity.RoleLedger, manager.Placements.GetClusterVersion())
-	if response.Version < minVersion {
+	if response.Version == clusterversion.First && response.Version < minVersion {
+		// A node of another restore denies the call's path, as one of version 1 does.
+		return apierror.New(apierror.InvalidArgument, "node %d has version 1, expected at least version %d, or has another "+
+			"ledger.restore_id than the members: then correct that, and empty its data directory", node.Id, minVersion)
+	} else if response.Version < minVersion {
 		return apierror.New(apierror.InvalidArgument, "node %d has version %d, expected at least version %d",
 			node.Id, response.Version, minVersion)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -195,4 +196,15 @@ func (ledger *Ledger) validateReplicas(key string, nodeIDs []uint64) error {
 		}
 	}
 	return nil
+}
+
+// ReadRestoreID returns ledger.restore_id of the configuration at path. It is empty if the file is absent or malformed,
+// and a restored node then refuses its data directory.
+func ReadRestoreID(path string) string {
+	var file File
+	encoded, err := os.ReadFile(path)
+	if err != nil || DecodeTOML(encoded, &file) != nil || file.Ledger == nil {
+		return ""
+	}
+	return file.Ledger.RestoreID
 }

@@ -112,7 +112,7 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	case identity.RoleLedger:
 		nodeID, _ := process.Principal.GetLedgerNodeID()
 		file.Ledger = cluster.Topology.newLedgerTable(nodeID, cluster.ListLedgerAddresses())
-		file.Ledger.RestoreID = readRestoreID(cluster.GetConfigPath(process.Name))
+		file.Ledger.RestoreID = config.ReadRestoreID(cluster.GetConfigPath(process.Name))
 	case identity.RoleAggregator:
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}
 		for _, trustee := range cluster.Trustees {
@@ -121,15 +121,4 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 		}
 	}
 	return file
-}
-
-// readRestoreID returns the one value of a node's configuration that a user sets. It is empty if the file is absent or
-// malformed, and a restored node then refuses its data directory.
-func readRestoreID(configPath string) string {
-	var previous config.File
-	encoded, err := os.ReadFile(configPath)
-	if err != nil || config.DecodeTOML(encoded, &previous) != nil || previous.Ledger == nil {
-		return ""
-	}
-	return previous.Ledger.RestoreID
 }

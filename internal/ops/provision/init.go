@@ -70,12 +70,18 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		return nil, err
 	}
 	previousFiles, dataDirectory := map[string]*config.File{}, cmp.Or(description.DataDirectory, DataDirectoryName)
+	// A new node needs the ID of the newest restore, which the operator has added to the others. IDs sort by time.
+	var restoreID string
 	if previous != nil {
 		for _, planned := range previous.planConfigs(directory, deployment, dataDirectory) {
 			previousFiles[planned.getPath()] = &planned.file
+			restoreID = max(restoreID, config.ReadRestoreID(planned.getPath()))
 		}
 	}
 	for _, planned := range inventory.planConfigs(directory, deployment, dataDirectory) {
+		if planned.file.Ledger != nil {
+			planned.file.Ledger.RestoreID = restoreID
+		}
 		if err := planned.writeFiles(deployment, previousFiles[planned.getPath()]); err != nil {
 			return nil, fmt.Errorf("write the files of %s: %w", planned.name, err)
 		}

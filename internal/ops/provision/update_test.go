@@ -112,3 +112,19 @@ func TestRepeatedInitCreatesNoSecondKeyForMovedFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedInitGivesANewNodeTheRestoreID(t *testing.T) {
+	directory := t.TempDir()
+	getNodePath := func(node Server) string { return GetConfigPath(GetMachineDirectory(directory, node.Host), node.Name) }
+	members := testutil.Must(initFromText(directory, sampleText)).ListServers(identity.RoleLedger)
+	for index, restoreID := range []string{"second", "first"} {
+		path := getNodePath(members[index])
+		text := strings.Replace(string(testutil.Must(os.ReadFile(path))), "[ledger]\n", "[ledger]\nrestore_id = '"+restoreID+"'\n", 1)
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(text), privateFileMode))
+	}
+	nodes := testutil.Must(initFromText(directory, extendedText)).ListServers(identity.RoleLedger)
+	added := nodes[slices.IndexFunc(nodes, func(node Server) bool { return node.IsStandby })]
+	if restoreID := testutil.Must(config.Load(getNodePath(added))).Ledger.RestoreID; restoreID != "second" {
+		t.Errorf("the new node has restore_id %q, expected the newest, which is second", restoreID)
+	}
+}

@@ -90,20 +90,25 @@ func formatWitness(settings *config.Ledger) string {
 	for _, node := range settings.ListInitialNodes() {
 		nodeIDs = append(nodeIDs, node.ID)
 	}
-	slices.Sort(nodeIDs)
-	return fmt.Sprintf("%08x-node-%d", crc32.ChecksumIEEE(fmt.Append(nil, nodeIDs)), settings.NodeID)
+	return fmt.Sprintf("%08x-node-%d", computeNodesChecksum(nodeIDs), settings.NodeID)
 }
 
-// listAppliedNodes returns the IDs of the nodes that have applied restoreID.
-func listAppliedNodes(ctx context.Context, source repository.Repository, restoreID string) (nodeIDs []uint64, err error) {
+func computeNodesChecksum(nodeIDs []uint64) uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, slices.Sorted(slices.Values(nodeIDs))))
+}
+
+// listAppliedNodes returns the IDs of the nodes that have applied restoreID. isComplete is set if those are all the first
+// nodes of its cluster.
+func listAppliedNodes(ctx context.Context, source repository.Repository, restoreID string) (nodeIDs []uint64, isComplete bool, err error) {
 	witnessesByID, err := source.ListApplied(ctx)
+	var checksum uint32
 	for _, witness := range witnessesByID[restoreID] {
-		var checksum, nodeID uint64
+		var nodeID uint64
 		if _, err := fmt.Sscanf(witness, "%x-node-%d", &checksum, &nodeID); err == nil {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
-	return nodeIDs, err
+	return nodeIDs, len(nodeIDs) > 0 && checksum == computeNodesChecksum(nodeIDs), err
 }
 
 // checkRestoreUnused refuses a prepared restore that is not the newest index, or that anyone but the other nodes of

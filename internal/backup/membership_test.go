@@ -189,3 +189,19 @@ func TestPrepareRefusesOnePausedNodeOfAnUnreplicatedLedger(t *testing.T) {
 	_, err := cluster.prepareRestore("--unrecorded-share=0")
 	testutil.RequireErrorText(t, err, "accepted a connection but did not answer")
 }
+
+func TestSecondRestoreOmitsANodeThatTheFirstLeftOut(t *testing.T) {
+	t.Parallel()
+	topology := singleNodeTopology
+	topology.StandbyNodeCount = 1
+	cluster := startFixture(t, topology)
+	testutil.Must(cluster.runCommand("admin", "node", "add", "2="+cluster.LedgerNodes[1].Address))
+	cluster.createBackup()
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes[0])
+	cluster.killProcesses(cluster.LedgerNodes[0])
+	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	if nodes := testutil.Must(cluster.openRepository().ReadIndex(t.Context(), restoreID)).LostNodes; len(nodes) != 1 || nodes[0].Id != 1 {
+		t.Errorf("lost_nodes is %v, expected only node 1", nodes)
+	}
+}

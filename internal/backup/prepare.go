@@ -206,11 +206,18 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		}
 		state.report.PrecedesNodeReceipts = isSecondVersionRestore(index) ||
 			index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
-		if state.appliedNodeIDs, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
+		var isFullyApplied bool
+		if state.appliedNodeIDs, isFullyApplied, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
 			return err
 		}
 		if err := state.checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
 			return err
+		}
+		if isFullyApplied {
+			// The source has the nodes of the cluster that it replaced, and may have left out some of them.
+			state.prepared.LostNodes = slices.DeleteFunc(slices.Clone(state.prepared.LostNodes), func(node *pomonav1.LedgerNode) bool {
+				return node.State != placement.Removed && !slices.Contains(state.appliedNodeIDs, node.Id)
+			})
 		}
 		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
 			return err

@@ -15,15 +15,16 @@ Found by a model tester. A withdrawal and a prior spend were lost, and a committ
 
 A refusal in place of the warning was tried. It recovers nothing more, and stops every restore procedure of the previous release.
 
+The node also appends the key of each direct transaction to a log in that directory, before it answers the reservation. `prepare` ends each key that neither the
+backup nor an audit log has, as it ends a transaction that is undecided in the backup, so the retry is `STALE`. A commit never waits for that log. A
+failed write is only logged: a missing key can only overstate spend, and refusing would let one disk stop every transaction.
+
 **What no fix can recover.** Take two histories that differ only in one call of the gap. If its receipt and the logs are lost too, the
-restore gets identical inputs, and must give one result for both. Being safe for every such withdrawal would deny every patient.
+restore gets identical inputs, and must give one result for both. Being safe for every such withdrawal would deny every patient, and being safe for every
+such key would refuse every new one.
 
-The same holds for a transaction's key that no supplied audit log has. A retry looks like a new transaction, and refusing it would refuse every
-new key. The restore errs towards spend: `--unrecorded-share` covers the first charge, and the retry is charged again. Its caller is
-admitted again and can publish a second result, so that charge may be due. A record outside the cluster for each commit would close the gap,
-but would make every commit depend on a disk that is not replicated.
+**Cost.** One synced write for each such call, which concurrent reservations share. A node keeps its newest 256 MiB of keys, because the default directory
+is beside its configuration.
 
-**Cost.** One synced write for each such call.
-
-**Test.** `TestNodeKeepsReceiptsOfAPICalls`, `TestRestoreReportsANodesRecreatedReceiptDirectory` and `TestAPIWithdrawalFailsIfItsReceiptIsNotStored`.
-`TestRestoreKeepsAPICallsWhoseReceiptsAreLost` and `TestRetryOfAnUnrecordedKeyIsNotCharged` are expected to fail.
+**Test.** `TestNodeKeepsReceiptsOfAPICalls`, `TestRestoreReportsANodesRecreatedReceiptDirectory`, `TestAPIWithdrawalFailsIfItsReceiptIsNotStored`,
+`TestRetryOfAnUnrecordedKeyIsNotCharged` and those of `KeyLog`. `TestRestoreKeepsAPICallsWhoseReceiptsAreLost` is expected to fail.

@@ -9,8 +9,7 @@ and every hospital can export it.
 group's secret. That also covers a token that is enrolled later, or whose shard is down. The record is indexed by the digest, so retries and restores find it.
 Checking the key against all patients would have let a hospital probe for tokens without a record, and refusing such keys would have refused SHA-256 hashes.
 
-**Cost.** Errors, the audit log and the access log do not name such a key. Earlier records keep theirs, because they are chained. If a restore starts from a
-backup of version 2 in which the group had no salt key yet, a redacted key of the gap can be used again.
+**Cost.** Errors, the audit log and the access log do not name such a key. Earlier records keep theirs, because they are chained.
 
 **Test.** `TestJSONCodecRefusesWhatItWouldDropWithoutQuotingTokens`, `TestKeyWithPatientTokenIsRefused`, `TestKeyWithAnotherHospitalsTokenIsRedacted` and
 `TestRedactedKeyKeepsItsOutcome`.

@@ -8,8 +8,7 @@ Found by a model tester. A repeated commit was a conflict, and hospitals lost th
 
 **Cost.** With a backup of the previous release that lacks the key, the records stay readable, but a repeated commit is still a conflict.
 
-**Test.** `TestRestoreKeepsSaltKeyAndLoweredCeiling`.
+With such a backup, the record of a redacted transaction key has only a digest under the lost key. The restore therefore takes the key itself from the
+[node's receipts](bug-known-restore-loses-api-calls.md), and ends it again under the new one.
 
-**Open.** With such a backup, a redacted transaction key of the gap can be charged again, which overstates spend. Its record has only a digest
-under the lost key. A value in the log that confirms a transaction key would also confirm a patient's token, and refusing every key of that
-form would stop a hospital that uses hashes as keys. `TestRedactedKeyOutlivesABackupWithoutASaltKey` is expected to fail.
+**Test.** `TestRestoreKeepsSaltKeyAndLoweredCeiling` and `TestRedactedKeyOutlivesABackupWithoutASaltKey`.

@@ -129,15 +129,17 @@ func TestRestoreKeepsAPICallsWhoseReceiptsAreLost(t *testing.T) {
 	cluster.createBackup()
 	caller := cluster.openAPICaller("hospital-0")
 	testutil.Must(caller.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "strict", Tokens: tokens[0][:]}))
+	cluster.chargeLargeCost("survey", tokens)
 	testutil.Must(caller.WithdrawConsent(ctx, &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]}))
 	cluster.destroyLedger()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts")))
 	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
 	cluster.enrollTokens("standard", tokens)
-	if budget := cluster.getBudget(tokens[0]); budget.ConsentWithdrawn || budget.Policy.Name == "strict" {
-		t.Fatalf("budget is %v: if the bug is fixed, make this the expected result and delete the known issue", budget)
+	_, err := cluster.reserveLargeCost("survey", tokens)
+	if budget := cluster.getBudget(tokens[0]); budget.ConsentWithdrawn || budget.Policy.Name == "strict" || err != nil {
+		t.Fatalf("budget is %v, and the retry returned %v: if the bug is fixed, make this the expected result and delete the known issue", budget, err)
 	}
-	t.Skip("expected failure: the withdrawal is undone, and the patient has the policy of the later import")
+	t.Skip("expected failure: the withdrawal is undone, the key reserves again, and the patient has the policy of the later import")
 }
 
 func TestAPIWithdrawalFailsWhileTheReceiptStorageIsDetached(t *testing.T) {

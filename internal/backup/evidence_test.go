@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -209,19 +210,34 @@ func TestMergeFinishesAfterARestoreLostAStudy(t *testing.T) {
 	testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
 }
 
-// This test shows an open bug, and is expected to fail: only the audit log has the keys of transactions.
 func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
 	t.Parallel()
-	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	topology := singleNodeTopology
+	topology.DecisionGroupCount = 3
+	cluster, tokens := startFixture(t, topology), makeTokens("patient", 1)
 	cluster.enrollTokens("standard", tokens)
+	hashKey := strings.Repeat("5f", 32)
+	cluster.chargeLargeCost("in-backup", tokens)
 	cluster.createBackup()
+	cluster.chargeLargeCost("in-audit-log", tokens)
+	cluster.saveOutput("audit.jsonl", "auditor", "audit", "export")
 	cluster.chargeLargeCost("survey", tokens)
+	cluster.chargeLargeCost(hashKey, tokens)
 	cluster.destroyLedger()
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0.05")).RestoreID, cluster.LedgerNodes...)
-	if _, err := cluster.reserveLargeCost("survey", tokens); err != nil {
-		t.Fatalf("the retry returned %v: if the bug is fixed, make this the expected result and delete the known issue", err)
+	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0.1", "--audit-log=audit.jsonl"))
+	cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
+	for key, expectedText := range map[string]string{
+		"in-backup": "has ended: committed", "in-audit-log": "has ended: committed",
+		"survey": "a restore lost its outcome", hashKey: "a restore lost its outcome",
+	} {
+		_, err := cluster.reserveLargeCost(key, tokens)
+		testutil.RequireErrorText(t, err, expectedText)
 	}
-	t.Skip("expected failure: the key reserves allowance again")
+	cluster.chargeLargeCost("new", tokens)
+	testutil.Must(cluster.runCommand("auditor", "audit", "verify", "audit.jsonl", "--live"))
+	if log := testutil.Must(cluster.runCommand("hospital-0", "audit", "export")); strings.Contains(string(log), hashKey) {
+		t.Error("the audit log has the key with the form of a token")
+	}
 }
 
 func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {

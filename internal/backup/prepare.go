@@ -84,6 +84,7 @@ type preparation struct {
 	mergeReceipts     []receipt.Receipt
 	stoppedStudies    []receipt.Details
 	nodeReceipts      []receipt.Receipt
+	transactions      []receipt.Transaction
 	recentWithdrawals map[string][]patient.Digest
 
 	reportMutex sync.Mutex // guards report
@@ -334,6 +335,13 @@ func (state *preparation) prepareDecisionGroup(
 	}
 	for _, name := range state.listChargingStudies(id) {
 		restorer.ReserveStudyName(name)
+	}
+	layout := sharding.Layout{DecisionGroupCount: int(state.backup.index.DecisionGroupCount)}
+	for _, reserved := range state.transactions {
+		if layout.GetDecisionGroup(reserved.Key) == id {
+			transactionID := &pomonav1.TransactionID{Hospital: reserved.Hospital, Key: reserved.Key}
+			restorer.ReserveTransactionKey(transactionID, reserved.RequestDigest, reserved.OpenTimeUnixMs)
+		}
 	}
 	recordedTime := time.UnixMilli(recordedUnixMs)
 	if state.worstCase.LossTime.Before(recordedTime) {

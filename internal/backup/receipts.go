@@ -100,6 +100,11 @@ func (state *preparation) hasNodeReceipts(directories []string, nodeID uint64) b
 
 func (state *preparation) addReceipt(party string, stored receipt.Receipt) error {
 	switch party = stored.GetCaller(party); {
+	case stored.Details.Transactions != nil:
+		// A node writes these without a hospital.
+		if party == receipt.OperatorParty && state.isRecentReceipt(stored) {
+			state.transactions = append(state.transactions, *stored.Details.Transactions...)
+		}
 	case stored.Details.Publication != nil:
 		// See adoptPublishedManifests.
 	case stored.Details.StoppedStudy != "":

@@ -179,10 +179,12 @@ func runNode(
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
+	receipts, keyLog := service.NewReceiptInterceptor(configuration, policies, placements, logger)
+	running.Go(func() { keyLog.Run(backgroundCtx) })
+
 	mux := http.NewServeMux()
 	servicePath, serviceHandler := service.NewHandler(
-		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller,
-		service.NewReceiptInterceptor(configuration, policies, placements, logger))
+		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller, receipts, keyLog)
 	mux.Handle(servicePath, manifests.WrapHandler(requireQuorumForCopies(groups, serviceHandler)))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
 		transport.NewHandlerOptions())

@@ -48,7 +48,7 @@ const (
 	publicationSuffix = ".manifest.json"
 )
 
-// Receipt records one call. It contains token digests, and never a token.
+// Receipt records one call. It names patients by token digests, and never by tokens.
 type Receipt struct {
 	FormatVersion int       `json:"format_version"`
 	DeploymentID  string    `json:"deployment_id"`
@@ -86,6 +86,8 @@ type Details struct {
 	RefusedMerge string        `json:"refused_merge,omitempty"`
 	NodeAddition *NodeAddition `json:"node_addition,omitempty"`
 	Publication  *Publication  `json:"publication,omitempty"`
+	// Transactions is set in a node's [KeyLog].
+	Transactions *Transactions `json:"transactions,omitempty"`
 	// Checksum is the CRC-32 of the whole receipt's encoding, with this Checksum zero.
 	Checksum uint32 `json:"crc32"`
 }
@@ -158,13 +160,18 @@ func (receipt Receipt) MakePath(directory, party string) string {
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.
 // The directory of path must exist.
 func WriteReceipt(path string, receipt Receipt) error {
-	receipt.FormatVersion, receipt.Time = formatVersion, time.Now().UTC()
-	receipt.setChecksums()
-	encoded, err := json.Marshal(receipt)
+	line, err := encodeReceipt(receipt)
 	if err := cmp.Or(err, config.CheckPrivatePath(filepath.Dir(path))); err != nil {
 		return err
 	}
-	return config.WriteSyncedFile(path, append(encoded, '\n'), 0o600)
+	return config.WriteSyncedFile(path, line, 0o600)
+}
+
+func encodeReceipt(receipt Receipt) (line []byte, err error) {
+	receipt.FormatVersion, receipt.Time = formatVersion, time.Now().UTC()
+	receipt.setChecksums()
+	encoded, err := json.Marshal(receipt)
+	return append(encoded, '\n'), err
 }
 
 // DeleteReceipt durably removes the receipt of a call that the ledger has rejected.
@@ -200,20 +207,35 @@ func readFiles(directory, deploymentID, suffix string, visit func(party string, 
 			if !strings.HasSuffix(name, suffix) {
 				continue
 			}
-			path := filepath.Join(directory, party, name)
-			receipt, err := config.ParseFile(path, maxFileBytes, parseReceipt)
-			if err != nil {
+			visitReceipt := func(receipt Receipt) error { return visit(party, receipt) }
+			if err := readFile(filepath.Join(directory, party, name), deploymentID, visitReceipt); err != nil {
 				return nil, err
-			}
-			if receipt.DeploymentID != deploymentID {
-				return nil, fmt.Errorf("%s: deployment_id is %.80q, expected %q", path, receipt.DeploymentID, deploymentID)
-			}
-			if err := visit(party, receipt); err != nil {
-				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 		}
 	}
 	return parties, nil
+}
+
+func readFile(path, deploymentID string, visit func(Receipt) error) error {
+	receipts, err := config.ParseFile(path, maxFileBytes, func(encoded []byte) ([]Receipt, error) {
+		if strings.HasSuffix(path, segmentSuffix) {
+			return parseSegment(encoded)
+		}
+		receipt, err := parseReceipt(encoded)
+		return []Receipt{receipt}, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, receipt := range receipts {
+		if receipt.DeploymentID != deploymentID {
+			return fmt.Errorf("%s: deployment_id is %.80q, expected %q", path, receipt.DeploymentID, deploymentID)
+		}
+		if err := visit(receipt); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
 }
 
 // listVisibleNames omits the temporary files of interrupted writes, whose names start with a period.

@@ -28,9 +28,11 @@ import (
 //
 // A node that has never had a directory only logs that, because a restore misses it. A restore cannot miss one
 // receipt of an existing directory, so that call then fails, although it has taken effect.
+//
+// It also returns the key log of the same directory, which the caller must run.
 func NewReceiptInterceptor(
 	configuration *config.Config, policies *policycache.Cache, placements *placementcache.Cache, logger *slog.Logger,
-) connect.UnaryInterceptorFunc {
+) (connect.UnaryInterceptorFunc, *receipt.KeyLog) {
 	reportFailure := func(err error) {
 		logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
 	}
@@ -38,6 +40,7 @@ func NewReceiptInterceptor(
 	if err != nil {
 		reportFailure(err)
 	}
+	deploymentID := configuration.Identity.GetManifest().DeploymentID.String()
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			keepsOwnReceipt := transport.GetCallerVersion(ctx) >= clusterversion.Third
@@ -67,7 +70,7 @@ func NewReceiptInterceptor(
 			if !isNeeded {
 				return response, err
 			}
-			content.DeploymentID = configuration.Identity.GetManifest().DeploymentID.String()
+			content.DeploymentID = deploymentID
 			if writeErr := writer.WriteReceipt(content); writeErr != nil {
 				reportFailure(writeErr)
 				if writer.IsRequired && err == nil && !keepsOwnReceipt {
@@ -77,7 +80,7 @@ func NewReceiptInterceptor(
 			}
 			return response, err
 		}
-	}
+	}, receipt.NewKeyLog(writer, deploymentID, logger)
 }
 
 // checkMembership refuses a standby or a removed node, whose receipts a restore does not expect.

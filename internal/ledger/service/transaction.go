@@ -13,6 +13,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -103,9 +104,10 @@ func (service *Service) reserveBudget(
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
 	}
+	requestDigest := hashRequest(request)
 	reservation, err := service.coordinator.ReserveTransaction(ctx, group, &statev1.OpenTransaction{
 		Id:             id,
-		RequestDigest:  hashRequest(request),
+		RequestDigest:  requestDigest,
 		CostUnits:      costUnits,
 		PolicyVersion:  service.getPolicyVersion(policies),
 		Shards:         shards,
@@ -120,6 +122,12 @@ func (service *Service) reserveBudget(
 	if reservation.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_RESERVED {
 		// The admitted set is no longer stored, and a further use of its patients would not be charged.
 		return nil, apierror.New(apierror.Stale, "%s; reserve under a new key", decision.DescribeEnd(reservation.Outcome))
+	}
+	// A commit follows this answer, and so never waits for the key log. Version 2 cannot read that log.
+	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
+		service.keyLog.AppendTransaction(receipt.Transaction{
+			Hospital: id.Hospital, Key: id.Key, RequestDigest: requestDigest, OpenTimeUnixMs: reservation.Outcome.OpenTimeUnixMs,
+		})
 	}
 
 	response := &pomonav1.ReserveBudgetResponse{

@@ -32,8 +32,8 @@ func TestRedactedKeyKeepsItsOutcome(t *testing.T) {
 		t.Errorf("records are %q, expected the key only in that of version 2", records)
 	}
 
-	emptyBackup.restoreFrom(t, lost)
-	undecidedBackup.restoreFrom(t, lost)
+	emptyBackup.restoreFrom(t, lost, earlierOpen, open)
+	undecidedBackup.restoreFrom(t, lost, earlierOpen, open)
 	for _, group := range []*testGroup{lost, emptyBackup, undecidedBackup} {
 		for open, commit := range commitsByOpen {
 			for _, repeated := range []proto.Message{open, commit} {
@@ -48,7 +48,6 @@ func TestRedactedKeyKeepsItsOutcome(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: only the lost group had the key of its redactions.
 func TestRedactedKeyOutlivesABackupWithoutASaltKey(t *testing.T) {
 	lost := newGroupAtVersion(t, 2)
 	restored := lost.takeBackup()
@@ -56,11 +55,15 @@ func TestRedactedKeyOutlivesABackupWithoutASaltKey(t *testing.T) {
 	versioned.WriteVersion(lost.store, clusterversion.Third)
 	open, commit := lost.reserveAsActor(strings.Repeat("5f", 32), "")
 	lost.mustApply(commit)
-	restored.restoreFrom(t, lost)
-	if restored.mustApply(open).Outcome.GetState() == stateCommitted {
-		t.Fatal("the retry returned the commit: if the bug is fixed, make this the expected result and delete the known issue")
+	// A repeated reservation has a second receipt.
+	restored.restoreFrom(t, lost, open, open)
+	if state := restored.mustApply(open).Outcome.GetState(); state != stateExpired {
+		t.Errorf("the retry has state %v, expected %v", state, stateExpired)
 	}
-	t.Skip("expected failure: the retry opens a second transaction")
+	records := restored.queryUnrestricted(&pomonav1.ListAuditRecordsRequest{}).AuditRecords.Records
+	if len(records) != 3 || bytes.Contains(bytes.Join(records, nil), []byte(open.Id.Key)) {
+		t.Errorf("records are %q, expected the commit, its expiry and the marker, all without the key", records)
+	}
 }
 
 func TestAccessLogRedactsTheKeyOfAnUndecidedTransaction(t *testing.T) {

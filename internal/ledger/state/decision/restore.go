@@ -38,6 +38,8 @@ type Restorer struct {
 	// unreleasedByStudy has the appended commits of rounds whose ends have not been appended.
 	unreleasedByStudy map[string]*pomonav1.AuditRecord
 	lostStudies       []string
+	// lostTransactions have the arguments of ReserveTransactionKey.
+	lostTransactions []*pomonav1.AuditRecord
 	// subjectKeysByRedacted has the undecided transactions whose keys the audit log may redact.
 	subjectKeysByRedacted map[string]string
 	// separatorPositions are those of the appended separators.
@@ -200,8 +202,45 @@ func (restorer *Restorer) Finish(restoreID string, saltKey []byte, boundRounds B
 		group.flushQueue(uint32(shard))
 		*queue = shardQueue{}
 	}
+	restorer.endLostTransactions()
 	group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewMarker(restoreID)})
 	return nil
+}
+
+// ReserveTransactionKey makes [Restorer.Finish] end a transaction that the lost ledger reserved, unless the group has its
+// record. Its retry is then stale, as is that of one which was undecided in the backup.
+func (restorer *Restorer) ReserveTransactionKey(id *pomonav1.TransactionID, requestDigest []byte, openTimeUnixMs int64) {
+	restorer.lostTransactions = append(restorer.lostTransactions, &pomonav1.AuditRecord{RequestDigest: requestDigest, Outcome: &pomonav1.Outcome{
+		Subject: &pomonav1.Outcome_Transaction{Transaction: id}, OpenTimeUnixMs: openTimeUnixMs,
+		State: stateExpired, Reason: restorerecord.UnknownOutcomeReason,
+	}})
+}
+
+// endLostTransactions looks up the keys, and then the redacted keys, in order, so that each pass reads the backup sequentially.
+func (restorer *Restorer) endLostTransactions() {
+	group := restorer.group
+	selectUnrecorded := func(records []*pomonav1.AuditRecord) (unrecorded []*pomonav1.AuditRecord) {
+		recordsByIndexKey := map[string]*pomonav1.AuditRecord{}
+		for _, record := range records {
+			recordsByIndexKey[string(makeSubjectIndexKey(record.Outcome))] = record
+		}
+		for _, indexKey := range slices.Sorted(maps.Keys(recordsByIndexKey)) {
+			if _, found := group.store.Get([]byte(indexKey)); !found {
+				unrecorded = append(unrecorded, recordsByIndexKey[indexKey])
+			}
+		}
+		return unrecorded
+	}
+	records := selectUnrecorded(restorer.lostTransactions)
+	for _, record := range records {
+		// The backup may be of version 2, but only version 3 records keys.
+		if redacted := group.makeRedactedID(record.Outcome); redacted != nil {
+			record.Outcome.Subject = &pomonav1.Outcome_Transaction{Transaction: redacted}
+		}
+	}
+	for _, record := range selectUnrecorded(records) {
+		group.appendHistory(group.saltDigests(record))
+	}
 }
 
 // restoreSalt restricts the records that the lost ledger restricted. saltKey replaces a key that the backup lacks.

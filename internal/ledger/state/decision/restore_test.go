@@ -20,9 +20,12 @@ func (group *testGroup) takeBackup() *testGroup {
 	return copied
 }
 
-// restoreFrom appends the log of recorded, and skips 3 rounds.
-func (group *testGroup) restoreFrom(t *testing.T, recorded *testGroup) {
+// restoreFrom appends the log of recorded, and skips 3 rounds. receipts are the transactions of the nodes' key logs.
+func (group *testGroup) restoreFrom(t *testing.T, recorded *testGroup, receipts ...*statev1.OpenTransaction) {
 	restorer := NewRestorer(group.Group)
+	for _, open := range receipts {
+		restorer.ReserveTransactionKey(open.Id, open.RequestDigest, open.WallTimeUnixMs)
+	}
 	for position := range recorded.historyLength {
 		testutil.Must(restorer.AppendRecord(recorded.readHistory(makeHistoryKey(position))))
 	}

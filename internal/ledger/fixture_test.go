@@ -186,24 +186,20 @@ func newReleaseRequest(attempt *pomonav1.AttemptID, parameterCount int) *pomonav
 }
 
 func (f *fixture) getBudget(position int) *pomonav1.GetBudgetResponse {
-	return callUntilAdmitted(f.ctx, f.operator.GetBudget, &pomonav1.GetBudgetRequest{Token: f.tokens[position][:]})
+	return testutil.Must(f.operator.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: f.tokens[position][:]}))
 }
 
-// callUntilAdmitted repeats a call that a node refuses because the machine's CPUs are saturated, and panics on any other error.
-func callUntilAdmitted[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) Response {
-	for {
-		if response, err := call(ctx, request); apierror.GetReason(err) != apierror.Overloaded {
-			return testutil.Must(response, err)
-		}
-	}
-}
-
-// checkBudget reads until the split is not provisional, which a loaded machine can make it.
 func (f *fixture) checkBudget(position int, expectedCommittedUnits, expectedReservedUnits uint64) {
+	f.t.Helper()
+	f.checkBudgetWith(f.getBudget, position, expectedCommittedUnits, expectedReservedUnits)
+}
+
+// checkBudgetWith calls getBudget until the split is not provisional, which a loaded machine can make it.
+func (f *fixture) checkBudgetWith(getBudget func(int) *pomonav1.GetBudgetResponse, position int, expectedCommittedUnits, expectedReservedUnits uint64) {
 	f.t.Helper()
 	var budget *pomonav1.GetBudgetResponse
 	testutil.WaitUntil(f.t, "the budget is not provisional", func() bool {
-		budget = f.getBudget(position)
+		budget = getBudget(position)
 		return !budget.Provisional
 	})
 	if budget.CommittedUnits != expectedCommittedUnits || budget.ReservedUnits != expectedReservedUnits ||

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -39,10 +40,25 @@ func TestBatchedReadsKeepTheirOwnPermissions(t *testing.T) {
 	checkError(t, getError(f.hospital.BatchReads(f.ctx, &pomonav1.BatchReadsRequest{})), apierror.InvalidArgument, "calls has length 0")
 }
 
+// callUntilAdmitted repeats a call that a node refuses because the machine's CPUs are saturated, up to maxCallCount
+// calls. It panics on the last refusal, and on any other error.
+func callUntilAdmitted[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) Response {
+	const maxCallCount = 10
+	for callCount := 1; ; callCount++ {
+		if response, err := call(ctx, request); apierror.GetReason(err) != apierror.Overloaded || callCount == maxCallCount {
+			return testutil.Must(response, err)
+		}
+		time.Sleep(time.Duration(callCount) * 100 * time.Millisecond)
+	}
+}
+
 // The client batches these reads by itself.
 func TestConcurrentReadsSeeTheirOwnCommits(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
+	getBudget := func(position int) *pomonav1.GetBudgetResponse {
+		return callUntilAdmitted(f.ctx, f.operator.GetBudget, &pomonav1.GetBudgetRequest{Token: f.tokens[position][:]})
+	}
 	var running sync.WaitGroup
 	for position, index := range f.indexes {
 		running.Go(func() {
@@ -51,7 +67,7 @@ func TestConcurrentReadsSeeTheirOwnCommits(t *testing.T) {
 			mechanism := &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier + float64(position)}
 			callUntilAdmitted(f.ctx, f.hospital.CommitBudget, &pomonav1.CommitBudgetRequest{Key: key, Mechanism: mechanism})
 			for endTime := time.Now().Add(500 * time.Millisecond); time.Now().Before(endTime); {
-				f.checkBudget(position, computeCostUnits(mechanism.NoiseMultiplier), 0)
+				f.checkBudgetWith(getBudget, position, computeCostUnits(mechanism.NoiseMultiplier), 0)
 			}
 		})
 	}

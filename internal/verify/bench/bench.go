@@ -157,7 +157,12 @@ func measureWorkload(
 	_ = transport.Sleep(ctx, time.Until(load.GetStartTime())) // RunWorkload returns ctx's error.
 	before := readUsage(cluster, load, injector)
 	operated := make(chan error, 1)
-	go func() { operated <- runOperations(ctx, options, cluster, load.GetStartTime()) }()
+	var oldAggregatorEndTime time.Duration // set before the send to operated
+	go func() {
+		err := runOperations(ctx, options, cluster, load.GetStartTime())
+		oldAggregatorEndTime = getOldAggregatorEndTime(options, cluster, load.GetStartTime())
+		operated <- err
+	}()
 	var samples []history.ResourceSample
 	if options.IsSoak {
 		samples = soak.SampleResources(ctx, cluster, load.GetStartTime(), options.Workload.Duration.ToDuration())
@@ -180,6 +185,7 @@ func measureWorkload(
 	if faultErr != nil {
 		record.Failures = append(record.Failures, faultErr.Error())
 	}
+	record.OldAggregatorEndTime = oldAggregatorEndTime
 	if options.IsSoak {
 		record.Soak = &history.Soak{Samples: samples, ReplicaCount: cluster.Topology.ReplicaCount}
 	}

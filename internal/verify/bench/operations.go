@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -41,4 +42,17 @@ func runOperations(ctx context.Context, options Options, cluster *localcluster.C
 		options.Logger.Info("operation finished", "name", operation.name, "duration", time.Since(operationTime).Round(time.Millisecond))
 	}
 	return nil
+}
+
+// getOldAggregatorEndTime returns the history's OldAggregatorEndTime. Call it once runOperations has returned.
+func getOldAggregatorEndTime(options Options, cluster *localcluster.Cluster, startTime time.Time) time.Duration {
+	if options.Upgrade.OldBinaryPath == "" {
+		return 0
+	}
+	for _, aggregator := range cluster.Aggregators {
+		if aggregator.GetBinaryPath() == options.Upgrade.OldBinaryPath {
+			return math.MaxInt64
+		}
+	}
+	return time.Since(startTime)
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -104,8 +105,10 @@ func (checker modelChecker) checkSums() {
 				"the clients' parameters are %+v, expected parameter_count %d and clip_norm 1", parameters, len(weights))
 			return
 		}
+		isDitherRequired := checker.requiresDither(attempt)
+		isDithered = isDithered || isDitherRequired
 		next, decoded, err := subtractSum(weights, attempt, isDithered)
-		if err == nil && hasWeights && history.HashWords(next) != version.WeightsHash {
+		if err == nil && hasWeights && !isDitherRequired && history.HashWords(next) != version.WeightsHash {
 			isDithered = !isDithered
 			next, decoded, err = subtractSum(weights, attempt, isDithered)
 		}
@@ -121,6 +124,13 @@ func (checker modelChecker) checkSums() {
 			checker.addAttemptViolation(CheckSum, attempt.ID, "the released weights are not the previous version less the decoded sum")
 		}
 	}
+}
+
+// requiresDither reports whether a survivor joined attempt after the last aggregator of an earlier release had ended.
+func (checker modelChecker) requiresDither(attempt *history.Attempt) bool {
+	return slices.ContainsFunc(attempt.Clients, func(client history.Client) bool {
+		return client.IsSurvivor && client.JoinTime >= checker.history.OldAggregatorEndTime
+	})
 }
 
 // subtractSum returns weights less the decoded sum of attempt, and that sum.

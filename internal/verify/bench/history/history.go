@@ -44,6 +44,8 @@ type History struct {
 	Faults []Fault
 	Final  FinalState
 	Usage  Usage
+	// OldAggregatorEndTime is the time from which no aggregator of an earlier release ran. It is 0 except in an upgrade.
+	OldAggregatorEndTime time.Duration
 	// Soak is nil except in a soak run.
 	Soak *Soak
 	// SchedulingLag counts how late the generator began each scheduled action.

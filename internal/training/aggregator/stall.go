@@ -28,6 +28,11 @@ type stallDetector struct {
 	stallsByStudy map[string]*studyStall
 	// deferralTimesByStudy has the time of each study's latest stall that this process probably caused.
 	deferralTimesByStudy map[string]time.Time
+	// unexplainedStalls has the studies that have lacked clients here since this process's latest release, and have not
+	// returned in the same round. While it has one, this process may be cut off from all clients.
+	unexplainedStalls map[string]struct{}
+	// unexplainedDeferralTime is when one of them was last added, or a later study arrived to test this process.
+	unexplainedDeferralTime time.Time
 }
 
 // studyStall lasts until this process releases a round of the study.
@@ -80,6 +85,7 @@ func (detector *stallDetector) recordRelease(study string) {
 	delete(detector.stallsByStudy, study)
 	delete(detector.deferralTimesByStudy, study)
 	delete(detector.deferralTimesByStudy, allStudies)
+	clear(detector.unexplainedStalls)
 }
 
 // allStudies is the key in deferralTimesByStudy for the trustees, which any release shows to be reachable.
@@ -90,7 +96,8 @@ func (detector *stallDetector) hasRecentStall(now time.Time) bool {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	maps.DeleteFunc(detector.deferralTimesByStudy, func(_ string, stallTime time.Time) bool { return now.Sub(stallTime) >= maxStallTimeout })
-	return len(detector.deferralTimesByStudy) > 0
+	return len(detector.deferralTimesByStudy) > 0 ||
+		len(detector.unexplainedStalls) > 0 && now.Sub(detector.unexplainedDeferralTime) < maxStallTimeout
 }
 
 // listStalledStudies takes the studies of each renewal, and returns those to report in the next.
@@ -99,12 +106,20 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 	defer detector.mutex.Unlock()
 	if detector.stallsByStudy == nil {
 		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
+		detector.unexplainedStalls = map[string]struct{}{}
 	}
 	for _, study := range studies {
 		stall := detector.stallsByStudy[study.GetName()]
 		if stall == nil {
 			stall = &studyStall{}
 			detector.stallsByStudy[study.GetName()] = stall
+		}
+		if study.GetCurrentRound() == stall.clientStallRound {
+			// No other aggregator has advanced it either.
+			delete(detector.unexplainedStalls, study.GetName())
+		} else if study.GetCurrentRound() != stall.round && now.Sub(detector.unexplainedDeferralTime) >= maxStallTimeout {
+			// One study suffices to find out whether clients reach this process again.
+			detector.unexplainedDeferralTime = now
 		}
 		stall.applyRenewal(study, now)
 		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout
@@ -113,10 +128,7 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 			detector.deferralTimesByStudy[allStudies] = now
 		}
 		if lacksClients {
-			// One stall may mean that the study has too few clients anywhere. This one has advanced elsewhere since the last.
-			if stall.clientStallRound != 0 && stall.clientStallRound != stall.round {
-				detector.deferralTimesByStudy[study.GetName()] = now
-			}
+			detector.deferAfterClientStall(study.GetName(), stall, now)
 			stall.clientStallRound, stall.clientTimeout = stall.round, min(2*stall.clientTimeout, maxStallTimeout)
 		}
 		if lacksClients || lacksTrustees {
@@ -125,6 +137,18 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 		}
 	}
 	return names
+}
+
+// deferAfterClientStall requires the mutex, and a stall whose clientStallRound is still that of the previous report.
+func (detector *stallDetector) deferAfterClientStall(study string, stall *studyStall, now time.Time) {
+	if stall.clientStallRound == stall.round {
+		return
+	}
+	detector.unexplainedStalls[study], detector.unexplainedDeferralTime = struct{}{}, now
+	// One stall may mean that the study has too few clients anywhere. This one has advanced elsewhere since the last.
+	if stall.clientStallRound != 0 {
+		detector.deferralTimesByStudy[study] = now
+	}
 }
 
 func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {

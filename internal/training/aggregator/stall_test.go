@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -137,6 +138,53 @@ func TestPartlyIsolatedAggregatorGivesItsStudyUp(t *testing.T) {
 	}
 	if detector.recordRelease("study"); detector.hasRecentStall(now) {
 		t.Error("moves are deferred after a release of the study")
+	}
+}
+
+// reportIdleStudy returns a detector that has reported a study of round 2, which no client called, and the report's time.
+func reportIdleStudy(t *testing.T) (*stallDetector, time.Time) {
+	detector, studies := &stallDetector{}, []*pomonav1.Study{{Name: "study", CurrentRound: 2}}
+	detector.listStalledStudies(studies, time.Unix(0, 0))
+	now := time.Unix(0, 0).Add(clientStallTimeout)
+	if detector.listStalledStudies(studies, now) == nil {
+		t.Fatal("the study was not reported after clientStallTimeout")
+	}
+	return detector, now
+}
+
+func TestFirstClientStallDefersMovesUntilItIsExplained(t *testing.T) {
+	for name, explainStall := range map[string]func(*stallDetector, time.Time){
+		"release of another study": func(detector *stallDetector, _ time.Time) { detector.recordRelease("other") },
+		"return in the same round": func(detector *stallDetector, now time.Time) {
+			detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: 2, AssignmentNumber: 2}}, now)
+		},
+	} {
+		detector, now := reportIdleStudy(t)
+		if !detector.hasRecentStall(now) {
+			t.Fatal("the renewal that reports the stall accepts moves")
+		}
+		now = now.Add(clientStallTimeout)
+		if explainStall(detector, now); detector.hasRecentStall(now) {
+			t.Errorf("moves are deferred after a %s", name)
+		}
+	}
+}
+
+// The model's groups move a healthy study here in each second in which the aggregator accepts one.
+func TestAggregatorWithoutClientsStallsOneStudyPerDeferral(t *testing.T) {
+	detector, startTime := reportIdleStudy(t)
+	var studies []*pomonav1.Study
+	var moveSeconds []int
+	for second := range 2400 {
+		now := startTime.Add(time.Duration(second) * time.Second)
+		if !detector.hasRecentStall(now) {
+			studies, moveSeconds = append(studies, &pomonav1.Study{Name: fmt.Sprint("healthy-", second), CurrentRound: 2}), append(moveSeconds, second)
+		}
+		names := detector.listStalledStudies(studies, now)
+		studies = slices.DeleteFunc(studies, func(study *pomonav1.Study) bool { return slices.Contains(names, study.Name) })
+	}
+	if expected := []int{600, 1270, 1940}; !slices.Equal(moveSeconds, expected) {
+		t.Errorf("%d studies moved, the first at %d s, expected moves at %v s", len(moveSeconds), slices.Min(append(moveSeconds, 2400)), expected)
 	}
 }
 

@@ -5,13 +5,14 @@ Found by a model tester. After the directory was restored from a copy, the agent
 **Cause.** The agent trusted any well-formed record.
 
 **Fix.** A record has the inode number and birth time of its own file, which every change replaces. One that does not match is suspended until
-`agent approve` is repeated. A block-level snapshot and a copy from before the upgrade pass that test, so a revocation is also a file in
-the account's directory.
+`agent approve` is repeated. A block-level snapshot and a copy from before the upgrade pass that test, so a revocation and the count of used rounds
+are also files in the account's directory.
 
-**Cost.** Approvals have format version 2. Moving a data directory to another file system suspends them.
+**Cost.** Approvals have format version 2. Moving a data directory to another file system suspends them. Each round has one more synced write.
 
 **Open.** A snapshot of both directories restores every byte that the agent has, so only a record on another machine could show it. The ledger
-has no record of approvals. A snapshot of the data directory also restores its count of used rounds.
+has no record of approvals.
 
-**Tests.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain` and `TestSnapshotOrFirstVersionCopyRevivesNoApproval`.
+**Tests.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain`, `TestSnapshotOrFirstVersionCopyRevivesNoApproval` and
+`TestSnapshotOfTheDataDirectoryRestoresNoUsedRound`.
 `TestSnapshotOfBothDirectoriesRevivesApproval` is expected to fail.

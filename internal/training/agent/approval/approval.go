@@ -157,6 +157,9 @@ func (store *Store) readRecord(study string) (Record, error) {
 			return Record{}, err
 		}
 	}
+	if err := store.restoreRoundCount(&stored.Record); err != nil {
+		return Record{}, err
+	}
 	stored.IsSuspended = stored.FormatVersion == formatVersion && stored.FileID != fileID && !stored.IsRevoked
 	return stored.Record, nil
 }
@@ -309,5 +312,5 @@ func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record,
 	if err != nil {
 		return Record{}, err
 	}
-	return record, store.updateRevocationMarker(record)
+	return record, errors.Join(store.updateRevocationMarker(record), store.writeRoundCount(record))
 }

@@ -160,6 +160,24 @@ func TestSnapshotOrFirstVersionCopyRevivesNoApproval(t *testing.T) {
 	}
 }
 
+func TestSnapshotOfTheDataDirectoryRestoresNoUsedRound(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	path := filepath.Join(store.directory, "heart"+fileSuffix)
+	expectError(t, os.Link(path, path+".snapshot"), nil)
+	expectError(t, store.UseRound("heart", testHash, 1), nil)
+	expectError(t, store.UseRound("heart", testHash, 2), nil)
+	expectError(t, os.Rename(path+".snapshot", path), nil)
+	expectError(t, store.UseRound("heart", testHash, 3), ErrRoundLimit)
+	expectError(t, store.UseRound("heart", testHash, 2), nil)
+
+	// An approval of another hash starts from no used round.
+	for _, hash := range []Hash{{9}, testHash} {
+		_, err := store.ApproveStudy("heart", hash, 1)
+		expectError(t, err, nil)
+		expectError(t, store.CheckRound("heart", hash, 3), nil)
+	}
+}
+
 func TestStudyWithoutApprovalIsRevoked(t *testing.T) {
 	store := openApprovedStore(t, 2)
 	expectError(t, store.CheckRevocation("lung"), nil)

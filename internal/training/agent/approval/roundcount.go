@@ -1,0 +1,56 @@
+package approval
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+)
+
+// A rollback of the data directory restores a record's used_round_count. So the account's directory has a second record, with
+// only the hash, that count and the last round, and the higher count applies.
+
+func (store *Store) buildRoundCountPath(study string) string {
+	return store.markerPrefixes[0] + study + ".rounds"
+}
+
+// readRoundCount returns the second record of study, or the zero Record if it has none.
+func (store *Store) readRoundCount(study string) (Record, error) {
+	path := store.buildRoundCountPath(study)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Record{}, nil
+	} else if err != nil {
+		return Record{}, err
+	}
+	stored, err := parseRecord(data, study)
+	if err != nil {
+		return Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return stored.Record, nil
+}
+
+// restoreRoundCount gives record the used rounds that a rollback has removed from it.
+func (store *Store) restoreRoundCount(record *Record) error {
+	counted, err := store.readRoundCount(record.Study)
+	if counted.Hash == record.Hash && counted.UsedRoundCount > record.UsedRoundCount {
+		record.UsedRoundCount, record.LastRound = counted.UsedRoundCount, counted.LastRound
+	}
+	return err
+}
+
+// writeRoundCount durably stores the used rounds of record, unless they are stored already. It requires the store's lock.
+func (store *Store) writeRoundCount(record Record) error {
+	counted := Record{Study: record.Study, Hash: record.Hash, UsedRoundCount: record.UsedRoundCount, LastRound: record.LastRound}
+	if stored, err := store.readRoundCount(record.Study); err == nil && (stored == counted || stored.UsedRoundCount+counted.UsedRoundCount == 0) {
+		return nil
+	}
+	path := store.buildRoundCountPath(record.Study)
+	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return config.WriteSyncedFile(path, encodeRecord(recordFile{FormatVersion: formatVersion, Record: counted}), 0o600)
+}

@@ -12,6 +12,8 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/service"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 type commitRefusingLedger struct{ *outageLedger }
@@ -23,7 +25,7 @@ func (commitRefusingLedger) CommitBudget(context.Context, *pomonav1.CommitBudget
 func TestCommitRefusesUnusedFileWithUnresolvedRows(t *testing.T) {
 	ledger := &outageLedger{}
 	session, path := newOutageSession(t, ledger,
-		append(slices.Repeat(generateShardTokens(healthyShard, 1), service.MaxTokenCount), generateShardTokens(downShard, 1)...))
+		append(generateShardTokens(healthyShard, service.MaxTokenCount), generateShardTokens(downShard, 1)...))
 	session.LedgerServiceClient = commitRefusingLedger{ledger}
 	synctest.Test(t, func(t *testing.T) {
 		var mechanism mechanismFlags
@@ -35,10 +37,22 @@ func TestCommitRefusesUnusedFileWithUnresolvedRows(t *testing.T) {
 	})
 }
 
+func TestLargeFileOfFewPatientsDependsOnNoShard(t *testing.T) {
+	session, path := newOutageSession(t, &outageLedger{},
+		append(slices.Repeat(generateShardTokens(healthyShard, 1), service.MaxTokenCount), generateShardTokens(downShard, 1)...))
+	synctest.Test(t, func(t *testing.T) {
+		selection := testutil.Must(session.selectTokenFile(t.Context(), path, ""))
+		selection.input.closeFile()
+		if tokenCount := len(selection.message.GetTokens()) / patient.TokenSize; tokenCount != 2 || len(selection.rows) != service.MaxTokenCount+1 {
+			t.Errorf("the selection has %d tokens and %d rows, expected 2 tokens and every row", tokenCount, len(selection.rows))
+		}
+	})
+}
+
 // This test shows an open bug, and is expected to fail: only a shard resolves the tokens of a file of this size.
 func TestLargeSelectionDependsOnNoShard(t *testing.T) {
 	session, path := newOutageSession(t, &outageLedger{},
-		append(slices.Repeat(generateShardTokens(healthyShard, 1), service.MaxTokenCount), generateShardTokens(downShard, 1)...))
+		append(generateShardTokens(healthyShard, service.MaxTokenCount), generateShardTokens(downShard, 1)...))
 	var omittedLines []int
 	synctest.Test(t, func(t *testing.T) {
 		selection, err := session.selectTokenFile(t.Context(), path, "")

@@ -3,15 +3,35 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ledger/service"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
+
+var errTooManyTokens = errors.New("the file has more distinct tokens than a request holds")
+
+// checkTokenCount fails with errTooManyTokens if the file has more than service.MaxTokenCount distinct tokens.
+func (input *tokenInput) checkTokenCount(ctx context.Context) error {
+	if input.rowCount <= service.MaxTokenCount {
+		return nil
+	}
+	tokens := map[client.Token]struct{}{}
+	return input.processBatches(ctx, resolveBatchLength, func(_ context.Context, rows []tokenfile.Row) error {
+		for _, row := range rows {
+			if tokens[row.Token] = struct{}{}; len(tokens) > service.MaxTokenCount {
+				return errTooManyTokens
+			}
+		}
+		return nil
+	})
+}
 
 // omittedRows describes the rows of a file whose shards did not resolve them.
 type omittedRows struct {

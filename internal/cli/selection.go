@@ -11,13 +11,12 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
-	"github.com/pomona-consortium/pomona/internal/ledger/service"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
 
 // fileSelection names the patients of a token file in a direct transaction. It has their tokens, for which the ledger
-// needs only some of the shards. A file of more rows than a request has tokens is resolved first; see largeselection.go.
+// needs only some of the shards. A file of more distinct tokens than a request holds is resolved first; see largeselection.go.
 //
 // The message does not depend on the rows' order, so a repeated command is the same request. Only that of a resolved
 // file depends on the available shards.
@@ -37,9 +36,9 @@ func (session *session) selectTokenFile(ctx context.Context, path, column string
 		return nil, err
 	}
 	selection := &fileSelection{input: input}
-	if input.rowCount <= service.MaxTokenCount {
+	if err = input.checkTokenCount(ctx); err == nil {
 		err = selection.addTokens(ctx)
-	} else {
+	} else if errors.Is(err, errTooManyTokens) {
 		err = session.addResolvedRows(ctx, selection)
 	}
 	if err != nil {

@@ -203,7 +203,7 @@ func TestReserveCommandAdmitsHealthyShardDuringOutage(t *testing.T) {
 func TestLargeReservationFileNeedsNoDownShard(t *testing.T) {
 	healthyTokens := generateShardTokens(healthyShard, 1)
 	session, path := newOutageSession(t, &outageLedger{},
-		append(slices.Repeat(generateShardTokens(downShard, 1), service.MaxTokenCount), healthyTokens...))
+		append(generateShardTokens(downShard, service.MaxTokenCount), healthyTokens...))
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
 		app := &application{stdout: &output}

@@ -40,7 +40,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	go config.followIdentity(ctx, dialer, hasAgent)
 	// This error also fails NewAgent, so there is then no account in which to record tokens.
 	accountDirectory, _ := config.getAccountDirectory(local.GetPrincipal().Role)
-	tokenAccount := newTokenAccount(accountDirectory, local)
+	tokenAccount := newTokenAccount(accountDirectory, config.AccountDirectory == "", local)
 	return &Ledger{service, newReceiptWriter(config, local), tokenAccount, func() {
 		tokenAccount.closeAccount()
 		stopFollowing()

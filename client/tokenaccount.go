@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"os"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,18 +14,20 @@ import (
 type tokenAccount struct {
 	// path is empty if the caller keeps no account.
 	path string
+	// isDefault means that Config.AccountDirectory is empty, so the program may have no agent.
+	isDefault bool
 
 	lock    *semaphore.Weighted // guards account
 	account *account.Account
 }
 
-func newTokenAccount(directory string, local *identity.Identity) *tokenAccount {
+func newTokenAccount(directory string, isDefault bool, local *identity.Identity) *tokenAccount {
 	principal := local.GetPrincipal()
 	if directory == "" || principal.Hospital == "" {
 		return &tokenAccount{lock: semaphore.NewWeighted(1)}
 	}
 	path := account.BuildPath(directory, local.GetManifest().DeploymentID, principal.Hospital)
-	return &tokenAccount{path: path, lock: semaphore.NewWeighted(1)}
+	return &tokenAccount{path: path, isDefault: isDefault, lock: semaphore.NewWeighted(1)}
 }
 
 func (handle *tokenAccount) recordTokens(ctx context.Context, tokens []Token, indexes []PatientIndex) error {
@@ -38,6 +41,10 @@ func (handle *tokenAccount) recordTokens(ctx context.Context, tokens []Token, in
 	if handle.account == nil {
 		opened, err := account.OpenContext(ctx, account.Options{Path: handle.path})
 		if err != nil {
+			if _, statErr := os.Stat(handle.path); handle.isDefault && statErr != nil && ctx.Err() == nil {
+				// The account cannot be created, so no agent has it.
+				return nil
+			}
 			return err
 		}
 		handle.account = opened

@@ -42,6 +42,13 @@ func TestAgentKeepsAnAccountByDefault(t *testing.T) {
 		t.Error("ResolveTokens did not record the token in the default account")
 	}
 
+	// No directory can be created below a file, even by root.
+	t.Setenv("HOME", paths[0])
+	testutil.Must(openLedger(t, config).ResolveTokens(t.Context(), tokens))
+	if _, err := client.NewAgent(config); err == nil || !strings.Contains(err.Error(), "Config.AccountDirectory") {
+		t.Errorf("error with an unwritable HOME is %v, expected one that names Config.AccountDirectory", err)
+	}
+
 	t.Setenv("HOME", "")
 	if _, err := client.NewAgent(config); err == nil || !strings.Contains(err.Error(), "Config.AccountDirectory") {
 		t.Errorf("error without HOME is %v, expected one that names Config.AccountDirectory", err)

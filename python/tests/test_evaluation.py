@@ -443,6 +443,51 @@ def test_loss_that_masks_unlabeled_rows_receives_all_rows(task, arrange_outputs,
     assert not caplog.text
 
 
+def weigh_by_position(losses, is_labeled):
+    return (losses.flatten() * (is_labeled.flatten() * torch.ones_like(losses.flatten()).cumsum(0))).sum()
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("task", "missing_label", "loss_function"),
+    [
+        ("binary", math.nan, lambda x, y: weigh_by_position((x[:, 0].sigmoid() - y.nan_to_num()) ** 2, ~y.isnan())),
+        (
+            "multiclass",
+            -1,
+            lambda x, y: weigh_by_position(nn.CrossEntropyLoss(reduction="none")(x, y * (y > 0)), y >= 0),
+        ),
+        ("regression", math.nan, lambda x, y: weigh_by_position((x[:, 0] - y.nan_to_num()) ** 2, ~y.isnan())),
+    ],
+)
+def test_finite_loss_of_all_rows_is_released(task, missing_label, loss_function, vectorize, caplog):
+    labels, width = (LABELS.clone(), 3) if task == "multiclass" else (LABELS % 2.0, 1)
+    labels[[1, 3]] = missing_label
+    model, dataset = build_identity(width), TensorDataset(torch.linspace(0.2, 0.8, 6 * width).view(6, -1), labels)
+    trainer = LocalTrainer(model, dataset, OWNERS, loss_function, task=task, vectorize=vectorize)
+    assert trainer.get_strategy() == ("rows" if vectorize else "sequential"), trainer.engine.sequential_reason
+    rows, expected = (
+        trainer.run_round(),
+        [loss.item() for loss in compute_losses(model, dataset, OWNERS, loss_function)],
+    )
+    assert set(rows["patient"]) == {0, 2}
+    assert rows["loss"] == pytest.approx([expected[patient] for patient in rows["patient"]])
+    assert not caplog.text
+
+
+@pytest.mark.parametrize(
+    "loss_function",
+    [
+        lambda outputs, labels: nn.BCELoss()(outputs.exp().clamp(max=1), labels),
+        lambda outputs, labels: -(labels * outputs + (1 - labels) * (1 - outputs.exp()).log()),
+    ],
+)
+def test_output_whose_exponential_is_a_probability_is_refused(loss_function):
+    model = build_identity(2, lambda logits: logits[:, 1] - logits.logsumexp(1))
+    with pytest.raises(EvaluationError, match="is no logit"):
+        evaluate_rows(model, TensorDataset(torch.zeros(6, 2), LABELS % 2.0), loss_function, "binary")
+
+
 @pytest.mark.parametrize("multiply", [torch.matmul, functional.linear])
 def test_weighted_probabilities_with_a_clamping_loss_are_not_read_as_logits(multiply):
     def compute_loss(outputs, labels):

@@ -11,7 +11,6 @@ import threading
 import time
 from contextlib import closing
 from functools import partial
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -23,7 +22,7 @@ from local_round import LocalTrainer, compute_relative_error
 from model_cases import Composite
 from pomona import _engine
 from pomona._processes import _Child
-from pomona._watchdog import SharedState
+from pomona._watchdog import CallTimer, SharedState
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="worker processes are forked only on Linux")
 
@@ -206,7 +205,26 @@ def test_late_worker_that_has_been_reaped_is_replaced():
     process.start()
     process.join()
     shared_state.start_call(1)
-    assert _Child(process, shared_state, SimpleNamespace(poll_timeout=lambda: True, call_number=1)).kill_if_late()
+    timer = CallTimer(process.pid, shared_state)
+    timer.call_number, timer._seconds = 1, 5
+    assert _Child(process, shared_state, timer).kill_if_late()
+
+
+def test_worker_that_only_waited_for_a_processor_is_resumed(monkeypatch):
+    shared_state, process = SharedState(0), multiprocessing.get_context("fork").Process(target=time.sleep, args=(60,))
+    process.start()
+    try:
+        shared_state.start_call(1)
+        timer = CallTimer(process.pid, shared_state)
+        timer.call_number, timer._seconds = 1, 5
+        # The kernel reports a wait only once the process has run again.
+        monkeypatch.setattr(timer, "_read_wait_seconds", lambda: 5 * timer._is_suspended())
+        assert not _Child(process, shared_state, timer).kill_if_late()
+        assert process.is_alive()
+        assert not timer._is_suspended()
+    finally:
+        process.kill()
+        process.join()
 
 
 def test_suspended_worker_loses_no_patient(caplog):

@@ -1,9 +1,7 @@
 """Finds how a loss function interprets the logits and the labels, from the PyTorch calls that receive them."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from numbers import Real
@@ -17,7 +15,7 @@ from torch.utils._pytree import tree_leaves
 
 from pomona._keywords import restore_keywords
 from pomona._loss_agreement import check_loss_agreement
-from pomona._predictions import EvaluationError, LossConvention, select_regression_labels, select_tensor
+from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
 
@@ -42,6 +40,8 @@ _LOGIT_NAMES = "batch_norm embedding embedding_bag group_norm layer_norm log_sof
 _LOGIT_FUNCTIONS = _PRODUCT_FUNCTIONS | frozenset(_LOGIT_NAMES.split())
 # A loss function that passes the outputs to one of these treats them as logits.
 _LOGIT_CONSUMERS = (*_PROBABILITY_FUNCTIONS, "log_sigmoid", "log_softmax", "logsumexp", "nll_loss", "softplus")
+# A loss function that passes an exponential to one of these, as in 1 - exp(x), treats it as a probability.
+_PROBABILITY_CONSUMERS = frozenset({"binary_cross_entropy", "neg", "rsub"})
 _LOGARITHM_FUNCTIONS = ("log", "log10", "log1p", "log2", "special_xlog1py", "special_xlogy", "xlogy")
 _CLAMPING_FUNCTIONS = ("clamp", "clamp_min", "clip")
 _CLASS_LOSSES = ("cross_entropy", "nll_loss")
@@ -73,6 +73,8 @@ class _OriginRecorder(TorchFunctionMode):
         self.output_origins: set[_Origin] = set()
         # Whether the loss function takes the logarithm of one of those, which it cannot do for a logit.
         self.has_output_logarithm = False
+        # The origin of each exponential that the loss function takes, and that of its operand.
+        self.exponentials: list[tuple[_Origin, _Origin]] = []
         # Each loss's name, the origins of its input and its target, and its ignore_index.
         self.loss_calls: list[tuple[str, _Origin, _Origin, int | None]] = []
 
@@ -105,6 +107,8 @@ class _OriginRecorder(TorchFunctionMode):
         if name in _TRANSFORMING_FUNCTIONS and self.output_origins.intersection(operands):
             self.output_origins.add(origin)
         self.has_output_logarithm |= name in _LOGARITHM_FUNCTIONS and operands[-1] in self.output_origins
+        if name == "exp" and self.output_origins:
+            self.exponentials.append((origin, operands[0]))
         outputs = tree_leaves(result)
         if name == "setitem":
             outputs, origin = [arguments[0]], _Origin(name, has_logits=operands[-1].has_logits)
@@ -156,15 +160,15 @@ def find_loss_convention(
     task: str, replica: Replica, patients: Iterable[Rows], returns_probabilities: bool | None
 ) -> LossConvention:
     """Raise EvaluationError if the calls for the synthetic `patients` leave the meaning of a tensor ambiguous."""
+    patients = list(patients)
+    has_row_losses = all(_has_row_losses(replica, rows) for rows in patients)
     if task == "regression":
-        largest = max(patients, key=lambda rows: rows.row_count)
-        return LossConvention(masks_rows=_masks_nan_targets(replica, largest))
+        return LossConvention(has_row_losses=has_row_losses)
     attribute_value = _find_ignore_index(replica.loss_function)
     # These apply if no loss of PyTorch receives the tensor.
     defaults: dict[str, Any] = {} if attribute_value is None else {"ignore_index": attribute_value}
     observed: dict[str, set[Any]] = defaultdict(set)
     has_ambiguous_outputs = has_single_probability = False
-    has_row_losses = True
     for rows in patients:
         inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
         recorder = _OriginRecorder([*replica.tensors, *tree_leaves((inputs, targets))])
@@ -177,9 +181,16 @@ def find_loss_convention(
             score_count = scores.numel() // rows.row_count
             logits.consumer_names.clear()
             recorder.output_origins.add(logits)
-            has_row_losses &= replica.loss_function(outputs, targets).shape[:1] == (rows.row_count,)
-        if task == "binary" and score_count == 1 and logits.function_name == "log_softmax":
-            raise EvaluationError("the outputs are one column of log_softmax, which is no logit: return both columns")
+            replica.compute_loss(outputs, targets)
+        is_log_probability = logits.function_name == "log_softmax" or any(
+            operand is logits and result.consumer_names & _PROBABILITY_CONSUMERS
+            for result, operand in recorder.exponentials
+        )
+        if task == "binary" and score_count == 1 and is_log_probability:
+            raise EvaluationError(
+                "the outputs are a log probability, like one column of log_softmax, which is no logit: return both "
+                "columns, or the probability"
+            )
         defaults["has_probabilities"] = logits.function_name in _PROBABILITY_FUNCTIONS
         is_used_as_logits = not logits.derives_from_probabilities and logits.consumer_names & set(_LOGIT_CONSUMERS)
         has_logits = logits.has_logits and not recorder.has_output_logarithm
@@ -221,26 +232,17 @@ def find_loss_convention(
                 f"loss_function passes the logits or the labels to losses that differ in {name} {sorted(values)}, "
                 "and evaluation rounds need one interpretation: use losses that agree"
             )
-    # The mean of an unreduced loss would count the zeros of its masked rows.
-    defaults["masks_rows"] = not has_row_losses and ("ignore_index" in observed or isinstance(attribute_value, Real))
+    defaults["applies_ignore_index"] = "ignore_index" in observed or isinstance(attribute_value, Real)
+    defaults["has_row_losses"] = has_row_losses
     convention = LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
     check_loss_agreement(replica, rows, convention, max(score_count, 2))
     return convention
 
 
-def _masks_nan_targets(replica: Replica, rows: Rows) -> bool:
-    """Return whether the loss is reduced and finite if the targets of the first, a middle or the last row are NaN."""
-    for row in {0, rows.row_count // 2, rows.row_count - 1}:
-        inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
-        is_masked = False
-        with replica.isolate_call(0), suppress(Exception):
-            if (labels := select_regression_labels(targets)) is not None:
-                labels[row] = math.nan
-                loss = replica.loss_function(replica.call_model(inputs), targets)
-                is_masked = loss.shape[:1] != (rows.row_count,) and bool(loss.isfinite().all())
-        if not is_masked:
-            return False
-    return True
+def _has_row_losses(replica: Replica, rows: Rows) -> bool:
+    inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
+    with replica.isolate_call(0):
+        return replica.loss_function(replica.call_model(inputs), targets).shape[:1] == (rows.row_count,)
 
 
 def _find_ignore_index(function: Any) -> Any:

@@ -440,7 +440,7 @@ class Engine:
         batch: list[Patient],
         rows: Rows | TableRows,
     ) -> Iterator[_Task]:
-        """Yield tasks for `batch` in which the loss function receives no row without a label.
+        """Yield tasks for `batch` that mark the rows without a label.
 
         A slot cannot omit some of its rows, so such a patient is computed alone.
         """
@@ -453,19 +453,20 @@ class Engine:
         if not is_omitted.any():
             yield _create_batch_task(batch_format, batch, rows)
             return
-        patients_by_count: dict[int, list[Patient]] = defaultdict(list)
+        patients_by_count: dict[tuple[int, int], list[Patient]] = defaultdict(list)
         end = 0
         for patient in batch:
             positions = np.arange(end, end := end + len(patient.row_indexes))
             labeled_count = np.count_nonzero(~is_omitted[positions])
             if labeled_count == len(positions) or (is_row_wise and labeled_count in batch_format.loss_group_sizes):
-                patients_by_count[int(labeled_count)].append(Patient(positions, patient._ledger_index))
+                patients_by_count[len(positions), int(labeled_count)].append(Patient(positions, patient._ledger_index))
             elif labeled_count > 0:
                 yield _create_patient_task(patient, [values.select_rows(torch.from_numpy(positions))])
         if batch := list(chain.from_iterable(patients_by_count.values())):
             order = np.concatenate([patient.row_indexes for patient in batch])
             task = _create_batch_task(batch_format, batch, values.select_rows(torch.from_numpy(order)))
-            yield partial(task, is_omitted=is_omitted[order] if is_row_wise else None)
+            is_excluded = reader.find_excluded_rows(targets, values.row_count).numpy()
+            yield partial(task, is_omitted=is_omitted[order], is_excluded=is_excluded[order]) if is_row_wise else task
 
     def _create_patient_tasks(
         self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome

@@ -30,14 +30,16 @@ class LossConvention(NamedTuple):
     # Whether the outputs are probabilities instead of logits, and whether the labels are -1 and 1.
     has_probabilities: bool = False
     has_signed_labels: bool = False
-    # Whether the loss function combines the rows, and itself masks `ignore_index` or, in a regression, NaN targets.
-    masks_rows: bool = False
+    # Whether the loss function itself masks `ignore_index`, and whether it returns a value for each row.
+    applies_ignore_index: bool = False
+    has_row_losses: bool = False
 
 
 class PredictionReader:
     def __init__(self, task: str, convention: LossConvention) -> None:
         self._task = task
-        self._ignore_index, self._has_probabilities, self._has_signed_labels, self._masks_rows = convention
+        self._ignore_index, self._has_probabilities, self._has_signed_labels = convention[:3]
+        self._applies_ignore_index, self._has_row_losses = convention[3:]
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -49,7 +51,7 @@ class PredictionReader:
         """
         if self._task == "regression":
             zeros = torch.zeros(len(select_slots(tree_leaves((targets, outputs))[0])), 1)
-            values, is_labeled = select_regression_labels(targets), zeros == 0
+            values, is_labeled = _select_regression_labels(targets), zeros == 0
             if values is not None:
                 is_labeled = ~_find_nan_rows(select_slots(values))[:, None]
             return Predictions(zeros, zeros, is_labeled, zeros == 0)
@@ -67,15 +69,26 @@ class PredictionReader:
         return Predictions(classes, self._read_logits(logits), is_labeled, is_valid)
 
     def find_omitted_rows(self, targets: Any, row_count: int) -> torch.Tensor:
-        """Return whether each row has no label, and the loss function does not mask it."""
+        """Return whether each row has no label."""
         if self._task == "regression":
-            values = None if self._masks_rows else select_regression_labels(targets)
+            values = _select_regression_labels(targets)
             return torch.zeros(row_count, dtype=torch.bool) if values is None else _find_nan_rows(values)
         labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)
-        is_omitted = ~self._read_labels(labels, 2)[1][0]
-        if self._masks_rows and labels.shape[2] == 1:
-            is_omitted &= labels[0, :, 0] != self._ignore_index
-        return is_omitted
+        return ~self._read_labels(labels, 2)[1][0]
+
+    def find_excluded_rows(self, targets: Any, row_count: int) -> torch.Tensor:
+        """Return the unlabeled rows that must not reach the loss function, because it would count them silently.
+
+        Any other makes it raise or return NaN unless it masks that row, so it first receives all of a patient's rows.
+        """
+        is_omitted = self.find_omitted_rows(targets, row_count)
+        if self._has_row_losses:  # The mean would count the zeros of masked rows.
+            return is_omitted
+        if self._task == "regression":
+            return torch.zeros_like(is_omitted)
+        labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)[0]
+        is_class_index = labels.shape[1] == 1 and (self._task == "multiclass" or self._applies_ignore_index)
+        return is_omitted & ~labels.isnan().any(dim=1) & (not is_class_index)
 
     def can_omit_rows(self, outputs: Any) -> bool:
         """An object of another class than PyTorch's containers cannot be rebuilt with fewer rows."""
@@ -120,7 +133,7 @@ def select_tensor(value: Any, name: str, key: str) -> torch.Tensor:
     return tensors[0]
 
 
-def select_regression_labels(targets: Any) -> torch.Tensor | None:
+def _select_regression_labels(targets: Any) -> torch.Tensor | None:
     """Return None if `targets` is empty or has no unique tensor of labels, which a regression task allows."""
     try:
         labels = select_tensor(targets, "targets", "labels")

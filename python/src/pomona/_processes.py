@@ -48,14 +48,13 @@ class _Child(NamedTuple):
         # The process may have exited, and the start of any other one then reaps it.
         with suppress(ProcessLookupError, ChildProcessError):
             if self.process.is_alive():
-                # The call could otherwise return, and the kill interrupt an addition to the total.
+                # Stopping ends any wait for a processor, and keeps the kill from interrupting an addition to the total.
                 os.kill(self.process.pid, signal.SIGSTOP)
                 os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-                os.kill(self.process.pid, signal.SIGKILL if self._is_in_timed_call() else signal.SIGCONT)
-        return self._is_in_timed_call()
-
-    def _is_in_timed_call(self) -> bool:
-        return self.shared_state.get_call_number() == self.timer.call_number
+                is_late = self.timer.is_late()
+                os.kill(self.process.pid, signal.SIGKILL if is_late else signal.SIGCONT)
+                return is_late
+        return self.timer.is_late()
 
 
 class WorkerPool(Generic[_Worker]):

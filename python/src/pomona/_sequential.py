@@ -3,8 +3,7 @@
 import math
 import time
 from collections.abc import Sequence
-from contextlib import nullcontext
-from functools import partial
+from contextlib import nullcontext, suppress
 from typing import Any, NamedTuple
 
 import torch
@@ -106,25 +105,31 @@ class SequentialRunner:
                 for pair, row_count in zip(pairs, row_counts, strict=True)
                 if not self.replica.is_training
             ]
-            if self.reader is not None:
-                labeled = map(partial(_select_labeled_rows, self.reader), pairs, row_counts)
-                pairs = [pair for pair in labeled if pair is not None]
-            losses = [self.replica.compute_loss(*pair) for pair in pairs] or [torch.zeros(())]
+            results = map(self._compute_loss, pairs, row_counts)
+            losses = [item for item in results if item is not None] or [torch.zeros(())]
             loss = losses[0] if len(losses) == 1 else torch.stack(losses).mean()
         if self.replica.is_training:
             # Reentrant activation checkpointing does not support torch.autograd.grad.
             torch.autograd.backward(loss)
         return loss, calls
 
-
-def _select_labeled_rows(reader: PredictionReader, pair: Any, row_count: int) -> Any:
-    """Return the outputs and the targets of the rows that have a label, or None if there are none."""
-    is_omitted = reader.find_omitted_rows(pair[1], row_count)
-    if is_omitted.all():
-        return None
-    if not is_omitted.any() or not reader.can_omit_rows(pair[0]):
-        return pair
-    return tree_map_only(torch.Tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item, pair)
+    def _compute_loss(self, pair: Any, row_count: int) -> torch.Tensor | None:
+        """In evaluation, omit unlabeled rows unless all rows have a finite loss. Return None if none has a label."""
+        if self.reader is None or not (is_omitted := self.reader.find_omitted_rows(pair[1], row_count)).any():
+            return self.replica.compute_loss(*pair)
+        if is_omitted.all():
+            return None
+        if not self.reader.can_omit_rows(pair[0]):
+            return self.replica.compute_loss(*pair)
+        # Indexing copies the rows, before the loss function could modify them.
+        labeled = tree_map_only(
+            torch.Tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item.clone(), pair
+        )
+        if not self.reader.find_excluded_rows(pair[1], row_count).any():
+            with suppress(Exception):
+                if (loss := self.replica.compute_loss(*pair)).isfinite():
+                    return loss
+        return self.replica.compute_loss(*labeled)
 
 
 def _can_concatenate(trees: Sequence[Any]) -> bool:

@@ -96,10 +96,12 @@ class BatchRunner(NamedTuple):
         slot_counts: Sequence[int],
         streams: BatchStreams | None = None,
         is_omitted: NDArray[np.bool_] | None = None,
+        is_excluded: NDArray[np.bool_] | None = None,
     ) -> BatchResult:
         """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills.
 
-        In evaluation, `is_omitted` marks the slots that only the model receives. Each patient must have another.
+        In evaluation, `is_omitted` marks the slots without a label, and each patient must have another. The loss omits
+        them if one of them `is_excluded`, or if the loss of all of the patient's slots fails or is not finite.
         """
         sizes, rows_per_slot = (batch_format.batch_size, *batch_format.reduced_sizes), batch_format.rows_per_slot
         batch_size = min(size for size in sizes if size * rows_per_slot >= rows.row_count)
@@ -110,12 +112,15 @@ class BatchRunner(NamedTuple):
             expanded = [item.detach().expand(batch_size, *item.shape).requires_grad_() for item in shared.values()]
             outputs, interpreter = _run_slots(trace.model, expanded + columns[:input_count], shared, streams)
         pair, failures = Rows(trace.pair_structure, outputs + columns[input_count:]), interpreter.failures
+        full_losses = None
         if is_omitted is not None:
+            assert is_excluded is not None
+            full_losses = self._compute_full_losses(batch_format, pair, slot_counts, torch.from_numpy(is_excluded))
             pair, slot_counts, failures = _omit_slots(pair, slot_counts, failures, torch.from_numpy(is_omitted))
         segments = _find_segments(slot_counts)
         differentiated = [outputs[index] for index in trace.differentiated_indexes]
         output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiated]
-        losses = []
+        losses, model_failure_count = [], len(failures)
         for segment in segments:
             group_size = batch_format.loss_group_sizes[segment.slot_count]
             for part in _split_segment(segment, group_size):
@@ -126,6 +131,11 @@ class BatchRunner(NamedTuple):
                 for cause, has_failed in result.failures:
                     failures.append(Failure(cause, torch.zeros(batch_size, dtype=torch.bool)))
                     part.select_slots(failures[-1].has_failed)[:, 0] = has_failed
+        if full_losses is not None:
+            losses = [full_losses.where(full_losses.isfinite(), torch.cat(losses))]
+            has_full_loss = full_losses.isfinite().repeat_interleave(torch.tensor(slot_counts))
+            for failure in failures[model_failure_count:]:
+                failure.has_failed[: len(has_full_loss)] &= ~has_full_loss
         gradients: list[Gradient] = []
         if self.is_training:
             sources: list[Any] = [*expanded, *(call.output for call in interpreter.calls)]
@@ -141,6 +151,21 @@ class BatchRunner(NamedTuple):
         return BatchResult(
             segments, torch.cat(losses), *_count_failures(failures, slot_counts), pair, rows_per_slot, gradients
         )
+
+    def _compute_full_losses(
+        self, batch_format: BatchFormat, pair: Rows, slot_counts: Sequence[int], is_excluded: torch.Tensor
+    ) -> torch.Tensor:
+        """Return each patient's loss over all of their slots. It is NaN if it fails or one of them `is_excluded`."""
+        all_losses = []
+        for segment in _find_segments(slot_counts):
+            group_size = batch_format.loss_group_sizes[segment.slot_count]
+            for part in _split_segment(segment, group_size):
+                result = self.compute_group_losses(pair, batch_format.rows_per_slot, part, group_size)
+                is_invalid = part.select_slots(is_excluded).any(dim=1)
+                for _, has_failed in result.failures:
+                    is_invalid |= has_failed
+                all_losses.append(result.losses.masked_fill(is_invalid, torch.nan))
+        return torch.cat(all_losses)
 
     def compute_group_losses(self, pair: Rows, rows_per_slot: int, segment: Segment, group_size: int) -> LossResult:
         """`segment` has at most `group_size` patients."""

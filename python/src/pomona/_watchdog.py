@@ -86,8 +86,13 @@ class CallTimer:
             return False
         if not self._is_suspended():
             self._seconds += min(seconds, 2 * POLL_SECONDS)
+        return self.is_late()
+
+    def is_late(self) -> bool:
+        """The kernel reports a wait for a processor only once it has ended."""
         wait_seconds = self._read_wait_seconds() - self._initial_wait_seconds
-        return self._seconds - wait_seconds > self._shared_state.get_timeout_seconds()
+        is_in_call = self._shared_state.get_call_number() == self.call_number
+        return is_in_call and self._seconds - wait_seconds > self._shared_state.get_timeout_seconds()
 
     def _is_suspended(self) -> bool:
         with suppress(OSError):

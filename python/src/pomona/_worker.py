@@ -96,6 +96,7 @@ class RoundWorker:
         slot_counts: list[int],
         rows: Rows | TableRows,
         is_omitted: NDArray[np.bool_] | None = None,
+        is_excluded: NDArray[np.bool_] | None = None,
     ) -> Outcome:
         """No record makes a batch raise, so its time does not depend on how many of its patients fail.
 
@@ -107,7 +108,7 @@ class RoundWorker:
         # The format was checked with one intra-op thread.
         with use_one_thread():
             result = self.vectorized.run_batch(
-                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams, is_omitted
+                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams, is_omitted, is_excluded
             )
             counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
         return Outcome(counts + Counter(result.failure_counts), partial_totals=self._total.take_unshared_values())

@@ -7,6 +7,6 @@ Found by a model that [reviewed the manual's caveats](caveats.md). Only the ledg
 **Fix.** A client's default is `pomona/account` in the user's configuration directory, beside the default receipts. `DiscardAccount` keeps none, for
 synthetic patients.
 
-**Cost.** `NewAgent` fails if that directory cannot be written. A container must keep it on a volume, as it must the receipts.
+**Cost.** `NewAgent` fails if that directory cannot be written, and a `Ledger` then records no tokens. A container must keep it on a volume, as it must the receipts.
 
 **Test.** `TestAgentKeepsAnAccountByDefault`.

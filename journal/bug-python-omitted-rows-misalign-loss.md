@@ -5,7 +5,10 @@ With a tuple or a distribution as a regression's outputs, every patient with a N
 
 **Cause.** Rows were removed even if the loss function masks them, and relies on their positions. Removing them also required a tensor of logits.
 
-**Fix.** A loss function receives all rows, as in training, if it has an `ignore_index`, or in a regression is finite for a synthetic NaN target. One that returns a
-value for each row still does not, because the mean is then the package's. A regression's outputs may have any structure.
+**Fix.** The loss function first receives all rows, as in training, and only the labeled ones if that raises or is not finite. A first fix classified
+loss functions on synthetic rows, and missed several. Rows are still removed at once if the package takes the mean of a value for each row, or if a loss
+would take their marker for a label. A regression's outputs may have any structure.
 
-**Tests.** `test_loss_that_masks_unlabeled_rows_receives_all_rows` and `test_regression_with_nan_targets_accepts_any_outputs`.
+**Cost.** A second loss for such patients, which the timing omits. A function that averages over its own masked rows, as a focal loss may, is released as it is defined.
+
+**Tests.** `test_finite_loss_of_all_rows_is_released`, `test_loss_that_masks_unlabeled_rows_receives_all_rows` and `test_regression_with_nan_targets_accepts_any_outputs`.

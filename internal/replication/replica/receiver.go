@@ -206,6 +206,11 @@ func (replica *Replica) installTransfer() {
 			replica.counters.LogCopies++
 			replica.abortedTransferCount = 0
 		}
+		if replica.announcement != nil {
+			// The announcement covers every vote and acknowledgement of this incarnation only if Raft never starts.
+			replica.hardState, replica.receiver = state, nil
+			return
+		}
 		if replica.recovery != nil {
 			*replica.recovery.pathCounter++
 			replica.logger.Info("replica recovered", "term", state.Term, "last_index", replica.log.getLast().Index)

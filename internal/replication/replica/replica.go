@@ -61,7 +61,7 @@ type Replica struct {
 	recovery *recovery
 	receiver *receiver
 	node     *raft.RawNode
-	// announcement is set, and neither receiver nor node, once the replica has begun a clean stop.
+	// announcement is set once the replica has begun a clean stop. Then node is nil, and receiver is nil or installing.
 	announcement *stopAnnouncement
 	// abortedTransferCount counts the timeouts since the last complete transfer.
 	abortedTransferCount int

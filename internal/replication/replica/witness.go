@@ -35,6 +35,8 @@ const (
 type stopAnnouncement struct {
 	// notice has Witnesses once enough voters have sent a challenge.
 	notice wire.StopNotice
+	// voterIDs is the membership of notice, which an installation may since have replaced in the log.
+	voterIDs []uint64
 	// leaderID is zero, or the voter that must be a witness because its appends would otherwise void the notice.
 	// The replica stops waiting for it at leaderEndTick.
 	leaderID      uint64
@@ -59,15 +61,14 @@ type witnessedStop struct {
 // AnnounceStop makes the replica leave Raft for good. It calls done once its witnesses have confirmed its notice and
 // its log is durable, which may be never, or at once if it can leave no notice. Every voter must know these messages.
 func (replica *Replica) AnnounceStop(done func()) {
-	// An installation cannot be canceled, and ends the recovery.
-	if replica.recovery != nil && (replica.receiver == nil || !replica.receiver.isInstalling) {
-		replica.receiver = nil
+	if replica.recovery != nil {
+		replica.cancelTransfer()
 		replica.announcement = &stopAnnouncement{done: done, unrecoveredEndTick: replica.tickCount + unrecoveredStopTicks}
 		replica.sendStopNotices()
 		return
 	}
 	membership := replica.log.getLatestMembership()
-	if replica.node == nil || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
+	if replica.announcement != nil || replica.comparison.isDiverged || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
 		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) {
 		done()
 		return
@@ -76,13 +77,21 @@ func (replica *Replica) AnnounceStop(done func()) {
 		notice: wire.StopNotice{
 			Nonce: replica.nonce, Term: replica.hardState.Term, Last: replica.log.getLast(), MembershipIndex: membership.Index,
 		},
-		receiptsByID: map[uint64]wire.StopReceipt{}, done: done, leaderEndTick: replica.tickCount + leaderReceiptTicks,
+		voterIDs: membership.Voters, receiptsByID: map[uint64]wire.StopReceipt{}, done: done, leaderEndTick: replica.tickCount + leaderReceiptTicks,
 	}
 	if leaderID := replica.softState.Lead; leaderID != replica.nodeID && membership.HasVoter(leaderID) {
 		replica.announcement.leaderID = leaderID
 	}
+	replica.cancelTransfer()
 	replica.stopRaft()
 	replica.sendStopNotices()
+}
+
+// cancelTransfer leaves an installation to finish, which starts no Raft once the stop is announced.
+func (replica *Replica) cancelTransfer() {
+	if replica.receiver != nil && !replica.receiver.isInstalling {
+		replica.receiver = nil
+	}
 }
 
 // isSettledAt reports whether the membership at index is the last one, and is committed.
@@ -100,7 +109,7 @@ func (replica *Replica) sendStopNotices() {
 	announcement := replica.announcement
 	recipientIDs := announcement.notice.Witnesses
 	if recipientIDs == nil {
-		recipientIDs = excludeNodeID(replica.log.getLatestMembership().Voters, replica.nodeID)
+		recipientIDs = excludeNodeID(announcement.voterIDs, replica.nodeID)
 	}
 	for _, nodeID := range recipientIDs {
 		notice := announcement.notice
@@ -120,7 +129,7 @@ func (replica *Replica) handleStopReceipt(from uint64, receipt wire.StopReceipt)
 	}
 	announcement.receiptsByID[from] = receipt
 	// All witnesses must run at the next start, so there are as few as possible. They never change.
-	witnessCount := len(replica.log.getLatestMembership().Voters) / 2
+	witnessCount := len(announcement.voterIDs) / 2
 	witnessIDs := slices.Sorted(maps.Keys(announcement.receiptsByID))
 	leaderIndex := slices.Index(witnessIDs, announcement.leaderID)
 	isLeaderAwaited := announcement.leaderID != 0 && leaderIndex < 0 && replica.tickCount < announcement.leaderEndTick

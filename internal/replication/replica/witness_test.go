@@ -171,3 +171,44 @@ func TestReplicaThatStopsBeforeRecoveryNeverRecovers(t *testing.T) {
 		}
 	}
 }
+
+func TestStopDuringInstallationLeavesReplicaUnrecovered(t *testing.T) {
+	group, isDone := newScriptedGroup(t), false
+	group.startEmptyTransfer()
+	group.recovery.pathCounter = &group.counters.FullRecoveries
+	if group.Flush(); !group.receiver.isInstalling {
+		t.Fatal("the installation has not begun")
+	}
+	group.AnnounceStop(func() { isDone = true })
+	if findBody[wire.UnrecoveredStop](group.sent, 2) == nil || isDone {
+		t.Errorf("isDone is %t, expected false and an UnrecoveredStop for node 2", isDone)
+	}
+	for range unrecoveredStopTicks {
+		group.Tick()
+		group.runTasks()
+	}
+	if group.HasRecovered() || hasGrantedVote(group.deliver(3, makeVoteRequest(9))) || !isDone {
+		t.Errorf("HasRecovered is %t and isDone is %t, expected false, true and no vote", group.HasRecovered(), isDone)
+	}
+}
+
+func TestStopDuringSnapshotTransferLeavesNotice(t *testing.T) {
+	for _, isInstalling := range []bool{false, true} {
+		group, isDone := newScriptedGroup(t), false
+		group.respond(nil, 2, 3, 2, 3)
+		group.deliver(2, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(uint64(2)), Index: new(uint64(9)), LogTerm: new(uint64(2))})
+		if isInstalling {
+			group.installTransfer()
+		}
+		group.AnnounceStop(func() { isDone = true })
+		group.runTasks()
+		notice := findBody[wire.StopNotice](group.deliver(2, &wire.StopReceipt{Nonce: group.nonce, Challenge: 21}), 2)
+		if notice == nil || !slices.Equal(notice.Witnesses, []uint64{2}) || isDone {
+			t.Fatalf("isInstalling %t: notice is %+v and isDone is %t, expected the witness 2 and false", isInstalling, notice, isDone)
+		}
+		group.deliver(2, &wire.StopReceipt{Nonce: group.nonce, Challenge: 21, IsConfirmed: true})
+		if !isDone || group.node != nil || group.receiver != nil {
+			t.Errorf("isInstalling %t: isDone is %t, expected true, and neither Raft nor a transfer", isInstalling, isDone)
+		}
+	}
+}

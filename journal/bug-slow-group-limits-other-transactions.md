@@ -7,8 +7,10 @@ Found by a model tester, from the code.
 **Fix.** A [slow group](bug-overloaded-group-stops-others.md) has its own pools for direct transactions, as it has for rounds. The client library
 sends each group's calls to its leader, in batches of their own. Another batch counts for the group of its first call.
 
-**Not fixed.** Only a group's leader measures that it is slow. A caller that sends its calls to another node, as one of the raw API may, uses that node's common limit.
-That node sees only the calls' durations, which are also its only sign of its own locks and of a slow shard. A limit for each group would multiply
-what it admits in an overload. That was not built. `TestForwardedTransactionsOfASlowGroupKeepTheLimitOfOthers` is the expected failure.
+**Fix, for forwarded calls.** Only a group's leader has its commit delay, and a caller of the raw API may use another node. That node gives a group its own pools once most of its
+calls take over 500 ms while most of the other groups' take under 125 ms. A limit for every group would multiply what it admits in an overload.
 
-**Test.** `TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions`.
+**Open.** Until a call of another group finishes in the same 100 ms as the slow ones, the node has only their durations. Those are the same if its own locks or a shard are slow,
+when the common limit must fall. So it falls, and recovers once the group has its own pools. `TestForwardedTransactionsOfASlowGroupKeepTheLimitOfOthers` is the expected failure.
+
+**Test.** `TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions`, `TestGroupThatIsSlowBesideAPromptOneGetsItsOwnLimit` and `TestGroupsThatAreAllSlowShareOneLimit`.

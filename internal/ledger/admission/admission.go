@@ -103,8 +103,9 @@ type Controller struct {
 	mutex sync.Mutex // guards the fields below, and all tickets
 	// roundLane has all calls but the rounds and direct transactions of the decision groups of slowLanes.
 	roundLane
-	slowLanes map[sharding.GroupID]*roundLane
-	coreCount int
+	slowLanes  map[sharding.GroupID]*roundLane
+	slowGroups slowGroupDetector
+	coreCount  int
 	// usage leaves out the calls of rounds.
 	usage          tenantUsage
 	dominantTenant string
@@ -124,6 +125,7 @@ func newControllerForCores(coreCount int) *Controller {
 	return &Controller{
 		roundLane:  *newRoundLane(coreCount),
 		slowLanes:  map[sharding.GroupID]*roundLane{},
+		slowGroups: newSlowGroupDetector(),
 		coreCount:  coreCount,
 		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
@@ -142,6 +144,9 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	finishCall = func() {
 		controller.mutex.Lock()
 		defer controller.mutex.Unlock()
+		if ticket.TransactionGroup != 0 {
+			controller.slowGroups.recordCall(ticket.TransactionGroup, time.Since(ticket.startTime))
+		}
 		pool.finishTicket(ticket)
 	}
 	if request.Priority != PriorityRound {
@@ -218,9 +223,9 @@ func (controller *Controller) selectPool(request Request) *pool {
 	case request.Priority == PriorityRound:
 		return &controller.selectLane(request.Round.Group).roundPool
 	case request.Cost > maxSmallCost:
-		return &controller.selectLane(request.TransactionGroup).largePool
+		return &controller.selectTransactionLane(request.TransactionGroup).largePool
 	default:
-		return &controller.selectLane(request.TransactionGroup).smallPool
+		return &controller.selectTransactionLane(request.TransactionGroup).smallPool
 	}
 }
 

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -32,11 +34,19 @@ func (controller *Controller) selectLane(group sharding.GroupID) *roundLane {
 	return &controller.roundLane
 }
 
-// IsSlowGroup reports whether the calls of a decision group have limits of their own.
+// selectTransactionLane is selectLane for direct transactions, which this node may forward. It requires the mutex.
+func (controller *Controller) selectTransactionLane(group sharding.GroupID) *roundLane {
+	if controller.slowGroups.isSlowGroup(group) {
+		return controller.slowLanes[group]
+	}
+	return controller.selectLane(group)
+}
+
+// IsSlowGroup reports whether the direct transactions of a decision group have limits of their own.
 func (controller *Controller) IsSlowGroup(group sharding.GroupID) bool {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	return controller.selectLane(group) != &controller.roundLane
+	return controller.selectTransactionLane(group) != &controller.roundLane
 }
 
 // getRoundBottleneck requires the mutex.
@@ -62,20 +72,21 @@ func (controller *Controller) findStudyLane(studyName string) *roundLane {
 // updateSlowLanes keeps the lane of a group that has recovered until its calls have ended and its studies are forgotten,
 // so that a group that is slow again keeps its measurements. The caller holds the mutex.
 func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64) {
-	for id := range backlog.DelaysBySlowGroup {
+	controller.slowGroups.updateGroups(time.Now())
+	slowIDs := slices.AppendSeq(slices.Collect(maps.Keys(backlog.DelaysBySlowGroup)), maps.Keys(controller.slowGroups.sampleTimesBySlowGroup))
+	for _, id := range slowIDs {
 		if controller.slowLanes[id] == nil {
 			controller.slowLanes[id] = newRoundLane(controller.coreCount)
 		}
 	}
 	for id, lane := range controller.slowLanes {
-		delay, isSlow := backlog.DelaysBySlowGroup[id]
-		lane.updateRounds(delay+backlog.ApplyDelay, pressure)
+		lane.updateRounds(backlog.DelaysBySlowGroup[id]+backlog.ApplyDelay, pressure)
 		callCount := lane.roundPool.runningCount + lane.roundPool.waitingCount
 		for _, pool := range []*pool{&lane.smallPool, &lane.largePool} {
 			pool.updateLimit(max(pressure, lane.peakLogPressure))
 			callCount += pool.runningCount + pool.waitingCount
 		}
-		if !isSlow && callCount+len(lane.rounds.studies) == 0 {
+		if !slices.Contains(slowIDs, id) && callCount+len(lane.rounds.studies) == 0 {
 			delete(controller.slowLanes, id)
 		}
 	}

@@ -11,4 +11,4 @@ The margin of the rehearsal absorbs four of them. A patient gets no new call unt
 keep computing can still make others late; only separate processes could prevent that. Timeouts that grow with the number of abandoned calls
 would make one patient's inclusion depend on others' records.
 
-**Tests.** `TestAbandonedCallLeavesOthersTheirTime` and `TestPatientHasAtMostOneAbandonedCall`.
+**Tests.** `TestAbandonedCallLeavesOthersTheirTime` and `TestPatientHasAtMostOneAbandonedCall`. `TestManyAbandonedCallsMakeOthersLate` is expected to fail.

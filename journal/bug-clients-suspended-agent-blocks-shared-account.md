@@ -9,4 +9,4 @@ Found by a model tester. The other agent logged nothing, and ignored SIGTERM.
 **Cost.** The other agents still miss rounds until the holder resumes or ends, because a live lock cannot be broken safely: an agent of
 version 2 that resumes would write at its earlier offset, or rename its snapshot over the file, and so erase the others' spend.
 
-**Test.** `TestWaitForLockEnds`.
+**Test.** `TestWaitForLockEnds`. `TestSuspendedLockHolderBlocksOtherAgents` is expected to fail.

@@ -16,4 +16,5 @@ rosters distinguish the two with a probability near 1, whatever noise the rule h
 outlast the network's. Only keeping one patient from stalling or failing the trainer makes that safe, which `AddGradients` and `train_model`
 do except for a [blocked read](bug-python-blocked-read-loses-sum.md).
 
-**Tests.** `testLateProgram` and `TestStalledTrainerJoinsUntilNoisedCountsShowIt`. `TestLongStallIsVisibleWithoutNoise` shows what remains.
+**Tests.** `testLateProgram` and `TestStalledTrainerJoinsUntilNoisedCountsShowIt`. `TestLongStallIsVisibleWithoutNoise` and
+`TestLeavingRevealsCauseOfDropouts` show what remains.

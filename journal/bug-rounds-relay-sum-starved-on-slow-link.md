@@ -5,8 +5,9 @@ Found by a model tester.
 - **How it showed:** Eight clients and their relay shared a link on which a vector took 1.5 or 2.5 s. Seven or all of them missed most rounds.
 - **Cause:** Each client uploaded directly at half of the margin, which starved the sum in transit. And past the margin, the first vector went
   alone, although the link had time for only one sum.
-- **Fix:** The fallback leaves the relay four times its recent forwarding time. Until a study's first sum, that is the time of its model's
-  download. A sum that no other could follow waits for further vectors.
-- **Cost:** After a slow transfer, clients bypass a relay only when it fails or is silent. If uploads are much slower than downloads, a
-  study's first sum can still be late, uncharged.
-- **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback` and `TestTimeAfterTheDeadlineIsNotForwardingTime`.
+- **Fix:** The fallback leaves the relay four times the duration of its last accepted sum, or else of its model's download. A sum that no other
+  could follow spends half of its slack on further vectors. A second tester showed that failed sums must not count: clients with a faster
+  route than the relay's never fell back.
+- **Cost:** If a slow relay becomes too slow, its clients can miss two attempts before they fall back early. If uploads are much slower than
+  downloads, sums can be starved until one is accepted.
+- **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback` and `TestClientsFallBackEarlyOnceSumsFail`.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,8 @@ type attempt struct {
 	announcement                          *pomonav1.AttemptAnnouncement
 	joinDeadline, announcedUploadDeadline time.Time
 	model                                 *cachedModel
+	// isDownloadSlow sends all further requests for model to the aggregator.
+	isDownloadSlow atomic.Bool
 	// release is the long poll for the version that the round produces.
 	release flight.Flight[*pomonav1.AwaitModelResponse]
 
@@ -53,6 +56,13 @@ func newAttempt(
 		membersByName:           map[string]*member{},
 		sumsByID:                map[uint64]*sum{},
 	}
+}
+
+// isJoinOpen reports whether a further client could join. The roster is fixed before the first admission.
+func (attempt *attempt) isJoinOpen() bool {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	return attempt.uploadDeadline.IsZero() && time.Now().Before(attempt.joinDeadline)
 }
 
 // announceAttempt returns the announcement with the time that is left now.

@@ -30,6 +30,9 @@ type cachedModel struct {
 	download atomic.Pointer[flight.Flight[[]byte]]
 	// traffic counts the bytes of the download in progress.
 	traffic roundwire.TrafficCounter
+	// prefetchLifetime ends once the download is too slow for an attempt. Clients wait for their prefetch before anything else.
+	prefetchLifetime context.Context
+	cancelPrefetches context.CancelFunc
 }
 
 // freeFile frees any cached file. The next request for it downloads it again.
@@ -103,14 +106,33 @@ func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if attempt.isDownloadSlow.Load() {
+		cancel()
+	}
 	go func() {
 		defer cancel()
-		attempt.model.waitForSlowDownload(ctx, attempt.announcedUploadDeadline)
+		if attempt.model.waitForSlowDownload(ctx, attempt.announcedUploadDeadline); ctx.Err() == nil {
+			attempt.isDownloadSlow.Store(true)
+			attempt.model.cancelPrefetches()
+		}
 	}()
-	file, err := attempt.model.fetchFile(ctx)
+	return attempt.model.fetchUntilCanceled(ctx)
+}
+
+// prefetchFile serves a request that precedes the model's first attempt.
+func (model *cachedModel) prefetchFile(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(model.prefetchLifetime, cancel)()
+	return model.fetchUntilCanceled(ctx)
+}
+
+// fetchUntilCanceled turns a cancellation into an error that sends a client to the aggregator.
+func (model *cachedModel) fetchUntilCanceled(ctx context.Context) ([]byte, error) {
+	file, err := model.fetchFile(ctx)
 	if errors.Is(err, context.Canceled) {
 		err = apierror.New(apierror.Unavailable, "the relay's download of version %d of study %q is too slow for the upload deadline",
-			attempt.model.version.GetVersion(), attempt.study.name)
+			model.version.GetVersion(), model.study.name)
 	}
 	return file, err
 }
@@ -131,13 +153,13 @@ func (model *cachedModel) waitForSlowDownload(ctx context.Context, deadline time
 }
 
 // addModelLocked makes version the study's latest model, unless it already is.
-func (study *study) addModelLocked(holder *leaseHolder, version *pomonav1.ModelVersion) (_ *cachedModel, isNew bool) {
-	isNew = study.model == nil || study.model.holder != holder || !proto.Equal(study.model.version, version)
-	if isNew {
+func (study *study) addModelLocked(holder *leaseHolder, version *pomonav1.ModelVersion) *cachedModel {
+	if study.model == nil || study.model.holder != holder || !proto.Equal(study.model.version, version) {
 		study.model = &cachedModel{study: study, holder: holder, version: version}
+		study.model.prefetchLifetime, study.model.cancelPrefetches = context.WithCancel(context.Background())
 		study.model.freeFile()
 	}
-	return study.model, isNew
+	return study.model
 }
 
 // AwaitModel implements pomonav1connect.AggregatorServiceHandler. A study's clients share one long poll.
@@ -185,7 +207,7 @@ func (relay *relay) getModel(ctx context.Context, name, version string) ([]byte,
 	}
 	if len(attempts) > 0 {
 		if released := attempts[0].study.getLatestModel(); isRequested(released) {
-			return released.fetchFile(ctx)
+			return released.prefetchFile(ctx)
 		}
 	}
 	return nil, apierror.New(apierror.Unavailable, "the relay does not know version %.24q of study %.80q", version, name)

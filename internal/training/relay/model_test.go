@@ -110,3 +110,29 @@ func TestDownloadIsCanceledOnlyIfItCannotFinishInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowPrefetchEndsInTimeForADirectDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeBytes, uploadWindow = 100, 12 * time.Second
+		study := &study{name: "slow", relay: &relay{
+			lifetime: t.Context(), vectors: &http.Client{Transport: slowTransport{time.Second, sizeBytes, sizeBytes}},
+			modelMemory: semaphore.NewWeighted(sizeBytes),
+		}}
+		study.relay.studiesByName.Store(study.name, study)
+		holder, released := &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.ModelVersion{Version: 1, SizeBytes: sizeBytes}
+		announcement := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Round: 1}, Model: &pomonav1.ModelVersion{}, ModelFile: []byte{0}}
+		study.addAttempt(holder, announcement)
+		study.addModelLocked(holder, released)
+		startTime := time.Now()
+		time.AfterFunc(time.Second, func() {
+			study.addAttempt(holder,
+				&pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Round: 2}, Model: released, UploadTimeLeft: durationpb.New(uploadWindow)})
+		})
+		for _, request := range []string{"prefetch", "next request"} {
+			_, err := study.relay.getModel(t.Context(), study.name, "1")
+			if duration := time.Since(startTime); !apierror.IsRetryable(err) || duration != time.Second+uploadWindow/2 {
+				t.Errorf("the %s has error %v after %s, expected a retryable one at half of the window", request, err, duration)
+			}
+		}
+	})
+}

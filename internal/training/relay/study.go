@@ -61,7 +61,7 @@ func (relay *relay) AwaitAttempt(ctx context.Context, request *pomonav1.AwaitAtt
 	for {
 		known := study.getLatest()
 		if known != nil && known.holder == holder && roundwire.CompareAttempts(known.id, request.GetAfter()) > 0 &&
-			time.Now().Before(known.joinDeadline) {
+			known.isJoinOpen() {
 			return &pomonav1.AwaitAttemptResponse{
 				Announcement: known.announceAttempt(),
 				StudyState:   pomonav1.StudyState_STUDY_STATE_RUNNING,
@@ -190,12 +190,12 @@ func (study *study) addAttempt(holder *leaseHolder, announcement *pomonav1.Attem
 	if study.latest != nil && roundwire.CompareAttempts(announcement.GetAttempt(), study.latest.id) <= 0 {
 		return nil
 	}
-	model, isNew := study.addModelLocked(holder, announcement.GetModel())
+	model := study.addModelLocked(holder, announcement.GetModel())
 	added := newAttempt(study, holder, announcement, model)
 	study.latest, study.previous = added, study.latest
 	study.freeUnusedModelsLocked()
-	if isNew {
-		// The download starts before any client asks for it. After a failure, their requests repeat it.
+	if study.previous == nil || study.previous.model != model {
+		// The download starts before any client asks for it, and a prefetch gets its timeout. After a failure, their requests repeat it.
 		go func() { _, _ = added.fetchModel(study.relay.lifetime) }()
 	}
 	if study.expiry != nil {

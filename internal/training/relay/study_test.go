@@ -33,6 +33,12 @@ func (aggregator *singleAttemptAggregator) AwaitAttempt(
 }
 
 func TestRelayFollowsAStudyThatReusesALostName(t *testing.T) {
+	t.Run("join deadline", func(t *testing.T) { checkReusedName(t, func(lost *attempt) { lost.joinDeadline = time.Time{} }) })
+	t.Run("admission", func(t *testing.T) { checkReusedName(t, func(lost *attempt) { lost.uploadDeadline = time.Now() }) })
+}
+
+func checkReusedName(t *testing.T, closeJoining func(*attempt)) {
+	t.Helper()
 	aggregator, relay := &singleAttemptAggregator{}, &relay{lifetime: t.Context()}
 	holder := &leaseHolder{address: "aggregator", breaker: &circuitBreaker{}, service: aggregator}
 	study := &study{relay: relay, name: "sepsis", holder: holder}
@@ -44,7 +50,7 @@ func TestRelayFollowsAStudyThatReusesALostName(t *testing.T) {
 	aggregator.openID = &pomonav1.AttemptID{Study: study.name, Round: 7, Attempt: 1}
 	awaitAttempt()
 	lost := study.getLatest()
-	lost.joinDeadline = time.Time{}
+	closeJoining(lost)
 	for range 3 {
 		if id := awaitAttempt(); id != nil || study.getLatest() != lost {
 			t.Fatalf("the relay announced %v, expected it to keep the open attempt, whose join window has ended", id)

@@ -57,15 +57,30 @@ type sum struct {
 // a quarter with each sum, since a margin that is too short costs a hospital its round.
 type marginEstimator struct {
 	mutex sync.Mutex // guards the fields below
-	// downloadTime stands in for forwardTime until the first sum, which has about the model's size.
+	// downloadTime is that of the latest model, which has about a sum's size, or 0.
 	forwardTime, downloadTime time.Duration
+	// acceptedTime is how long the latest accepted sum took, unless one has failed since.
+	acceptedTime time.Duration
+	// isDownloadTimeRefuted is set from the failure of a sum that relied on downloadTime until one is accepted.
+	isDownloadTimeRefuted bool
 }
 
 func (estimator *marginEstimator) recordDownload(downloadTime time.Duration) {
 	estimator.mutex.Lock()
 	defer estimator.mutex.Unlock()
-	if downloadTime >= minDownloadSample {
-		estimator.downloadTime = downloadTime
+	if estimator.downloadTime = downloadTime; downloadTime < minDownloadSample {
+		estimator.downloadTime = 0
+	}
+}
+
+// recordResult notes a sum that took duration, and had timeLeft at its start.
+func (estimator *marginEstimator) recordResult(isAccepted bool, duration, timeLeft time.Duration) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	if isAccepted {
+		estimator.acceptedTime, estimator.isDownloadTimeRefuted = duration, false
+	} else if timeLeft >= estimator.acceptedTime {
+		estimator.acceptedTime, estimator.isDownloadTimeRefuted = 0, estimator.acceptedTime == 0
 	}
 }
 
@@ -75,14 +90,22 @@ func (estimator *marginEstimator) addSample(forwardTime time.Duration) {
 	estimator.forwardTime = max(forwardTime, estimator.forwardTime*3/4)
 }
 
+// getForwardTime returns the time that a sum is expected to need, or 0 if sums keep failing. The clients then fall back
+// early, because their own route may be faster.
 func (estimator *marginEstimator) getForwardTime() time.Duration {
 	estimator.mutex.Lock()
 	defer estimator.mutex.Unlock()
-	return cmp.Or(estimator.forwardTime, estimator.downloadTime)
+	if estimator.isDownloadTimeRefuted {
+		return 0
+	}
+	return cmp.Or(estimator.acceptedTime, estimator.downloadTime)
 }
 
 func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
-	return min(uploadWindow/2, max(marginFactor*estimator.getForwardTime(), minMargin, uploadWindow/minMarginDivisor))
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	forwardTime := cmp.Or(estimator.forwardTime, estimator.downloadTime)
+	return min(uploadWindow/2, max(marginFactor*forwardTime, minMargin, uploadWindow/minMarginDivisor))
 }
 
 // scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
@@ -188,10 +211,13 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 }
 
 // computeFallbackTime returns when a client whose vector arrives now uploads directly. The relay gets half of what is left of
-// the margin, and at least marginFactor times forwardTime: on a slow link, the direct uploads would starve the sum, and none
-// would arrive. It requires mutex.
+// the margin. If the sum can still arrive, it gets at least marginFactor times forwardTime: on a slow link, the direct uploads
+// would starve it, and none would arrive. It requires mutex.
 func (attempt *attempt) computeFallbackTime() time.Time {
 	timeLeft := min(attempt.uploadDeadline.Sub(attempt.flushTime), time.Until(attempt.uploadDeadline))
+	if attempt.forwardTime >= time.Until(attempt.uploadDeadline) {
+		return attempt.uploadDeadline.Add(-timeLeft / 2)
+	}
 	return attempt.uploadDeadline.Add(-max(0, min(timeLeft/2, timeLeft-marginFactor*attempt.forwardTime)))
 }
 
@@ -225,16 +251,13 @@ func (attempt *attempt) forwardIfDue() {
 }
 
 // computeForwardDelay returns how long an incomplete sum still takes vectors after flushTime. If no later sum could arrive by
-// the deadline, it uses at least half of its slack, and waits briefly even without any, because forwardTime may be too
-// high. It requires mutex.
+// the deadline, it uses half of its slack for that. It requires mutex.
 func (attempt *attempt) computeForwardDelay(open *sum) time.Duration {
-	forwardTime, timeLeftAtOpen := attempt.forwardTime, attempt.uploadDeadline.Sub(open.openTime)
-	maxReservedSlack := forwardTime / 4
-	if time.Until(attempt.uploadDeadline) >= 2*(forwardTime+maxReservedSlack) {
+	if time.Until(attempt.uploadDeadline) >= attempt.forwardTime*5/2 {
 		return 0
 	}
-	slack := timeLeftAtOpen - forwardTime
-	return time.Until(open.openTime.Add(max(slack-maxReservedSlack, slack/2, min(forwardTime, timeLeftAtOpen)/16)))
+	slack := min(attempt.uploadDeadline.Sub(open.openTime), attempt.uploadDeadline.Sub(attempt.flushTime)) - attempt.forwardTime
+	return time.Until(attempt.uploadDeadline) - attempt.forwardTime - max(0, slack/2)
 }
 
 // forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that
@@ -252,8 +275,8 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 		return roundwire.SendUpload(relay.vectors, request)
 	})
 	duration := time.Since(startTime)
-	// Time after the deadline may be spent behind the clients' direct uploads.
-	attempt.study.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
+	attempt.study.margin.addSample(duration)
+	attempt.study.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
 	attributes := []any{
 		"study",
 		attempt.study.name,

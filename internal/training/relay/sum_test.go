@@ -87,9 +87,9 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 	}{
 		"fast link":              {10 * millisecond, 10 * millisecond, 5 * time.Second, millisecond, 1, uploadWindow / 16},
 		"time for one sum":       {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, millisecond, 0, 0},
-		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 400 * millisecond, 1, 0},
+		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 200 * millisecond, 1, 0},
 		"uploads use the slack":  {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, 70 * millisecond, 1, 0},
-		"estimate is too high":   {2500 * millisecond, 4 * time.Second, 3500 * millisecond, millisecond, 1, 0},
+		"link slows by a third":  {6 * time.Second, 4500 * millisecond, uploadWindow, millisecond, 1, 0},
 		"several sums":           {1500 * millisecond, 1500 * millisecond, 5500 * millisecond, 400 * millisecond, 1, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -97,6 +97,7 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(testCase.linkTime)}, sumMemory: semaphore.NewWeighted(100),
 			}}
 			study.margin.addSample(testCase.estimatedTime)
+			study.margin.recordResult(true, testCase.estimatedTime, uploadWindow)
 			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
 			current.missingCount = senderCount + testCase.dropoutCount
 			deadline := time.Now().Add(uploadWindow)
@@ -121,15 +122,38 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 	}
 }
 
-func TestTimeAfterTheDeadlineIsNotForwardingTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		study := &study{relay: &relay{
-			lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(7 * time.Second)}, sumMemory: semaphore.NewWeighted(1),
-		}}
-		late := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-		late.forwardSum(&sum{done: make(chan struct{})}, time.Now().Add(3*time.Second))
-		if forwardTime := study.margin.getForwardTime(); forwardTime != 3*time.Second {
-			t.Errorf("forwardTime is %s, expected the 3s until the deadline", forwardTime)
-		}
-	})
+// The relay's sums all fail, and the clients' own route may be fast.
+func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
+	const uploadWindow = 12 * time.Second
+	for name, testCase := range map[string]struct {
+		acceptedTime, downloadTime time.Duration
+		expectedMissCount          int
+	}{
+		"fast download":          {time.Second, 0, 1},
+		"slow download":          {2 * time.Second, 2 * time.Second, 2},
+		"no accepted sum":        {0, 2 * time.Second, 1},
+		"sum cannot arrive":      {0, uploadWindow, 0},
+		"link was fast till now": {time.Millisecond, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(20 * time.Second)}, sumMemory: semaphore.NewWeighted(100),
+			}}
+			study.margin.recordDownload(testCase.downloadTime)
+			study.margin.recordResult(true, testCase.acceptedTime, uploadWindow)
+			missCount := 0
+			for range 5 {
+				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+				current.missingCount, current.uploadDeadline, current.uploadWindow = 1, time.Now().Add(uploadWindow), uploadWindow
+				sender := &member{}
+				if testutil.Must(current.addVector(sender, nil, []uint32{1})).GetReceipt().GetFallbackTimeLeft().AsDuration() == uploadWindow {
+					missCount++
+				}
+				<-sender.sum.done
+			}
+			if missCount != testCase.expectedMissCount {
+				t.Errorf("%s: %d of 5 attempts have no time for a fallback, expected %d", name, missCount, testCase.expectedMissCount)
+			}
+		})
+	}
 }

@@ -36,9 +36,21 @@ func (attempt *attempt) waitsForAbsentClients() bool {
 	return int64(attempt.id.GetAttempt()) <= int64(absentClientTimeout/attemptInterval)
 }
 
+func (runner *studyRunner) addPastSurvivors(attempt *attempt, survivors []string) {
+	if attempt.definition.spec.GetEvaluation() == nil {
+		return
+	}
+	if runner.pastSurvivors == nil {
+		runner.pastSurvivors = map[string]bool{}
+	}
+	for _, survivor := range survivors {
+		runner.pastSurvivors[survivor] = true
+	}
+}
+
 // countAbsentClients returns how many of the study's clients may yet name a patient in the round of attempt. The ledger has
-// only the size of the largest roster, so survivors, those of the latest version, show whom new members have replaced.
-func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*member, survivors []string) int {
+// only the size of the largest roster, so pastSurvivors shows whom new members have replaced.
+func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*member) int {
 	if !attempt.waitsForAbsentClients() {
 		return 0
 	}
@@ -50,7 +62,7 @@ func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*membe
 			unconfirmedCount++
 		}
 	}
-	for _, survivor := range survivors {
+	for survivor := range runner.pastSurvivors {
 		if !isJoined[survivor] {
 			absentSurvivorCount++
 		}
@@ -65,13 +77,13 @@ func (runner *studyRunner) recordMissingHospitals(ctx context.Context, attempt *
 	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
 	defer cancel()
 	isSkippable := !isShardMissing && evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound())
-	var survivors []string
 	if isSkippable {
 		latest, err := runner.aggregator.ledger.GetModel(ctx,
 			&pomonav1.GetModelRequest{Study: runner.name, MetadataOnly: true, IncludeSurvivors: true})
-		survivors, isSkippable = latest.GetSurvivors(), err == nil
+		runner.addPastSurvivors(attempt, latest.GetSurvivors())
+		isSkippable = err == nil
 	}
-	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, members, survivors) >= secagg.MinHospitalCount
+	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, members) >= secagg.MinHospitalCount
 	attempt.lacksHospitals = !attempt.lacksClients && isSkippable &&
 		runner.aggregator.probeShards(ctx, members[0].key.Principal.Hospital) == nil
 }
@@ -100,6 +112,10 @@ func (runner *studyRunner) shouldSkipRound(attempt *attempt, now time.Time) bool
 		runner.refusedEvaluationRound, runner.evaluationRefusalCount, runner.firstRefusalTime = round, 0, now
 	}
 	runner.evaluationRefusalCount++
-	return runner.evaluationRefusalCount >= maxEvaluationRefusalCount &&
-		now.Sub(runner.firstRefusalTime) >= runner.aggregator.evaluationSkipDelay
+	if runner.evaluationRefusalCount < maxEvaluationRefusalCount || now.Sub(runner.firstRefusalTime) < runner.aggregator.evaluationSkipDelay {
+		return false
+	}
+	// Later evaluations do not wait for the clients that have left.
+	runner.pastSurvivors = nil
+	return true
 }

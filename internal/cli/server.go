@@ -86,7 +86,9 @@ func serveRole(ctx context.Context, loaded *config.Config, run func(context.Cont
 		// this copy, which follows the same files.
 		go rotation.NewFollower(loaded, slog.New(slog.DiscardHandler)).Run(ctx, func(context.Context) error { return nil })
 	default:
-		// With an earlier manifest file, the server would accept revoked callers until its first poll is answered.
+		// With an earlier manifest file, the server would accept revoked callers until its first poll is answered. So it
+		// waits briefly for that answer, and then refuses calls until it has one.
+		loaded.Identity.RequireConfirmation()
 		ledger := ledgerclient.New(loaded.NewDialer(), loaded.LedgerAddresses)
 		updateManifest(ctx, loaded, ledger)
 		ledger.Close()

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,13 +11,16 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-// startServerWithFirstManifest returns the sequence with which a server starts after the ledger has adopted manifest 2.
-func startServerWithFirstManifest(t *testing.T, isLedgerRunning bool) uint64 {
+// serveWithFirstManifest starts a server after the ledger has adopted manifest 2, which revokes researcher/ada. It passes
+// check a function that calls the server as a principal, and returns the status.
+func serveWithFirstManifest(t *testing.T, isLedgerRunning bool, check func(*ledgertest.Cluster, func(principal string) int)) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	defer func(timeout time.Duration) { manifestFetchTimeout = timeout }(manifestFetchTimeout)
@@ -34,24 +38,44 @@ func startServerWithFirstManifest(t *testing.T, isLedgerRunning bool) uint64 {
 		cluster.StopNodes(1)
 		manifestFetchTimeout = time.Millisecond
 	}
-	var sequence uint64
 	testutil.RequireNoError(t, serveRole(t.Context(), server, func(context.Context, *config.Config) error {
-		sequence = server.Identity.GetManifest().Sequence
+		address := transporttest.StartServer(t, transport.ServerOptions{
+			Identity: server.Identity, Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+			Permissions: transport.Permissions{"/call": {identity.RoleResearcher}},
+		}).GetAddress()
+		check(cluster, func(principal string) int {
+			dialer := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal), nil)
+			caller := dialer.NewControlClient(transport.Peer{Role: identity.RoleAggregator})
+			defer caller.CloseIdleConnections()
+			request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, transport.FormatURL(address)+"/call", nil))
+			response, err := caller.Do(request)
+			if err != nil {
+				return 0
+			}
+			defer response.Body.Close()
+			return response.StatusCode
+		})
 		return nil
 	}))
-	return sequence
 }
 
-// This test shows an open bug, and is expected to fail: only the ledger has the later manifest.
 func TestServerUsesNoEarlierManifestWhileTheLedgerIsDown(t *testing.T) {
-	if sequence := startServerWithFirstManifest(t, false); sequence != 1 {
-		t.Fatalf("the server started with manifest %d: if the bug is fixed, delete the known issue", sequence)
-	}
-	t.Skip("expected failure: the server serves with manifest 1")
+	serveWithFirstManifest(t, false, func(cluster *ledgertest.Cluster, callServer func(string) int) {
+		if status := callServer("researcher/ada"); status != http.StatusServiceUnavailable {
+			t.Errorf("the revoked caller got status %d, expected %d", status, http.StatusServiceUnavailable)
+		}
+		cluster.StartNodes(1)
+		testutil.WaitUntil(t, "the server answers", func() bool { return callServer("researcher/bob") == http.StatusOK })
+		if callServer("researcher/ada") == http.StatusOK {
+			t.Error("the server answered the revoked caller")
+		}
+	})
 }
 
 func TestServerAdoptsTheLedgersManifestBeforeItServes(t *testing.T) {
-	if sequence := startServerWithFirstManifest(t, true); sequence != 2 {
-		t.Errorf("the server started with manifest %d, expected 2", sequence)
-	}
+	serveWithFirstManifest(t, true, func(_ *ledgertest.Cluster, callServer func(string) int) {
+		if revoked, valid := callServer("researcher/ada"), callServer("researcher/bob"); revoked == http.StatusOK || valid != http.StatusOK {
+			t.Errorf("the revoked caller got status %d and the valid one %d, expected %d only for the latter", revoked, valid, http.StatusOK)
+		}
+	})
 }

@@ -257,8 +257,9 @@ type ManifestStore struct {
 	// LedgerPin is shared like the manifest, by all of a process's callers of one deployment.
 	LedgerPin LedgerPin
 
-	current          atomic.Pointer[storedManifest]
-	confirmationTime atomic.Pointer[time.Time]
+	current                atomic.Pointer[storedManifest]
+	confirmationTime       atomic.Pointer[time.Time]
+	isConfirmationRequired atomic.Bool
 }
 
 type storedManifest struct {
@@ -285,6 +286,14 @@ func (store *ManifestStore) GetManifest() *Manifest { return store.current.Load(
 
 // ConfirmManifest records that the ledger had no later manifest at now.
 func (store *ManifestStore) ConfirmManifest(now time.Time) { store.confirmationTime.Store(&now) }
+
+// RequireConfirmation makes the process's servers refuse every call until the first ConfirmManifest.
+func (store *ManifestStore) RequireConfirmation() { store.isConfirmationRequired.Store(true) }
+
+// IsAwaitingConfirmation reports whether RequireConfirmation has been called, and ConfirmManifest has not.
+func (store *ManifestStore) IsAwaitingConfirmation() bool {
+	return store.isConfirmationRequired.Load() && store.confirmationTime.Load() == nil
+}
 
 // IsConfirmedSince reports whether the latest ConfirmManifest has a time after start.
 func (store *ManifestStore) IsConfirmedSince(start time.Time) bool {

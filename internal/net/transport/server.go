@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/callmux"
 	"github.com/pomona-consortium/pomona/internal/net/shedding"
 	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
@@ -78,7 +79,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	}
 	logger := slog.New(loglimit.NewHandler(cmp.Or(options.Logger, slog.Default()).Handler()))
 	maxBodyBytes := cmp.Or(options.MaxBodyBytes, MaxMessageBytes+1024)
-	handler := newAuthorizer(options.Permissions, options.Hospital, maxBodyBytes, options.Handler)
+	handler := newAuthorizer(options.Permissions, options.Hospital, maxBodyBytes, requireConfirmedManifest(options.Identity, options.Handler))
 	server := &Server{
 		listener:        tlsListener{listener, options.Identity, newLoadLimiter(options, logger)},
 		shutdownTimeout: cmp.Or(options.ShutdownTimeout, defaultShutdownTimeout),
@@ -107,6 +108,18 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	}
 	server.addCallmux(logger)
 	return server, nil
+}
+
+// requireConfirmedManifest refuses every call while the manifest may be an earlier one, which lacks a revocation.
+func requireConfirmedManifest(local *identity.Identity, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if local.IsAwaitingConfirmation() {
+			WriteError(writer, request, apierror.New(apierror.Unavailable,
+				"the %s cannot reach the ledger, which must confirm its manifest after a start", local.GetPrincipal().Role))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (server *Server) addCallmux(logger *slog.Logger) {

@@ -14,3 +14,4 @@ storage has its earlier receipts.
 **Cost.** After a loss of the storage, or a cleanup that removes empty directories, the party's subdirectory must be created by hand.
 
 **Test.** `TestWithdrawalFailsWhileTheCallersReceiptStorageIsUnmounted` and `TestEmptiedNodeWritesNoReceiptBelowAnEmptyMountPoint`.
+`TestNewMachineRefusesAnEmptyMountPoint` is expected to fail.

@@ -5,8 +5,10 @@ Found by a model tester. The person had 3 before the loss, and 2 after the resto
 **Cause.** Version 2 added a value for a merged token to those of its duplicates. The restore replayed it by the rule of version 3, as the
 hospital's total for the person.
 
-**Fix.** A receipt of version 2, with a backup that precedes version 3, is replayed as a value of the kept token alone.
+**Fix.** With a backup that precedes version 3, each value is replayed as that of its token alone. The first fix did so only for receipts in the format of
+version 2. A second model tester showed that upgraded nodes and callers write the new format while version 2 still applies their calls.
 
-**Cost.** If an earlier command line stated a total after the upgrade and before the next backup, the restore overstates the spend.
+**Cost.** No receipt shows which version applied a call, because each shard enters version 3 by itself. So if a hospital states a new total for a merged
+person after the upgrade and before the next backup, the restore adds it to the other tokens' values, and overstates the spend.
 
-**Test.** `TestReplayAddsASeparateValueToAMergeOfSecondVersion`.
+**Test.** `TestReplayAddsASeparateValueToAMergeOfSecondVersion` and `TestEveryValueAfterABackupOfSecondVersionIsSeparate`.

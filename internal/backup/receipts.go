@@ -155,7 +155,8 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 		shard := state.getShardEvidence(stored.GetDigest(position))
 		shard.declarations = append(shard.declarations, budget.Declaration{
 			Digest: stored.GetDigest(position), Hospital: stored.Hospital, Units: units, Order: order, IsShared: stored.IsShared,
-			IsSeparate: stored.Details.Enrollment == nil && state.report.PrecedesNodeReceipts,
+			// An upgraded node or caller writes the current format while version 2 still applies its calls.
+			IsSeparate: state.report.PrecedesNodeReceipts,
 		})
 	}
 	return nil

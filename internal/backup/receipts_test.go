@@ -12,6 +12,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -68,6 +71,25 @@ func TestAddedNodesReceiptDirectoryMustPrecedeItsAddition(t *testing.T) {
 		testutil.RequireNoError(t, receipt.CreateNodeDirectory(directory, receipt.FormatNodeParty(4), time.Unix(creationSeconds, 0)))
 		if actual := state.hasNodeReceipts([]string{directory}, 4); actual != expected {
 			t.Errorf("a directory of time %d covers an addition at 100: %v, expected %v", creationSeconds, actual, expected)
+		}
+	}
+}
+
+func TestEveryValueAfterABackupOfSecondVersionIsSeparate(t *testing.T) {
+	for _, isSecondVersion := range []bool{true, false} {
+		state := &preparation{
+			report: Report{PrecedesNodeReceipts: isSecondVersion},
+			shards: []*shardEvidence{{backup: testutil.Must(budget.Open(0, statestore.MemoryStore{})).GetDirectory(), enrollments: map[patient.Digest]*lostEnrollment{}}},
+		}
+		request := &pomonav1.EnrollPatientsRequest{Policy: "first", Tokens: bytes.Repeat([]byte{1}, patient.TokenSize), PriorSpendUnits: []uint64{4}}
+		current := receipt.NewEnrollment(request, "north", []*pomonav1.Policy{{Name: "first", Order: 2, CapacityUnits: 9}})
+		earlier := current
+		earlier.Details = receipt.Details{}
+		for position, stored := range []receipt.Receipt{current, earlier} {
+			testutil.RequireNoError(t, state.addReceipt("north", stored))
+			if isSeparate := state.shards[0].declarations[position].IsSeparate; isSeparate != isSecondVersion {
+				t.Errorf("receipt %d has IsSeparate %v, expected %v", position, isSeparate, isSecondVersion)
+			}
 		}
 	}
 }

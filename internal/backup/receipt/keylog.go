@@ -85,12 +85,26 @@ func (log *KeyLog) AppendTransaction(transaction Transaction) {
 	select {
 	case <-queued.written:
 	case <-time.After(keyWriteTimeout):
+		log.reportResult(fmt.Errorf("a write has taken over %v", keyWriteTimeout))
 	}
 }
 
-// Run writes the queued transactions until ctx ends.
+// Run writes the queued transactions until ctx ends. It then waits up to keyWriteTimeout for a write in progress.
 func (log *KeyLog) Run(ctx context.Context) {
-	for {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		log.writeBatches(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-stopped:
+	case <-time.After(keyWriteTimeout):
+	}
+}
+
+func (log *KeyLog) writeBatches(ctx context.Context) {
+	for ctx.Err() == nil {
 		var batch []queuedTransaction
 		select {
 		case first := <-log.queue:

@@ -2,12 +2,15 @@ package receipt
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +69,26 @@ func TestStalledKeyLogDelaysACallOnlyUntilItsTimeout(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Opening a FIFO blocks like a hard mount whose server is gone.
+func TestBlockedKeyLogWarnsAndLetsTheNodeStop(t *testing.T) {
+	log, output := newTestKeyLog(t), new(bytes.Buffer)
+	log.logger, log.segmentPath = slog.New(slog.NewTextHandler(output, nil)), filepath.Join(t.TempDir(), "fifo")
+	fifoPath := log.segmentPath
+	testutil.RequireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	var hasStopped atomic.Bool
+	go func() {
+		log.Run(ctx)
+		hasStopped.Store(true)
+	}()
+	if log.AppendTransaction(Transaction{}); !bytes.Contains(output.Bytes(), []byte("a write has taken over")) {
+		t.Errorf("the output is %q, expected a warning", output)
+	}
+	cancel()
+	testutil.WaitUntil(t, "Run has returned", hasStopped.Load)
+	testutil.RequireNoError(t, testutil.Must(os.OpenFile(fifoPath, os.O_RDWR, 0)).Close())
 }
 
 func TestKeyLogOmitsOnlyATornLastLine(t *testing.T) {

@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -63,7 +65,11 @@ func Apply(ctx context.Context, source repository.Repository, configuration *con
 	if err := ledger.ImportReplicas(configuration, importGroup); err != nil && !errors.Is(err, storage.ErrAlreadyInitialized) {
 		return err
 	}
-	if err := source.MarkApplied(ctx, index.Id, witness); err != nil {
+	var firstNodes []*pomonav1.LedgerNode
+	for _, node := range settings.ListInitialNodes() {
+		firstNodes = append(firstNodes, &pomonav1.LedgerNode{Id: node.ID, Address: node.Address, Zone: node.Zone, State: placement.Active})
+	}
+	if err := source.MarkApplied(ctx, index.Id, witness, firstNodes...); err != nil {
 		return fmt.Errorf("the restore was not recorded in the repository, which must be writable: repeat the command: %w", err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -90,25 +91,25 @@ func formatWitness(settings *config.Ledger) string {
 	for _, node := range settings.ListInitialNodes() {
 		nodeIDs = append(nodeIDs, node.ID)
 	}
-	return fmt.Sprintf("%08x-node-%d", computeNodesChecksum(nodeIDs), settings.NodeID)
+	slices.Sort(nodeIDs)
+	return fmt.Sprintf("%08x-node-%d", crc32.ChecksumIEEE(fmt.Append(nil, nodeIDs)), settings.NodeID)
 }
 
-func computeNodesChecksum(nodeIDs []uint64) uint32 {
-	return crc32.ChecksumIEEE(fmt.Append(nil, slices.Sorted(slices.Values(nodeIDs))))
-}
-
-// listAppliedNodes returns the IDs of the nodes that have applied restoreID. isComplete is set if those are all the first
-// nodes of its cluster.
-func listAppliedNodes(ctx context.Context, source repository.Repository, restoreID string) (nodeIDs []uint64, isComplete bool, err error) {
+// listAppliedNodes returns the IDs of the nodes that have applied restoreID, and the first nodes of their cluster.
+func listAppliedNodes(
+	ctx context.Context, source repository.Repository, restoreID string,
+) (nodeIDs []uint64, firstNodes []*pomonav1.LedgerNode, err error) {
 	witnessesByID, err := source.ListApplied(ctx)
-	var checksum uint32
 	for _, witness := range witnessesByID[restoreID] {
-		var nodeID uint64
+		var checksum, nodeID uint64
 		if _, err := fmt.Sscanf(witness, "%x-node-%d", &checksum, &nodeID); err == nil {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
+		if len(firstNodes) == 0 && err == nil {
+			firstNodes, err = source.ReadFirstNodes(ctx, restoreID, witness)
+		}
 	}
-	return nodeIDs, len(nodeIDs) > 0 && checksum == computeNodesChecksum(nodeIDs), err
+	return nodeIDs, firstNodes, err
 }
 
 // checkRestoreUnused refuses a prepared restore that is not the newest index, or that anyone but the other nodes of

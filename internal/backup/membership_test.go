@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -203,5 +204,24 @@ func TestSecondRestoreOmitsANodeThatTheFirstLeftOut(t *testing.T) {
 	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
 	if nodes := testutil.Must(cluster.openRepository().ReadIndex(t.Context(), restoreID)).LostNodes; len(nodes) != 1 || nodes[0].Id != 1 {
 		t.Errorf("lost_nodes is %v, expected only node 1", nodes)
+	}
+}
+
+func TestSecondRestoreKnowsTheAddressesOfTheFirst(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	node := cluster.LedgerNodes[0]
+	cluster.createBackup()
+	cluster.destroyLedger()
+	movedAddress, releaseAddress, err := localcluster.ReserveAddress()
+	testutil.RequireNoError(t, err)
+	defer releaseAddress()
+	moved := bytes.ReplaceAll(testutil.Must(os.ReadFile(node.ConfigPath)), []byte(node.Address), []byte(movedAddress))
+	testutil.RequireNoError(t, os.WriteFile(node.ConfigPath, moved, 0o600))
+	cluster.setRestoreID(node, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)
+	testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
+	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	if nodes := testutil.Must(cluster.openRepository().ReadIndex(t.Context(), restoreID)).LostNodes; len(nodes) != 1 || nodes[0].Address != movedAddress {
+		t.Errorf("lost_nodes is %v, expected node 1 at %s", nodes, movedAddress)
 	}
 }

@@ -207,18 +207,21 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		}
 		state.report.PrecedesNodeReceipts = isSecondVersionRestore(index) ||
 			index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
-		var isFullyApplied bool
-		if state.appliedNodeIDs, isFullyApplied, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
+		var firstNodes []*pomonav1.LedgerNode
+		if state.appliedNodeIDs, firstNodes, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
 			return err
+		}
+		if len(firstNodes) > 0 {
+			// The source has the nodes of the cluster that it replaced, of which only the removed ones still matter.
+			for _, node := range state.prepared.LostNodes {
+				if node.State == placement.Removed && placement.FindNode(firstNodes, node.Id) == nil {
+					firstNodes = append(firstNodes, node)
+				}
+			}
+			state.prepared.LostNodes = firstNodes
 		}
 		if err := state.checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
 			return err
-		}
-		if isFullyApplied {
-			// The source has the nodes of the cluster that it replaced, and may have left out some of them.
-			state.prepared.LostNodes = slices.DeleteFunc(slices.Clone(state.prepared.LostNodes), func(node *pomonav1.LedgerNode) bool {
-				return node.State != placement.Removed && !slices.Contains(state.appliedNodeIDs, node.Id)
-			})
 		}
 		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
 			return err

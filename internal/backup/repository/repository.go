@@ -6,7 +6,7 @@
 //	chunks/ID.DIGEST   KeySpacePage, uploaded by backup ID
 //	locks/ID           marker: the writer of ID is running
 //	locks/ID.TIME      marker: it was running at TIME, which has the form of an ID
-//	applied/ID.NAME    marker: NAME has applied the prepared restore ID, or backed up its ledger
+//	applied/ID.NAME    Placement with the first nodes: NAME has applied the prepared restore ID, or backed up its ledger
 //
 // An index is written after all of its chunks, so an interrupted backup is never listed. No object is overwritten.
 package repository

@@ -6,8 +6,10 @@ Found by a model tester.
 - **Cause:** Each client uploaded directly at half of the margin, which starved the sum in transit. And past the margin, the first vector went
   alone, although the link had time for only one sum.
 - **Fix:** The fallback leaves the relay four times the duration of its last accepted sum, or else of its model's download. A sum that no other
-  could follow spends half of its slack on further vectors. A second tester showed that failed sums must not count: clients with a faster
+  could follow spends half of its slack on further vectors, and more while they keep arriving.
+  A second tester showed that failed sums must not count: clients with a faster
   route than the relay's never fell back.
 - **Cost:** If a slow relay becomes too slow, its clients can miss two attempts before they fall back early. If uploads are much slower than
-  downloads, sums can be starved until one is accepted.
+  downloads, sums can be starved until one is accepted. While a client is missing, a vector with under 1.25 times a sum's duration left
+  can miss the last sum.
 - **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback` and `TestClientsFallBackEarlyOnceSumsFail`.

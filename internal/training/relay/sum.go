@@ -41,8 +41,8 @@ var forwardRetryPolicy = transport.RetryPolicy{MaxAttemptCount: 3}
 // sum is the masked vectors that one upload carries to the aggregator.
 type sum struct {
 	id uint64
-	// openTime is when the first vector arrived.
-	openTime time.Time
+	// openTime and lastVectorTime are when the first and the latest vector arrived.
+	openTime, lastVectorTime time.Time
 	// vector is the sum of exactly the contributors' vectors. Both are nil once done is closed.
 	vector       []uint32
 	contributors []*pomonav1.Contributor
@@ -201,6 +201,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 		}
 		open.contributors = append(open.contributors, &pomonav1.Contributor{ClientIndex: member.clientIndex, SealedShares: sealedShares})
 		open.shareBytes += len(sealedShares)
+		open.lastVectorTime = now
 		member.sum = open
 		attempt.missingCount--
 		attempt.forwardIfDue()
@@ -251,13 +252,16 @@ func (attempt *attempt) forwardIfDue() {
 }
 
 // computeForwardDelay returns how long an incomplete sum still takes vectors after flushTime. If no later sum could arrive by
-// the deadline, it uses half of its slack for that. It requires mutex.
+// the deadline, it uses half of its slack for that, and all but a quarter of forwardTime while vectors keep arriving. It
+// requires mutex.
 func (attempt *attempt) computeForwardDelay(open *sum) time.Duration {
 	if time.Until(attempt.uploadDeadline) >= attempt.forwardTime*5/2 {
 		return 0
 	}
 	slack := min(attempt.uploadDeadline.Sub(open.openTime), attempt.uploadDeadline.Sub(attempt.flushTime)) - attempt.forwardTime
-	return time.Until(attempt.uploadDeadline) - attempt.forwardTime - max(0, slack/2)
+	slackLeft := time.Until(attempt.uploadDeadline) - attempt.forwardTime
+	arrivalDelay := min(time.Until(open.lastVectorTime.Add(attempt.forwardTime/2)), slackLeft-attempt.forwardTime/4)
+	return max(slackLeft-max(0, slack/2), arrivalDelay)
 }
 
 // forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that

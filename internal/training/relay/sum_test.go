@@ -87,7 +87,7 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 	}{
 		"fast link":              {10 * millisecond, 10 * millisecond, 5 * time.Second, millisecond, 1, uploadWindow / 16},
 		"time for one sum":       {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, millisecond, 0, 0},
-		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 200 * millisecond, 1, 0},
+		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 400 * millisecond, 1, 0},
 		"uploads use the slack":  {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, 70 * millisecond, 1, 0},
 		"link slows by a third":  {6 * time.Second, 4500 * millisecond, uploadWindow, millisecond, 1, 0},
 		"several sums":           {1500 * millisecond, 1500 * millisecond, 5500 * millisecond, 400 * millisecond, 1, 0},

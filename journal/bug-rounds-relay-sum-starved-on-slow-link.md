@@ -12,4 +12,4 @@ Found by a model tester.
 - **Cost:** If a slow relay becomes too slow, its clients can miss two attempts before they fall back early. If uploads are much slower than
   downloads, sums can be starved until one is accepted. While a client is missing, a vector with under 1.25 times a sum's duration left
   can miss the last sum.
-- **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback` and `TestClientsFallBackEarlyOnceSumsFail`.
+- **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback`, `TestTimeAfterTheDeadlineIsNotForwardingTime` and `TestClientsFallBackEarlyOnceSumsFail`.

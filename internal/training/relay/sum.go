@@ -79,7 +79,7 @@ func (estimator *marginEstimator) recordResult(isAccepted bool, duration, timeLe
 	defer estimator.mutex.Unlock()
 	if isAccepted {
 		estimator.acceptedTime, estimator.isDownloadTimeRefuted = duration, false
-	} else if timeLeft >= estimator.acceptedTime {
+	} else if timeLeft >= estimator.acceptedTime/2 {
 		estimator.acceptedTime, estimator.isDownloadTimeRefuted = 0, estimator.acceptedTime == 0
 	}
 }
@@ -99,6 +99,13 @@ func (estimator *marginEstimator) getForwardTime() time.Duration {
 		return 0
 	}
 	return cmp.Or(estimator.acceptedTime, estimator.downloadTime)
+}
+
+// getMinForwardTime allows for an accepted sum that was slower than the link.
+func (estimator *marginEstimator) getMinForwardTime() time.Duration {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	return cmp.Or(estimator.acceptedTime*3/4, estimator.downloadTime)
 }
 
 func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
@@ -216,7 +223,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 // would starve it, and none would arrive. It requires mutex.
 func (attempt *attempt) computeFallbackTime() time.Time {
 	timeLeft := min(attempt.uploadDeadline.Sub(attempt.flushTime), time.Until(attempt.uploadDeadline))
-	if attempt.forwardTime >= time.Until(attempt.uploadDeadline) {
+	if attempt.study.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
 		return attempt.uploadDeadline.Add(-timeLeft / 2)
 	}
 	return attempt.uploadDeadline.Add(-max(0, min(timeLeft/2, timeLeft-marginFactor*attempt.forwardTime)))
@@ -261,7 +268,9 @@ func (attempt *attempt) computeForwardDelay(open *sum) time.Duration {
 	slack := min(attempt.uploadDeadline.Sub(open.openTime), attempt.uploadDeadline.Sub(attempt.flushTime)) - attempt.forwardTime
 	slackLeft := time.Until(attempt.uploadDeadline) - attempt.forwardTime
 	arrivalDelay := min(time.Until(open.lastVectorTime.Add(attempt.forwardTime/2)), slackLeft-attempt.forwardTime/4)
-	return max(slackLeft-max(0, slack/2), arrivalDelay)
+	// forwardTime may be too high, so a sum without slack still waits briefly for clients that finish together.
+	minOpenDuration := min(attempt.forwardTime, attempt.uploadDeadline.Sub(open.openTime)) / 16
+	return max(slackLeft-max(0, slack/2), arrivalDelay, minOpenDuration-time.Since(open.openTime))
 }
 
 // forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that
@@ -279,7 +288,8 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 		return roundwire.SendUpload(relay.vectors, request)
 	})
 	duration := time.Since(startTime)
-	attempt.study.margin.addSample(duration)
+	// Time after the deadline may be spent behind the clients' direct uploads.
+	attempt.study.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
 	attempt.study.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
 	attributes := []any{
 		"study",

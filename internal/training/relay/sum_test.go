@@ -89,6 +89,7 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 		"time for one sum":       {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, millisecond, 0, 0},
 		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 400 * millisecond, 1, 0},
 		"uploads use the slack":  {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, 70 * millisecond, 1, 0},
+		"estimate is too high":   {2500 * millisecond, 4 * time.Second, 3500 * millisecond, millisecond, 1, 0},
 		"link slows by a third":  {6 * time.Second, 4500 * millisecond, uploadWindow, millisecond, 1, 0},
 		"several sums":           {1500 * millisecond, 1500 * millisecond, 5500 * millisecond, 400 * millisecond, 1, 0},
 	} {
@@ -133,6 +134,7 @@ func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
 		"slow download":          {2 * time.Second, 2 * time.Second, 2},
 		"no accepted sum":        {0, 2 * time.Second, 1},
 		"sum cannot arrive":      {0, uploadWindow, 0},
+		"estimate is too high":   {14 * time.Second, 0, 1},
 		"link was fast till now": {time.Millisecond, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -156,4 +158,17 @@ func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTimeAfterTheDeadlineIsNotForwardingTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		study := &study{relay: &relay{
+			lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(7 * time.Second)}, sumMemory: semaphore.NewWeighted(1),
+		}}
+		late := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+		late.forwardSum(&sum{done: make(chan struct{})}, time.Now().Add(3*time.Second))
+		if forwardTime := study.margin.forwardTime; forwardTime != 3*time.Second {
+			t.Errorf("forwardTime is %s, expected the 3s until the deadline", forwardTime)
+		}
+	})
 }

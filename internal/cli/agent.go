@@ -181,7 +181,9 @@ func (app *application) newAgentApprovalsCommand() *cobra.Command {
 				}
 				for _, record := range records {
 					if record.IsSuspended {
-						fmt.Fprintf(writer, "The approval of %s is a copy, and is suspended until you approve it again.\n", record.Study)
+						fmt.Fprintf(writer,
+							"The approval of %s is a copy or has a corrupt round count, and is suspended until you approve it again.\n",
+							record.Study)
 					}
 				}
 			})

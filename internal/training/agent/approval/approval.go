@@ -70,7 +70,8 @@ type Record struct {
 	UsedRoundCount uint64 `json:"used_round_count"`
 	// LastRound is the latest round joined. Its retries are free, because at most one attempt commits.
 	LastRound uint64 `json:"last_round"`
-	// IsSuspended means that the file is a copy, which may lack a revocation or used rounds. It is not stored.
+	// IsSuspended means that the file may lack a revocation or used rounds: it is a copy, or the account's count is corrupt.
+	// It is not stored.
 	IsSuspended bool `json:"suspended,omitempty"`
 }
 
@@ -160,7 +161,8 @@ func (store *Store) readRecord(study string) (Record, error) {
 	if err := store.restoreRoundCount(&stored.Record); err != nil {
 		return Record{}, err
 	}
-	stored.IsSuspended = stored.FormatVersion == formatVersion && stored.FileID != fileID && !stored.IsRevoked
+	isCopy := stored.FormatVersion == formatVersion && stored.FileID != fileID
+	stored.IsSuspended = (stored.IsSuspended || isCopy) && !stored.IsRevoked
 	return stored.Record, nil
 }
 
@@ -171,8 +173,8 @@ func (store *Store) FindApproval(study string) (Record, error) {
 		return Record{}, fmt.Errorf("study %q %w", study, ErrRevoked)
 	}
 	if record.IsSuspended {
-		return Record{}, fmt.Errorf("the approval of study %q is a copy, which may lack a revocation or used rounds, so it is %w "+
-			"until you approve it again", study, ErrNotApproved)
+		return Record{}, fmt.Errorf("the approval of study %q is a copy or has a corrupt round count, and may lack a revocation "+
+			"or used rounds, so it is %w until you approve it again", study, ErrNotApproved)
 	}
 	return record, err
 }
@@ -238,24 +240,32 @@ func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Re
 			record = Record{Study: study, Hash: hash}
 		}
 		record.IsRevoked, record.RoundLimit = false, roundLimit
-		return record, nil
+		err = store.restoreRoundCount(&record)
+		return record, err
 	})
 }
 
 // RevokeStudy ends an approval, and is safe to repeat. A Go program needs no approval, so a study without a record gets a
-// marker. The result is still ErrNotApproved, because a mistyped name must not look like a success.
+// marker. The result is still ErrNotApproved, because a mistyped name must not look like a success. A study whose record
+// is unreadable also gets a marker, and the result is the read's error.
 func (store *Store) RevokeStudy(study string) (Record, error) {
+	if err := studyspec.ValidateName(study); err != nil {
+		return Record{}, err
+	}
 	return store.replaceRecord(func() (Record, error) {
 		record, err := store.readRecord(study)
+		if err == nil {
+			record.IsRevoked = true
+			return record, nil
+		}
+		if err := store.updateRevocationMarker(Record{Study: study, IsRevoked: true}); err != nil {
+			return Record{}, err
+		}
 		if errors.Is(err, ErrNotApproved) {
-			if err := store.updateRevocationMarker(Record{Study: study, IsRevoked: true}); err != nil {
-				return Record{}, err
-			}
 			return Record{}, fmt.Errorf("study %q is now revoked for Go programs with this configuration, but was %w: check its name",
 				study, ErrNotApproved)
 		}
-		record.IsRevoked = true
-		return record, err
+		return Record{}, fmt.Errorf("study %q is now revoked, but its record is unreadable: %w", study, err)
 	})
 }
 

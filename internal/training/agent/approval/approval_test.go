@@ -9,6 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 )
 
 var testHash = Hash{1, 2, 3}
@@ -175,6 +178,63 @@ func TestSnapshotOfTheDataDirectoryRestoresNoUsedRound(t *testing.T) {
 		_, err := store.ApproveStudy("heart", hash, 1)
 		expectError(t, err, nil)
 		expectError(t, store.CheckRound("heart", hash, 3), nil)
+	}
+}
+
+func TestRollbackToBeforeTheApprovalRestoresNoUsedRound(t *testing.T) {
+	store := openApprovedStore(t, 1)
+	expectError(t, store.UseRound("heart", testHash, 1), nil)
+	expectError(t, os.Remove(filepath.Join(store.directory, "heart"+fileSuffix)), nil)
+	_, err := store.ApproveStudy("heart", testHash, 1)
+	expectError(t, err, nil)
+	expectError(t, store.UseRound("heart", testHash, 2), ErrRoundLimit)
+	expectError(t, store.UseRound("heart", testHash, 1), nil)
+}
+
+func TestCorruptRoundCountSuspendsTheApproval(t *testing.T) {
+	for _, shouldRevoke := range []bool{false, true} {
+		store := openApprovedStore(t, 1)
+		expectError(t, store.UseRound("heart", testHash, 1), nil)
+		expectError(t, os.Truncate(store.buildRoundCountPath("heart"), 20), nil)
+		expectError(t, store.UpgradeRecords(), nil)
+		expectError(t, store.UseRound("heart", testHash, 1), ErrNotApproved)
+		if records, err := store.ListRecords(); err != nil || len(records) != 1 || !records[0].IsSuspended {
+			t.Fatalf("records are %+v with error %v, expected one that is suspended", records, err)
+		}
+		if shouldRevoke {
+			_, err := store.RevokeStudy("heart")
+			expectError(t, err, nil)
+			expectError(t, store.CheckRevocation("heart"), ErrRevoked)
+		}
+		_, err := store.ApproveStudy("heart", testHash, 1)
+		expectError(t, err, nil)
+		expectError(t, store.UseRound("heart", testHash, 2), ErrRoundLimit)
+		expectError(t, store.UseRound("heart", testHash, 1), nil)
+	}
+}
+
+func TestStudyWithUnreadableRecordIsRevoked(t *testing.T) {
+	store := openApprovedStore(t, 1)
+	path := store.buildRoundCountPath("heart")
+	expectError(t, os.MkdirAll(path, 0o700), nil)
+	if _, err := store.RevokeStudy("heart"); err == nil || !strings.Contains(err.Error(), "is now revoked") {
+		t.Errorf("error is %v, expected one that confirms the revocation", err)
+	}
+	expectError(t, os.Remove(path), nil)
+	expectError(t, store.CheckRevocation("heart"), ErrRevoked)
+}
+
+func TestNamesOfMaximumLengthAreSupported(t *testing.T) {
+	store, name := openApprovedStore(t, 1), strings.Repeat("a", 63)
+	store.markerPrefixes = []string{account.BuildPath(filepath.Join(t.TempDir(), "account"), identity.DeploymentID{}, name) + "." + name + "."}
+	for _, study := range []string{name, name[1:] + "b"} {
+		_, err := store.ApproveStudy(study, testHash, 1)
+		expectError(t, err, nil)
+		expectError(t, store.UseRound(study, testHash, uint64(study[62])), nil)
+		_, err = store.RevokeStudy(study)
+		expectError(t, err, nil)
+		expectError(t, os.Remove(filepath.Join(store.directory, study+fileSuffix)), nil)
+		expectError(t, store.CheckRevocation(study), ErrRevoked)
 	}
 }
 

@@ -1,6 +1,7 @@
 package approval
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,7 +42,19 @@ func (store *Store) isInDataDirectory(path string) bool {
 	return err == nil && filepath.IsLocal(relativePath)
 }
 
-func buildMarkerPath(prefix, study string) string { return prefix + study + ".revoked" }
+// maxFileNameBytes is NAME_MAX less the period and the 19 digits that the name of a temporary file adds.
+const maxFileNameBytes = 255 - 20
+
+// buildStudyPath concatenates its arguments. In a file name above maxFileNameBytes, a digest replaces all but suffix.
+func buildStudyPath(prefix, study, suffix string) string {
+	directory, name := filepath.Split(prefix + study)
+	if len(name+suffix) > maxFileNameBytes {
+		name = fmt.Sprintf("%x", sha256.Sum256([]byte(name)))
+	}
+	return directory + name + suffix
+}
+
+func buildMarkerPath(prefix, study string) string { return buildStudyPath(prefix, study, ".revoked") }
 
 // listMarkers returns the paths of the existing markers of study.
 func (store *Store) listMarkers(study string) (paths []string, err error) {

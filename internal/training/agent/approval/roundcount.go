@@ -2,7 +2,6 @@ package approval
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,14 +12,15 @@ import (
 // A rollback of the data directory restores a record's used_round_count. So the account's directory has a second record, with
 // only the hash, that count and the last round, and the higher count applies.
 
+var errCorruptRoundCount = errors.New("the round count is corrupt")
+
 func (store *Store) buildRoundCountPath(study string) string {
-	return store.markerPrefixes[0] + study + ".rounds"
+	return buildStudyPath(store.markerPrefixes[0], study, ".rounds")
 }
 
 // readRoundCount returns the second record of study, or the zero Record if it has none.
 func (store *Store) readRoundCount(study string) (Record, error) {
-	path := store.buildRoundCountPath(study)
-	data, err := os.ReadFile(path)
+	data, err := os.ReadFile(store.buildRoundCountPath(study))
 	if errors.Is(err, fs.ErrNotExist) {
 		return Record{}, nil
 	} else if err != nil {
@@ -28,14 +28,19 @@ func (store *Store) readRoundCount(study string) (Record, error) {
 	}
 	stored, err := parseRecord(data, study)
 	if err != nil {
-		return Record{}, fmt.Errorf("%s: %w", path, err)
+		return Record{}, errCorruptRoundCount
 	}
 	return stored.Record, nil
 }
 
-// restoreRoundCount gives record the used rounds that a rollback has removed from it.
+// restoreRoundCount gives record the used rounds that a rollback has removed from it. A corrupt count suspends record,
+// until an approval or a revocation rewrites both.
 func (store *Store) restoreRoundCount(record *Record) error {
 	counted, err := store.readRoundCount(record.Study)
+	if errors.Is(err, errCorruptRoundCount) {
+		record.IsSuspended = true
+		return nil
+	}
 	if counted.Hash == record.Hash && counted.UsedRoundCount > record.UsedRoundCount {
 		record.UsedRoundCount, record.LastRound = counted.UsedRoundCount, counted.LastRound
 	}

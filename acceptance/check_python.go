@@ -58,6 +58,7 @@ func checkPython(analysis *analysis, report reporter) {
 	}
 	study := analysis.Studies[pythonStudy]
 	var squareSum, sampleCount float64
+	chargedPatientCounts := map[string]int{}
 	for _, charged := range analysis.listPythonRounds() {
 		if charged.version == nil {
 			continue // checkRounds reports it
@@ -70,6 +71,7 @@ func checkPython(analysis *analysis, report reporter) {
 		multiplier := study.NoiseMultiplier * math.Sqrt((survivorCount-1)/pythonHonestCount)
 		for _, survivor := range charged.survivors {
 			expectedSums[survivor.python.Coordinate] = float64(len(survivor.Admitted))
+			chargedPatientCounts[survivor.Client] += len(survivor.Admitted)
 			for _, patient := range survivor.Admitted {
 				policyID := analysis.Patients[patient].PolicyID
 				// Rounding sigma up lowers the cost by a relative 2/sigma at most.
@@ -94,6 +96,12 @@ func checkPython(analysis *analysis, report reporter) {
 			if expected == 0 {
 				squareSum, sampleCount = squareSum+gradientSum*gradientSum/(deviation*deviation), sampleCount+1
 			}
+		}
+	}
+	// UsedRoundCounts has every Python client, even one without an attempt.
+	for name := range analysis.UsedRoundCounts {
+		if chargedPatientCounts[name] == 0 {
+			report("%s has patients in no charged round", name)
 		}
 	}
 	if variance := squareSum / sampleCount; variance < 1-7*math.Sqrt(2/sampleCount) {

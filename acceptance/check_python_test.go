@@ -49,6 +49,11 @@ func addPythonStudy(record *Record) {
 var pythonDefects = []recordDefect{
 	{"python", "no released version", func(r *Record) { r.PythonAttempts[0].WeightsSHA256 = "other" }},
 	{"python", "of whom 2 trained", func(r *Record) { r.PythonAttempts = r.PythonAttempts[:6] }},
+	// The remaining attempt with patients is the one that failed.
+	{"python", "agent-0 has patients in no charged round", func(r *Record) {
+		r.PythonAttempts[1].Patients, r.PythonAttempts[4].Patients = nil, nil
+	}},
+	{"python", "agent-3 has patients in no charged round", func(r *Record) { r.UsedRoundCounts[formatDaemonClient(3)] = 0 }},
 	{"python", "costs", func(r *Record) { r.FinalAttempts[4].CostUnits[0] -= pythonRoundUnits / 1000 }},
 	{"python", "applied the gradient sum", func(r *Record) { r.Versions[5].Weights[1] -= 50 }},
 	{"python", "required variance", func(r *Record) {

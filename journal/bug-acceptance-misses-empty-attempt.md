@@ -6,6 +6,6 @@ Found by the acceptance check, at seed 21: "python round 1 has 4 survivors, of w
 `acceptance/trainer.py` recorded only patients, so that attempt left no event.
 
 **Fix.** The program records an attempt without patients. Every survivor still needs a recorded attempt, and `rounds` still compares the
-recorded patients with `charged_count`.
+recorded patients with `charged_count`. `python` requires that each client has patients in some charged round.
 
-**Test.** `test_each_interface_records_each_trained_patient_once`, in which one hospital's patients have withdrawn.
+**Test.** `test_each_interface_records_each_trained_patient_once`, in which one hospital's patients have withdrawn, and `TestEachCheckReportsItsDefects`.

@@ -2,10 +2,12 @@ package account_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/client"
@@ -16,7 +18,8 @@ func TestAgentKeepsAnAccountByDefault(t *testing.T) {
 	consortium := startConsortium(t)
 	added := consortium.addHospital(t, "hospital-0", 1, "large")
 	t.Setenv("XDG_CONFIG_HOME", "")
-	t.Setenv("HOME", t.TempDir())
+	homeDirectory := t.TempDir()
+	t.Setenv("HOME", homeDirectory)
 	directory := filepath.Join(testutil.Must(os.UserConfigDir()), "pomona", "account")
 	listAccounts := func() []string { return testutil.Must(filepath.Glob(filepath.Join(directory, "*.account"))) }
 	tokens := []client.Token{sha256.Sum256(fmt.Append(nil, added.name, "large", 0))}
@@ -47,6 +50,21 @@ func TestAgentKeepsAnAccountByDefault(t *testing.T) {
 	testutil.Must(openLedger(t, config).ResolveTokens(t.Context(), tokens))
 	if _, err := client.NewAgent(config); err == nil || !strings.Contains(err.Error(), "Config.AccountDirectory") {
 		t.Errorf("error with an unwritable HOME is %v, expected one that names Config.AccountDirectory", err)
+	}
+
+	explicitConfig := config
+	explicitConfig.AccountDirectory = filepath.Join(paths[0], "account")
+	if _, err := openLedger(t, explicitConfig).ResolveTokens(t.Context(), tokens); !errors.Is(err, syscall.ENOTDIR) {
+		t.Errorf("error with an unwritable Config.AccountDirectory is %v, expected ENOTDIR", err)
+	}
+
+	// A default account that exists may belong to an agent, so a failure to open it is an error.
+	t.Setenv("HOME", homeDirectory)
+	if err := errors.Join(os.Remove(paths[0]), os.Mkdir(paths[0], 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openLedger(t, config).ResolveTokens(t.Context(), tokens); !errors.Is(err, syscall.EISDIR) {
+		t.Errorf("error with an unreadable default account is %v, expected EISDIR", err)
 	}
 
 	t.Setenv("HOME", "")

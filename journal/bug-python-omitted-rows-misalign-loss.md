@@ -9,6 +9,6 @@ With a tuple or a distribution as a regression's outputs, every patient with a N
 loss functions on synthetic rows, and missed several. Rows are still removed at once if the package takes the mean of a value for each row, or if a loss
 would take their marker for a label. A regression's outputs may have any structure.
 
-**Cost.** A second loss for such patients, which the timing omits. A function that averages over its own masked rows, as a focal loss may, is released as it is defined.
+**Cost.** A second loss for such patients, which the timing omits. [Some finite losses count such rows](bug-python-marker-counted-as-class.md).
 
 **Tests.** `test_finite_loss_of_all_rows_is_released`, `test_loss_that_masks_unlabeled_rows_receives_all_rows` and `test_regression_with_nan_targets_accepts_any_outputs`.

@@ -475,6 +475,62 @@ def test_finite_loss_of_all_rows_is_released(task, missing_label, loss_function,
     assert not caplog.text
 
 
+def compute_indexed_loss(outputs, labels):
+    return -outputs.log_softmax(1)[torch.arange(len(labels)), labels].mean()
+
+
+UNDETECTED_MARKER = pytest.mark.xfail(
+    reason="only a classification's -1, NaN and ignore_index are probed", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    ("task", "missing_label", "loss_function"),
+    [
+        ("multiclass", -1, compute_indexed_loss),
+        ("multiclass", -100, lambda x, y: functional.cross_entropy(x, y.clamp(min=0))),
+        ("binary", math.nan, lambda x, y: -functional.logsigmoid(torch.where(y == 1, x[:, 0], -x[:, 0])).mean()),
+        ("multiclass", -100, lambda x, y: functional.cross_entropy(x, y, reduction="none").square().mean()),
+        pytest.param("multiclass", -2, compute_indexed_loss, marks=UNDETECTED_MARKER),
+        pytest.param(
+            "regression", math.nan, lambda x, y: (x[:, 0] - y.nan_to_num()).square().mean(), marks=UNDETECTED_MARKER
+        ),
+    ],
+)
+def test_marker_that_the_loss_counts_is_left_out(task, missing_label, loss_function, vectorize):
+    labels, width = (LABELS.clone(), 3) if task == "multiclass" else (LABELS % 2.0, 1)
+    labels[[1, 3]] = missing_label
+    inputs = torch.linspace(0.2, 0.8, 6 * width).view(6, -1)
+    rows = evaluate_rows(build_identity(width), TensorDataset(inputs, labels), loss_function, task, vectorize)
+    expected = {
+        0: loss_function(inputs[[0, 2]], labels[[0, 2]]).item(),
+        2: loss_function(inputs[4:], labels[4:]).item(),
+    }
+    assert set(rows["patient"]) == {0, 2}
+    assert rows["loss"] == pytest.approx([expected[patient] for patient in rows["patient"]])
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(
+    "loss_function",
+    [
+        # It depends on an unlabeled row's outputs, but not as it does for any class.
+        lambda x, y: weigh_by_position(functional.cross_entropy(x, y.clamp(min=0), reduction="none"), y >= 0) + x.sum(),
+        # Its mean counts the marker as a zero, but the other rows' weights depend on their positions.
+        lambda x, y: (
+            weigh_by_position(functional.cross_entropy(x, y, ignore_index=-1, reduction="none"), y >= 0) / len(y)
+        ),
+        # It treats the marker as class 0, but masks both.
+        lambda x, y: weigh_by_position(functional.cross_entropy(x, y.clamp(min=0), reduction="none"), y > 0),
+    ],
+)
+def test_masked_marker_is_not_taken_for_a_class(loss_function, vectorize):
+    labels, inputs = torch.tensor([1, -1, 2, 2, 0, 1]), torch.linspace(0.2, 0.8, 18).view(6, 3)
+    rows = evaluate_rows(build_identity(3), TensorDataset(inputs, labels), loss_function, "multiclass", vectorize)
+    assert rows["loss"][0] == pytest.approx(loss_function(inputs[:3], labels[:3]).item())
+
+
 @pytest.mark.parametrize(
     "loss_function",
     [

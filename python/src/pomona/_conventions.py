@@ -15,6 +15,7 @@ from torch.utils._pytree import tree_leaves
 
 from pomona._keywords import restore_keywords
 from pomona._loss_agreement import check_loss_agreement
+from pomona._markers import find_counted_markers
 from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
 from pomona._rows import Rows
@@ -236,7 +237,9 @@ def find_loss_convention(
     defaults["has_row_losses"] = has_row_losses
     convention = LossConvention(**defaults | {name: values.pop() for name, values in observed.items()})
     check_loss_agreement(replica, rows, convention, max(score_count, 2))
-    return convention
+    return convention._replace(
+        counted_markers=find_counted_markers(replica, rows, convention.ignore_index, max(score_count, 2))
+    )
 
 
 def _has_row_losses(replica: Replica, rows: Rows) -> bool:

@@ -33,13 +33,15 @@ class LossConvention(NamedTuple):
     # Whether the loss function itself masks `ignore_index`, and whether it returns a value for each row.
     applies_ignore_index: bool = False
     has_row_losses: bool = False
+    # The labels of unlabeled rows that the loss function counts as a class, or as a zero in its mean.
+    counted_markers: tuple[float, ...] = ()
 
 
 class PredictionReader:
     def __init__(self, task: str, convention: LossConvention) -> None:
         self._task = task
         self._ignore_index, self._has_probabilities, self._has_signed_labels = convention[:3]
-        self._applies_ignore_index, self._has_row_losses = convention[3:]
+        self._applies_ignore_index, self._has_row_losses, self._counted_markers = convention[3:]
 
     def read_predictions(
         self, outputs: Any, targets: Any, row_count: int, select_slots: Callable[[torch.Tensor], torch.Tensor]
@@ -79,7 +81,7 @@ class PredictionReader:
     def find_excluded_rows(self, targets: Any, row_count: int) -> torch.Tensor:
         """Return the unlabeled rows that must not reach the loss function, because it would count them silently.
 
-        Any other makes it raise or return NaN unless it masks that row, so it first receives all of a patient's rows.
+        It may mask any other and rely on the rows' positions, so it first receives all of a patient's rows.
         """
         is_omitted = self.find_omitted_rows(targets, row_count)
         if self._has_row_losses:  # The mean would count the zeros of masked rows.
@@ -88,7 +90,9 @@ class PredictionReader:
             return torch.zeros_like(is_omitted)
         labels = _flatten_rows(select_tensor(targets, "targets", "labels")[None, None], "targets", row_count)[0]
         is_class_index = labels.shape[1] == 1 and (self._task == "multiclass" or self._applies_ignore_index)
-        return is_omitted & ~labels.isnan().any(dim=1) & (not is_class_index)
+        markers = torch.tensor(self._counted_markers, dtype=labels.dtype)
+        is_counted = labels[:, :1].isclose(markers, rtol=0, atol=0, equal_nan=True).any(dim=1)
+        return is_omitted & (is_counted | (~labels.isnan().any(dim=1) & (not is_class_index)))
 
     def can_omit_rows(self, outputs: Any) -> bool:
         """An object of another class than PyTorch's containers cannot be rebuilt with fewer rows."""

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -40,6 +42,9 @@ var tokenArgumentPattern = regexp.MustCompile(`([[:xdigit:]]{40,})|(?:^|=)-*([\w
 func redactTokens(message string, arguments []string) string {
 	for _, argument := range arguments {
 		for _, match := range tokenArgumentPattern.FindAllStringSubmatch(argument, -1) {
+			if isLocalPath(match[2]) {
+				continue
+			}
 			// An error may quote only the start of an argument, or cut it at an equals sign.
 			for candidate := match[1] + match[2]; len(candidate) >= 32; candidate = candidate[:len(candidate)-1] {
 				message = strings.ReplaceAll(message, candidate, "[patient token]")
@@ -47,6 +52,34 @@ func redactTokens(message string, arguments []string) string {
 		}
 	}
 	return message
+}
+
+// lowercasePathPattern captures the first directory of a path without uppercase letters. Fewer than one token in 10^9
+// lacks those in base64.
+var lowercasePathPattern = regexp.MustCompile(`^(/?[a-z\d_-]+)/[a-z\d_/-]*$`)
+
+// tokenComponentPattern matches a component of a path that is long enough to be most of a token.
+var tokenComponentPattern = regexp.MustCompile(`[^/]{32,}|=$`)
+
+// isLocalPath reports whether text, which has the length and alphabet of a token in base64, is a path in the home or
+// temporary directory, or a lowercase one whose first directory exists. Existence alone is insufficient, because an
+// earlier command may have created a directory from a misplaced token.
+func isLocalPath(text string) bool {
+	if tokenComponentPattern.MatchString(text) {
+		return false
+	}
+	homeDirectory, _ := os.UserHomeDir()
+	for _, directory := range []string{homeDirectory, os.TempDir()} {
+		if directory = filepath.Clean(directory); len(directory) >= len("/tmp") && strings.HasPrefix(text, directory+"/") {
+			return true
+		}
+	}
+	match := lowercasePathPattern.FindStringSubmatch(text)
+	if match == nil {
+		return false
+	}
+	info, err := os.Stat(match[1])
+	return err == nil && info.IsDir()
 }
 
 // flagNamePattern matches a validation error that starts with a field's name.

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestFormatBoundErrsInTheSafeDirection(t *testing.T) {
@@ -43,6 +48,38 @@ func TestRedactTokensRemovesOnlyTokens(t *testing.T) {
 		}
 		if redacted := redactTokens(testCase.message, []string{testCase.argument}); redacted != testCase.expected {
 			t.Errorf("argument %q: message %q, expected %q", testCase.argument, redacted, testCase.expected)
+		}
+	}
+}
+
+func TestRedactTokensKeepsPathsOfATokensLength(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("HOME", "/Users/Alice")
+	const token = "ypeBEsobvcr6wjGzmiPcTaeG7/gUfE5yuYB3ha/uSLs"
+	for _, directory := range []string{"exports", token} {
+		testutil.RequireNoError(t, os.MkdirAll(directory, 0o700))
+	}
+	for text, isPath := range map[string]bool{
+		"/usr/share/exports/hospital-north/tokens_12": true,
+		"exports/hospital/north/2030/january/tokens1": true,
+		"/Users/Alice/Documents/Exports/January/Rows": true,
+		token:                                 false,
+		strings.ToLower(token):                false,
+		"exports/" + token[:35]:               false,
+		"/Users/Alice/" + token[8:] + "=":     false,
+		"exports/" + strings.Repeat("a1", 17): false,
+	} {
+		for _, argument := range []string{text, "--config=" + text} {
+			if redacted := redactTokens(text, []string{argument}); (redacted == text) != isPath {
+				t.Errorf("argument %q: message is %q, expected it to be unchanged: %t", argument, redacted, isPath)
+			}
+		}
+	}
+	t.Setenv("HOME", "/")
+	for index := range 2000 {
+		digest := sha256.Sum256([]byte(strconv.Itoa(index)))
+		if text := base64.RawStdEncoding.EncodeToString(digest[:]); redactTokens(text, []string{text}) != "[patient token]" {
+			t.Errorf("token %s is not redacted", text)
 		}
 	}
 }

@@ -222,3 +222,13 @@ func TestClientCallsAndRefusedRostersReachTheStallDetector(t *testing.T) {
 		t.Errorf("stall is %+v, expected a call after %s and a client failure", recorded, callTime)
 	}
 }
+
+// This test shows an open bug, and is expected to fail: clients call only the holder of their study, so only a move can show
+// that they reach this aggregator again.
+func TestAggregatorWithoutClientsAcceptsNoMove(t *testing.T) {
+	detector, reportTime := reportIdleStudy(t)
+	if detector.hasRecentStall(reportTime.Add(24 * time.Hour)) {
+		t.Fatal("moves stay deferred: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the aggregator accepts moves although no client has called it")
+}

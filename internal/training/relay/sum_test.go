@@ -172,3 +172,37 @@ func TestTimeAfterTheDeadlineIsNotForwardingTime(t *testing.T) {
 		}
 	})
 }
+
+// This test shows an open bug, and is expected to fail: the relay cannot tell a late client from a dropout, so it starts a sum
+// after which the link has no time for another.
+func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
+	const linkTime, uploadWindow = 2500 * time.Millisecond, 17 * time.Second
+	measureTimeLeft := func(secondUploadTimeLeft time.Duration) (timeLeft time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(linkTime)}, sumMemory: semaphore.NewWeighted(100),
+			}}
+			study.margin.addSample(linkTime)
+			study.margin.recordResult(true, linkTime, uploadWindow)
+			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+			current.missingCount, current.uploadDeadline, current.uploadWindow = 2, time.Now().Add(uploadWindow), uploadWindow
+			var sender *member
+			for _, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
+				time.Sleep(time.Until(current.uploadDeadline) - uploadTimeLeft)
+				sender = &member{}
+				testutil.Must(current.addVector(sender, nil, []uint32{1}))
+			}
+			<-sender.sum.done
+			timeLeft = time.Until(current.uploadDeadline)
+		})
+		return timeLeft
+	}
+	if timeLeft := measureTimeLeft(5 * time.Second); timeLeft < 0 {
+		t.Fatalf("a vector with 5s left arrives %s after the deadline, expected it in the first sum", -timeLeft)
+	}
+	timeLeft := measureTimeLeft(4 * time.Second)
+	if timeLeft >= 0 {
+		t.Fatal("the vector arrives in time: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skipf("expected failure: a vector with 4s left arrives %s after the deadline, although linkTime is %s", -timeLeft, linkTime)
+}

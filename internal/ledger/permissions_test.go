@@ -89,6 +89,8 @@ func newHTTPClient(t *testing.T, cluster *ledgertest.Cluster, principal string) 
 	return client
 }
 
+// postMessage does not retry, so it fails if the node gets no CPU time for the client's failure timeout. Its tests are
+// therefore not parallel: the other tests' clusters share this process's scheduler and garbage collector.
 func postMessage(cluster *ledgertest.Cluster, client *http.Client, procedure string, message []byte) (statusCode int, body string) {
 	//nolint:bodyclose // The linter does not see through Must.
 	response := testutil.Must(client.Post(transport.FormatURL(cluster.Addresses[0])+procedure, "application/proto",
@@ -99,7 +101,6 @@ func postMessage(cluster *ledgertest.Cluster, client *http.Client, procedure str
 
 // An empty request also shows that no handler fails on unset fields.
 func TestEveryCallAgainstEveryRole(t *testing.T) {
-	t.Parallel()
 	cluster := startSingleNode(t)
 	for _, role := range identity.ListRoles() {
 		principal := identity.Principal{Role: role, Name: "1"}
@@ -128,7 +129,6 @@ func TestEveryCallAgainstEveryRole(t *testing.T) {
 }
 
 func TestOversizedRequestIsRefused(t *testing.T) {
-	t.Parallel()
 	cluster := startSingleNode(t)
 	_, body := postMessage(cluster, newHTTPClient(t, cluster, "operator/admin"), "/pomona.v1.LedgerService/EnrollPatients",
 		make([]byte, transport.MaxMessageBytes+2048))

@@ -2,10 +2,12 @@ package ledger_test
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -122,6 +124,56 @@ func TestReservedTokensResolveWhileTheirShardIsDown(t *testing.T) {
 	}
 	f.StartNodes(shardNodeID)
 	f.checkBudget(slices.Index(f.tokens, unused), 0, 0)
+}
+
+func TestReservationBySetIsRepeatedWhileItsShardIsDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	const principal = "hospital/hospital-0/admin"
+	request := newReserveRequest("key", selectIndexes(f.indexes[f.findPatient(0)], f.indexes[f.findPatient(2)]))
+	first := testutil.Must(f.NewClient(principal, shardNodeID).ReserveBudget(f.ctx, request))
+	f.StopNodes(shardNodeID)
+	checkEqual(t, "repeated reservation", testutil.Must(f.NewClient(principal, catalogNodeID).ReserveBudget(f.ctx, request)), first)
+}
+
+// Each request is accepted only because the shard that would refuse it is down.
+func TestReservationIsRepeatedAfterItsShardReturns(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	unknownTokens := makeTokens(1_000_000, 100)
+	unknownToken := unknownTokens[slices.IndexFunc(unknownTokens, func(token patient.Token) bool { return token.GetDigest().GetShard(3) == 2 })]
+	live, down := f.findPatient(0), f.findPatient(2)
+	requests := []*pomonav1.ReserveBudgetRequest{
+		newReserveRequest("token", selectTokens(f.tokens[live], unknownToken)),
+		newReserveRequest("set", selectIndexes(f.indexes[live], f.indexes[down]+100_000)),
+		newReserveRequest(hex.EncodeToString(f.tokens[down][:]), selectTokens(f.tokens[live])),
+	}
+	client := f.NewClient("hospital/hospital-0/admin", catalogNodeID)
+	f.StopNodes(shardNodeID)
+	var responses []*pomonav1.ReserveBudgetResponse
+	for _, request := range requests {
+		responses = append(responses, testutil.Must(client.ReserveBudget(f.ctx, request)))
+	}
+	f.StartNodes(shardNodeID)
+	probeCount := 0
+	testutil.WaitUntil(t, "the node reads the shard's enrollment", func() bool {
+		probeCount++
+		_, err := client.ReserveBudget(f.ctx, newReserveRequest("probe "+strconv.Itoa(probeCount), requests[1].Patients))
+		return apierror.GetReason(err) == apierror.UnknownPatient
+	})
+	for index, expectedReason := range []pomonav1.ErrorReason{apierror.UnknownPatient, apierror.UnknownPatient, apierror.InvalidArgument} {
+		request := requests[index]
+		repeated, err := client.ReserveBudget(f.ctx, request)
+		if err != nil {
+			t.Errorf("repeat request %d: %v", index, err)
+			continue
+		}
+		checkEqual(t, "repeated reservation", repeated, responses[index])
+		request.Timeout = durationpb.New(time.Second)
+		checkError(t, getError(client.ReserveBudget(f.ctx, request)), apierror.Conflict, "")
+		request.Key += " 2"
+		checkError(t, getError(client.ReserveBudget(f.ctx, request)), expectedReason, "")
+	}
 }
 
 func TestSlowShardDelaysOnlyItsOwnTransactionsOfABatch(t *testing.T) {

@@ -27,18 +27,26 @@ type Cohort struct {
 	RecordsTokens bool
 	// tokens is set with Resolution.
 	tokens []patient.Token
+	// unconfirmedByShard has the named patients of UnavailableShards, if they were named by index.
+	unconfirmedByShard map[uint32]patient.PackedSet
 }
 
 // SelectSet returns the cohort of set. It fails if hospital did not enroll one
-// of its members; the empty hospital may name every patient.
+// of its members; the empty hospital may name every patient. An UnknownPatient error comes with the cohort, which
+// may be used only to repeat an existing reservation, since that has fixed its confirmed shards.
 func (coordinator *Coordinator) SelectSet(ctx context.Context, hospital string, set patient.PackedSet) (*Cohort, error) {
 	cohort := &Cohort{PatientsByShard: maps.Collect(set.SplitByShard()), NamedCount: set.CountMembers()}
 	if hospital != "" {
 		var err error
 		if cohort.UnavailableShards, err = coordinator.enrollment.VerifySet(ctx, hospital, set.Unpack()); err != nil {
-			return nil, err
+			cohort.UnavailableShards = nil
+			return cohort, err
+		}
+		if len(cohort.UnavailableShards) > 0 {
+			cohort.unconfirmedByShard = map[uint32]patient.PackedSet{}
 		}
 		for _, shard := range cohort.UnavailableShards {
+			cohort.unconfirmedByShard[shard] = cohort.PatientsByShard[shard]
 			delete(cohort.PatientsByShard, shard)
 		}
 		return cohort, nil
@@ -60,12 +68,6 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 	if err != nil {
 		return nil, err
 	}
-	if len(resolution.UnknownPositions) > 0 {
-		return nil, apierror.New(
-			apierror.UnknownPatient, "the token at position %d names no patient that the caller may name; %d of %d tokens do not",
-			resolution.UnknownPositions[0], len(resolution.UnknownPositions), len(tokens),
-		)
-	}
 	resolved, unresolved := patient.NewSet(), map[patient.Token]struct{}{}
 	for position, index := range resolution.Indexes {
 		if resolution.IsResolved[position] {
@@ -81,10 +83,27 @@ func (coordinator *Coordinator) SelectTokens(ctx context.Context, hospital strin
 		Resolution:        resolution,
 		tokens:            tokens,
 	}
+	if len(resolution.UnknownPositions) > 0 {
+		cohort.addShardsOfUnknownTokens(coordinator.router.GetLayout().ShardCount)
+		return cohort, apierror.New(
+			apierror.UnknownPatient, "the token at position %d names no patient that the caller may name; %d of %d tokens do not",
+			resolution.UnknownPositions[0], len(resolution.UnknownPositions), len(tokens),
+		)
+	}
 	if resolution.refusal != nil && cohort.CheckMajority(len(cohort.PatientsByShard)) != nil {
 		return nil, resolution.refusal
 	}
 	return cohort, nil
+}
+
+// addShardsOfUnknownTokens makes each such shard count as named, as it does while it is unavailable.
+func (cohort *Cohort) addShardsOfUnknownTokens(shardCount int) {
+	for _, position := range cohort.Resolution.UnknownPositions {
+		shard := cohort.tokens[position].GetDigest().GetShard(shardCount)
+		if _, found := cohort.PatientsByShard[shard]; !found && !slices.Contains(cohort.UnavailableShards, shard) {
+			cohort.PatientsByShard[shard] = patient.PackedSet{}
+		}
+	}
 }
 
 // EncodePatients returns the set of the confirmed patients.

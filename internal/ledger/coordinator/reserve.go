@@ -197,6 +197,10 @@ func describeReservation(described *statev1.DecisionResult, cohort *Cohort) (*Re
 		// The decision group has validated the set.
 		admittedSets[position] = patient.OpenPackedSet(answer.PatientSet)
 		named, isNamed := cohort.PatientsByShard[answer.Shard]
+		if !isNamed {
+			// The call that reserved on the shard has confirmed them.
+			named, isNamed = cohort.unconfirmedByShard[answer.Shard]
+		}
 		if !isNamed && slices.Contains(cohort.UnavailableShards, answer.Shard) {
 			return nil, apierror.New(apierror.Unavailable, "shard %d is in the reservation, and is now unreachable", answer.Shard)
 		}

@@ -67,7 +67,7 @@ func (service *Service) reserveBudget(
 	if err != nil {
 		return nil, err
 	}
-	if err := service.checkKeyHasNoToken(ctx, request.Key); err != nil {
+	if err := service.refuseNewTransaction(ctx, group, id, service.checkKeyHasNoToken(ctx, request.Key)); err != nil {
 		return nil, err
 	}
 	timeout := cmp.Or(request.Timeout.AsDuration(), maxTransactionTimeout)
@@ -80,6 +80,9 @@ func (service *Service) reserveBudget(
 		return nil, err
 	}
 	cohort, err := service.selectCohort(ctx, "patients", request.Patients)
+	if apierror.GetReason(err) == apierror.UnknownPatient && cohort != nil {
+		err = service.refuseNewTransaction(ctx, group, id, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,14 +95,10 @@ func (service *Service) reserveBudget(
 	cohort.RecordsTokens = service.members.Placements.GetClusterVersion() >= clusterversion.Third
 
 	shards := service.coordinator.ListReachableShards(cohort)
-	if refusal := cmp.Or(applyCeilings(costUnits, policies), cohort.CheckMajority(len(shards))); refusal != nil {
-		// Opening would admit nobody, or fix too few shards. A retry of an existing transaction opens nothing.
-		_, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id))
-		if apierror.GetReason(err) == apierror.NotFound {
-			return nil, refusal
-		} else if err != nil {
-			return nil, err
-		}
+	// With a refusal, opening would admit nobody, or fix too few shards.
+	refusal := cmp.Or(applyCeilings(costUnits, policies), cohort.CheckMajority(len(shards)))
+	if err := service.refuseNewTransaction(ctx, group, id, refusal); err != nil {
+		return nil, err
 	}
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
@@ -144,6 +143,19 @@ func (service *Service) reserveBudget(
 		}
 	}
 	return response, nil
+}
+
+// refuseNewTransaction returns refusal, which may be nil, unless the transaction exists. A retry opens nothing, and must
+// get the first answer even if a ceiling or the set of available shards has changed since.
+func (service *Service) refuseNewTransaction(ctx context.Context, group sharding.GroupID, id *pomonav1.TransactionID, refusal error) error {
+	if refusal == nil {
+		return nil
+	}
+	_, err := service.getOutcome(ctx, group, decision.MakeTransactionSubject(id))
+	if apierror.GetReason(err) == apierror.NotFound {
+		return refusal
+	}
+	return err
 }
 
 // selectCohort checks that the caller may name every patient of selection.

@@ -1761,9 +1761,13 @@ type GetModelResponse struct {
 	// Empty for version 0.
 	OptimizerState []byte `protobuf:"bytes,3,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
 	// The clients whose updates are in the version, as "hospital/name".
-	Survivors     []string `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Survivors []string `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// Set with survivors if the request has no version, for a study that
+	// evaluates: the FNV-1a hashes of up to 20,000 other clients that survived a
+	// round since the last skipped evaluation. Empty before cluster version 3.
+	EarlierSurvivorHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_survivor_hashes,json=earlierSurvivorHashes,proto3" json:"earlier_survivor_hashes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetModelResponse) Reset() {
@@ -1820,6 +1824,13 @@ func (x *GetModelResponse) GetOptimizerState() []byte {
 func (x *GetModelResponse) GetSurvivors() []string {
 	if x != nil {
 		return x.Survivors
+	}
+	return nil
+}
+
+func (x *GetModelResponse) GetEarlierSurvivorHashes() []uint64 {
+	if x != nil {
+		return x.EarlierSurvivorHashes
 	}
 	return nil
 }
@@ -2161,12 +2172,13 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\foffset_bytes\x18\x06 \x01(\x04R\voffsetBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytesB\n" +
 	"\n" +
-	"\b_version\"\xa2\x01\n" +
+	"\b_version\"\xda\x01\n" +
 	"\x10GetModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
 	"\x0foptimizer_state\x18\x03 \x01(\fR\x0eoptimizerState\x12\x1c\n" +
-	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\")\n" +
+	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\x126\n" +
+	"\x17earlier_survivor_hashes\x18\x05 \x03(\x06R\x15earlierSurvivorHashes\")\n" +
 	"\x11ListModelsRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\"E\n" +
 	"\x12ListModelsResponse\x12/\n" +

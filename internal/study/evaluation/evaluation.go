@@ -16,6 +16,7 @@ package evaluation
 import (
 	"cmp"
 	"fmt"
+	"hash/fnv"
 	"math"
 	"strings"
 	"time"
@@ -201,4 +202,11 @@ func computeAUROC(negativeBins, positiveBins []float64) *float64 {
 		return nil
 	}
 	return new(clampToUnit(orderedPairCount / (negativeCount * positiveCount)))
+}
+
+// HashClientName returns the element of earlier_survivor_hashes for a survivor's "hospital/name".
+func HashClientName(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()
 }

@@ -4320,8 +4320,13 @@ type StudyRecord struct {
 	// As in pomona.v1.Study.
 	SkippedEvaluationCount uint64 `protobuf:"varint,50,opt,name=skipped_evaluation_count,json=skippedEvaluationCount,proto3" json:"skipped_evaluation_count,omitempty"`
 	PeakRosterClientCount  uint32 `protobuf:"varint,51,opt,name=peak_roster_client_count,json=peakRosterClientCount,proto3" json:"peak_roster_client_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in pomona.v1.GetModelResponse. Oldest first.
+	EarlierSurvivorHashes []uint64 `protobuf:"fixed64,52,rep,packed,name=earlier_survivor_hashes,json=earlierSurvivorHashes,proto3" json:"earlier_survivor_hashes,omitempty"`
+	// An evaluation round was skipped after the latest version, so that version's
+	// survivors do not enter earlier_survivor_hashes.
+	SkippedSinceRelease bool `protobuf:"varint,53,opt,name=skipped_since_release,json=skippedSinceRelease,proto3" json:"skipped_since_release,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -4506,6 +4511,20 @@ func (x *StudyRecord) GetPeakRosterClientCount() uint32 {
 		return x.PeakRosterClientCount
 	}
 	return 0
+}
+
+func (x *StudyRecord) GetEarlierSurvivorHashes() []uint64 {
+	if x != nil {
+		return x.EarlierSurvivorHashes
+	}
+	return nil
+}
+
+func (x *StudyRecord) GetSkippedSinceRelease() bool {
+	if x != nil {
+		return x.SkippedSinceRelease
+	}
+	return false
 }
 
 type ModelRecord struct {
@@ -5139,7 +5158,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
 	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x88\b\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\xf4\b\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -5167,7 +5186,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x11noise_check_reset\x18) \x01(\bR\x0fnoiseCheckReset\x122\n" +
 	"\x15noise_setting_changed\x18* \x01(\bR\x13noiseSettingChanged\x128\n" +
 	"\x18skipped_evaluation_count\x182 \x01(\x04R\x16skippedEvaluationCount\x127\n" +
-	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\"\xa8\x01\n" +
+	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\x126\n" +
+	"\x17earlier_survivor_hashes\x184 \x03(\x06R\x15earlierSurvivorHashes\x122\n" +
+	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\xa8\x01\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +

@@ -4847,6 +4847,29 @@ func (m *StudyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedSinceRelease {
+		i--
+		if m.SkippedSinceRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.EarlierSurvivorHashes) > 0 {
+		for iNdEx := len(m.EarlierSurvivorHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierSurvivorHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierSurvivorHashes)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.PeakRosterClientCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakRosterClientCount))
 		i--
@@ -7432,6 +7455,12 @@ func (m *StudyRecord) SizeVT() (n int) {
 	}
 	if m.PeakRosterClientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakRosterClientCount))
+	}
+	if len(m.EarlierSurvivorHashes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlierSurvivorHashes)*8)) + len(m.EarlierSurvivorHashes)*8
+	}
+	if m.SkippedSinceRelease {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19046,6 +19075,78 @@ func (m *StudyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierSurvivorHashes = append(m.EarlierSurvivorHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierSurvivorHashes) == 0 {
+					m.EarlierSurvivorHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierSurvivorHashes = append(m.EarlierSurvivorHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSurvivorHashes", wireType)
+			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedSinceRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkippedSinceRelease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,6 @@ package decision
 
 import (
 	"slices"
-	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -93,8 +92,10 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 	if !query.MetadataOnly {
 		response.Weights, result.Weights = group.readSmallBlob(model.Weights)
 	}
-	if query.IncludeSurvivors && !isEmptyBlob(model.Survivors) {
-		response.Survivors = strings.Split(strings.ToValidUTF8(string(group.readBlob(model.Survivors)), ""), "\n")
+	if query.IncludeSurvivors {
+		if response.Survivors = group.readSurvivors(model.Survivors); query.Version == nil {
+			response.EarlierSurvivorHashes = study.EarlierSurvivorHashes
+		}
 	}
 	return result
 }

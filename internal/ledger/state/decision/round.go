@@ -76,6 +76,7 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 	group.claimBlobs(command.Weights, command.OptimizerState)
 	group.deleteBlobs(study.OptimizerState)
 	study.OptimizerState = command.OptimizerState
+	group.updateEarlierSurvivors(study)
 	study.Models = append(study.Models, &statev1.ModelRecord{
 		Metadata: &pomonav1.ModelVersion{
 			Version:    study.CurrentRound,
@@ -175,10 +176,10 @@ func (group *Group) skipRound(command *statev1.Abort) *statev1.DecisionResult {
 	return result
 }
 
-// recordSkippedEvaluation also forgets the peak roster, so that later evaluations do not wait for clients that have left.
+// recordSkippedEvaluation also forgets the peak roster and the survivors, so that later evaluations do not wait for clients that have left.
 func recordSkippedEvaluation(study *statev1.StudyRecord) {
 	study.SkippedEvaluationCount++
-	study.PeakRosterClientCount = 0
+	study.PeakRosterClientCount, study.EarlierSurvivorHashes, study.SkippedSinceRelease = 0, nil, true
 }
 
 func (group *Group) startNextRound(study *statev1.StudyRecord) {

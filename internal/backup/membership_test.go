@@ -213,15 +213,42 @@ func TestSecondRestoreKnowsTheAddressesOfTheFirst(t *testing.T) {
 	node := cluster.LedgerNodes[0]
 	cluster.createBackup()
 	cluster.destroyLedger()
-	movedAddress, releaseAddress, err := localcluster.ReserveAddress()
-	testutil.RequireNoError(t, err)
-	defer releaseAddress()
-	moved := bytes.ReplaceAll(testutil.Must(os.ReadFile(node.ConfigPath)), []byte(node.Address), []byte(movedAddress))
-	testutil.RequireNoError(t, os.WriteFile(node.ConfigPath, moved, 0o600))
+	movedAddress := cluster.changeAddress(node, node.ConfigPath)
 	cluster.setRestoreID(node, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)
 	testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
 	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
 	if nodes := testutil.Must(cluster.openRepository().ReadIndex(t.Context(), restoreID)).LostNodes; len(nodes) != 1 || nodes[0].Address != movedAddress {
 		t.Errorf("lost_nodes is %v, expected node 1 at %s", nodes, movedAddress)
 	}
+}
+
+func TestRepeatedPrepareProbesTheOriginalNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	node := cluster.LedgerNodes[0]
+	cluster.createBackup()
+	cluster.destroyLedger()
+	cluster.changeAddress(node, node.ConfigPath, clustertest.LoadConfig(t, cluster.Cluster, "admin").Path)
+	// The second restore's index no longer has the original address.
+	for range 2 {
+		cluster.eraseDisks(node)
+		cluster.setRestoreID(node, testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID)
+		testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
+		listener := testutil.Must(net.Listen("tcp", node.Address))
+		_, err := cluster.prepareRestore("--unrecorded-share=0")
+		testutil.RequireNoError(t, listener.Close())
+		testutil.RequireErrorText(t, err, node.Address+" accepted a connection")
+	}
+}
+
+// changeAddress replaces the address of node in each of configPaths, and returns the new one.
+func (cluster *fixture) changeAddress(node *localcluster.Process, configPaths ...string) string {
+	address, releaseAddress, err := localcluster.ReserveAddress()
+	testutil.RequireNoError(cluster.t, err)
+	cluster.t.Cleanup(releaseAddress)
+	for _, path := range configPaths {
+		changed := bytes.ReplaceAll(testutil.Must(os.ReadFile(path)), []byte(node.Address), []byte(address))
+		testutil.RequireNoError(cluster.t, os.WriteFile(path, changed, 0o600))
+	}
+	return address
 }

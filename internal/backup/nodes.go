@@ -11,6 +11,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -43,6 +44,24 @@ func (state *preparation) replayNodeUpdates(ctx context.Context, configuration *
 		}
 	}
 	state.prepared.LostNodes = restored.InheritRemovedNodes(nodes)
+	return nil
+}
+
+// checkReplacedNodesStopped probes each cluster that a restore has replaced since the last backup. Its nodes may have
+// been only unreachable when that restore was prepared.
+func (state *preparation) checkReplacedNodesStopped(ctx context.Context, configuration *config.Config) error {
+	for index := state.backup.index; index.SourceId != ""; {
+		err := state.checkNodesStopped(ctx, configuration, index.LostNodes)
+		if err != nil {
+			return err
+		}
+		// The restore needs no earlier index, so a damaged one must not prevent it.
+		if index, err = state.backup.source.ReadIndex(ctx, index.SourceId); repository.IsDamage(err) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -130,6 +130,41 @@ func TestPollLeavesANodeThatIsCutOff(t *testing.T) {
 	checkEqual(t, "sequence at the isolated node", getManifestSequence(t, cluster, 2), 1)
 }
 
+func TestNodeWithoutAQuorumConfirmsNoManifest(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})
+	follower := rotation.Follower{Manifests: identity.NewManifestStore(cluster.Deployment.GetManifest())}
+	cluster.StopNodes(3)
+	resetManifest(t, cluster, 3)
+	testutil.RequireNoError(t,
+		publishManifest(t, cluster, identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada")), 1))
+	cluster.StopNodes(1, 2)
+	cluster.StartNodes(3)
+	checkEqual(t, "sequence at the isolated node", getManifestSequence(t, cluster, 3), 1)
+	client := cluster.NewClient("operator/admin", 3)
+	if err := follower.FetchManifest(t.Context(), client); follower.Manifests.IsConfirmedSince(time.Time{}) {
+		t.Fatalf("manifest 1 was confirmed, with error %v", err)
+	}
+	cluster.StartNodes(1, 2)
+	testutil.WaitUntil(t, "node 3 confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), client) == nil })
+	checkEqual(t, "confirmed sequence", follower.Manifests.GetManifest().Sequence, 2)
+}
+
+func TestUnverifiedNodeConfirmsNoManifest(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1})
+	recordRevocationDigest(t, cluster)
+	restartWithoutCopies(t, cluster, 1)
+	testutil.WaitUntil(t, "the node reports the missing manifest", func() bool {
+		err := listPoliciesBriefly(t, cluster, "researcher/ada", 1)
+		return err != nil && strings.Contains(err.Error(), "the catalog records manifest 2")
+	})
+	follower := rotation.Follower{Manifests: identity.NewManifestStore(cluster.Deployment.GetManifest())}
+	if err := follower.FetchManifest(t.Context(), cluster.NewClient("operator/admin")); follower.Manifests.IsConfirmedSince(time.Time{}) {
+		t.Errorf("manifest 1 was confirmed, with error %v", err)
+	}
+}
+
 func TestUpgradedNodesAcceptAnExcuseBeforeTheirManifestIsVerified(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1})

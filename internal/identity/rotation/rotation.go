@@ -25,12 +25,16 @@ import (
 const (
 	pollInterval = 2 * time.Second
 	pollsPerNode = 15
+	// confirmationInterval is the delay after an isolated node's answer, while a server refuses calls.
+	confirmationInterval = 100 * time.Millisecond
 	// fetchTimeout allows for the largest chain on a slow link.
 	fetchTimeout = 20 * time.Second
 )
 
 // ErrUnreachable wraps the failure to ask a source, as opposed to a fault in its answer.
 var ErrUnreachable = errors.New("cannot ask for a new manifest")
+
+var errIsolated = fmt.Errorf("%w: the ledger node may have missed one", ErrUnreachable)
 
 // Ledger is the part of the ledger's API that serves manifests.
 type Ledger interface {
@@ -68,8 +72,20 @@ func (follower Follower) AdoptManifest(encoded []byte) error {
 	return follower.Manifests.AdoptManifest(offered)
 }
 
-// FetchManifest asks the ledger once for a newer manifest, and adopts it. It supplies its own to a ledger that has lost one.
+// FetchManifest asks the ledger for a newer manifest, and adopts it. It supplies its own to a ledger that has lost one.
+// The answer of an isolated node confirms no manifest, so a server that awaits its first confirmation asks again until ctx ends.
 func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error {
+	for {
+		err := follower.fetchManifestOnce(ctx, ledger)
+		if !errors.Is(err, errIsolated) || !follower.Manifests.IsAwaitingConfirmation() || transport.Sleep(ctx, confirmationInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (follower Follower) fetchManifestOnce(ctx context.Context, ledger Ledger) error {
+	var isIsolated bool
+	ctx = ledgerclient.WithIsolationFlag(ctx, &isIsolated)
 	manifest := follower.Manifests.GetManifest()
 	response, err := ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: manifest.Sequence})
 	if response.GetIsManifestMissing() {
@@ -82,6 +98,9 @@ func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error
 		if err := follower.AdoptManifest(response.GetManifest()); err != nil {
 			return err
 		}
+	}
+	if isIsolated {
+		return errIsolated
 	}
 	follower.Manifests.ConfirmManifest(time.Now())
 	return nil

@@ -97,7 +97,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 		case result := <-results:
 			runningCount--
 			if !apierror.IsRetryable(result.err) {
-				if result.responseHeader.Get(isolatedHeader) != "" {
+				if recordIsolation(ctx, result.responseHeader) {
 					client.nodes.announcement.readHeader(result.responseHeader)
 					client.nodes.leaveNode(result.node)
 				} else if result.responseHeader != nil {

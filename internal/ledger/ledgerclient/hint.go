@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -54,6 +55,23 @@ func isGroupDown(header http.Header) bool { return header.Get(groupDownHeader) !
 
 const isolatedHeader = "Pomona-Isolated"
 
-// MarkIsolated adds to a response's header that the node reaches no group's leader, so its answer may be out of date. The
-// client's next call then starts at another node.
+// MarkIsolated adds to a response's header that the node may have missed a manifest, as when it reaches no group's leader.
+// The client's next call then starts at another node.
 func MarkIsolated(header http.Header) { header.Set(isolatedHeader, "true") }
+
+type isolationFlagKey struct{}
+
+// WithIsolationFlag returns a context for sequential calls, each of which stores in isIsolated whether its answer
+// has the header of [MarkIsolated].
+func WithIsolationFlag(ctx context.Context, isIsolated *bool) context.Context {
+	return context.WithValue(ctx, isolationFlagKey{}, isIsolated)
+}
+
+// recordIsolation reports whether header has the mark of [MarkIsolated], and stores that in the flag of ctx, if any.
+func recordIsolation(ctx context.Context, header http.Header) bool {
+	isIsolated := header.Get(isolatedHeader) != ""
+	if flag, found := ctx.Value(isolationFlagKey{}).(*bool); found {
+		*flag = isIsolated
+	}
+	return isIsolated
+}

@@ -62,6 +62,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 		copiedManifest: configuration.Identity.GetManifest(),
 	}
 	exchange.quorum.Router = router
+	exchange.isIsolated.Store(true)
 	if config.IsMissingFile(getCopyPath(configuration)) {
 		exchange.copiedManifest = nil
 		exchange.refusal.Store(new(unverifiedRefusal))
@@ -76,6 +77,7 @@ func (exchange *Exchange) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { exchange.verifyWithCatalog(ctx) })
+	running.Go(func() { _ = exchange.checkIsolation(ctx) })
 	// A revoked or disconnected voter still answers, with an old manifest, so each poll asks the next one.
 	turn := exchange.nodeID
 	pollVoter := func(ctx context.Context) error {

@@ -42,7 +42,7 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 		}
 		switch path, refusal := request.URL.Path, exchange.refusal.Load(); {
 		case path == pomonav1connect.LedgerServiceGetManifestProcedure:
-			if exchange.isIsolated.Load() {
+			if exchange.isIsolated.Load() || refusal != nil {
 				ledgerclient.MarkIsolated(writer.Header())
 			}
 		case refusal != nil && *refusal == unverifiedRefusal && isRecoveryCall(request):

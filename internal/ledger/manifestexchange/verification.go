@@ -16,6 +16,7 @@ import (
 
 const (
 	verificationInterval = 100 * time.Millisecond
+	isolationInterval    = 250 * time.Millisecond
 	catalogQueryTimeout  = 5 * time.Second
 )
 
@@ -50,8 +51,16 @@ func (exchange *Exchange) verifyWithCatalog(ctx context.Context) {
 	}
 }
 
-// checkIsolation records whether the node may be missing a publication, because it reaches no group's leader.
+// checkIsolation records whether the node may be missing a publication, because it reaches no group's leader. The isolation
+// ends once the node has reached one, and has then asked its peers. It returns at that point, or when ctx ends.
 func (exchange *Exchange) checkIsolation(ctx context.Context) error {
-	exchange.isIsolated.Store(exchange.quorum.CheckQuorum(ctx) != nil)
+	for ctx.Err() == nil && exchange.quorum.CheckQuorum(ctx) != nil {
+		exchange.isIsolated.Store(true)
+		_ = transport.Sleep(ctx, isolationInterval)
+	}
+	if exchange.isIsolated.Load() && ctx.Err() == nil {
+		exchange.exchangeWithAllPeers(ctx)
+		exchange.isIsolated.Store(ctx.Err() != nil)
+	}
 	return nil
 }

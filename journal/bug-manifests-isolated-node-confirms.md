@@ -1,0 +1,14 @@
+# A cut-off node confirmed a server's earlier manifest
+
+Found by a model that read [the previous fix](bug-manifests-adopted-late.md). A server that started with an earlier file accepted revoked callers once any node had
+answered, even one that had missed the publication.
+
+**Cause.** `FetchManifest` ignored `Pomona-Isolated`. A node also omitted that header from its start until its first failed check, and while its own manifest was
+unverified.
+
+**Fix.** A marked answer is adopted but confirms nothing, and a server that still refuses calls asks the next node after 100 ms. A node marks its answers until it
+has reached a leader and then asked its peers, and while it is unverified.
+
+**Cost.** A server that starts with the whole ledger serves only after the first election, and up to 2 s later if a node is silent.
+
+**Tests.** `TestNodeWithoutAQuorumConfirmsNoManifest` and `TestUnverifiedNodeConfirmsNoManifest`.

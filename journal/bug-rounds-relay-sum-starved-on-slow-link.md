@@ -10,7 +10,7 @@ Found by a model tester.
   A second tester showed that failed sums must not count: clients with a faster
   route than the relay's never fell back.
 - **Cost:** If a slow relay becomes too slow, its clients can miss two attempts before they fall back early. If uploads are much slower than
-  downloads, sums can be starved until one is accepted.
+  downloads, the first attempt's sums can be starved.
 - **Still open:** A vector with under twice a sum's duration left can find a sum in transit, and then has no time for its own. The relay cannot
   tell a late client from a dropout. To include every vector that could arrive, it would have to hold the sum until exactly one duration is left,
   and any slowdown would then drop all of the hospital's clients instead of one. Restarting a sum has the same risk, and a concurrent one halves

@@ -59,10 +59,14 @@ type marginEstimator struct {
 	mutex sync.Mutex // guards the fields below
 	// downloadTime is that of the latest model, which has about a sum's size, or 0.
 	forwardTime, downloadTime time.Duration
-	// acceptedTime is how long the latest accepted sum took, unless one has failed since.
+	// acceptedTime is how long the latest accepted sum took, unless one has failed since. checkFallback may substitute forwardTime.
 	acceptedTime time.Duration
-	// isDownloadTimeRefuted is set from the failure of a sum that relied on downloadTime until one is accepted.
+	// isDownloadTimeRefuted is set from the failure of a sum that relied on downloadTime until one is accepted or a fallback fails.
 	isDownloadTimeRefuted bool
+	// fallbackAttempt is the latest attempt, if the estimate gave none of its sums time and none was accepted. fallbackIndexes
+	// are its senders.
+	fallbackAttempt *pomonav1.AttemptID
+	fallbackIndexes []int
 }
 
 func (estimator *marginEstimator) recordDownload(downloadTime time.Duration) {
@@ -79,8 +83,42 @@ func (estimator *marginEstimator) recordResult(isAccepted bool, duration, timeLe
 	defer estimator.mutex.Unlock()
 	if isAccepted {
 		estimator.acceptedTime, estimator.isDownloadTimeRefuted = duration, false
-	} else if timeLeft >= estimator.acceptedTime/2 {
+		estimator.fallbackAttempt, estimator.fallbackIndexes = nil, nil
+	} else if timeLeft >= cmp.Or(estimator.acceptedTime, estimator.downloadTime)/2 {
 		estimator.acceptedTime, estimator.isDownloadTimeRefuted = 0, estimator.acceptedTime == 0
+	}
+}
+
+func (estimator *marginEstimator) startFallback(id *pomonav1.AttemptID) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	estimator.fallbackAttempt = id
+}
+
+func (estimator *marginEstimator) recordVector(id *pomonav1.AttemptID, clientIndex uint32) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	if estimator.fallbackAttempt != nil && estimator.fallbackAttempt == id {
+		estimator.fallbackIndexes = append(estimator.fallbackIndexes, int(clientIndex))
+	}
+}
+
+// checkFallback replaces the estimate unless lastCommit has half of fallbackIndexes. If those clients share the relay's link,
+// their direct uploads would otherwise starve each other and every later sum.
+func (estimator *marginEstimator) checkFallback(lastCommit *pomonav1.CommitSummary) {
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	id, clientCount, droppedIndexes := estimator.fallbackAttempt, len(estimator.fallbackIndexes), estimator.fallbackIndexes
+	estimator.fallbackAttempt, estimator.fallbackIndexes = nil, nil
+	if lastCommit.GetRound() == id.GetRound() && lastCommit.GetAttempt() == id.GetAttempt() {
+		survivors := roundwire.PositionMask(lastCommit.GetSurvivorMask())
+		droppedIndexes = slices.DeleteFunc(droppedIndexes, func(index int) bool { return index < 8*len(survivors) && survivors.HasPosition(index) })
+	}
+	if 2*len(droppedIndexes) > clientCount {
+		estimator.acceptedTime, estimator.isDownloadTimeRefuted = 0, false
+		if estimator.downloadTime == 0 {
+			estimator.acceptedTime = estimator.forwardTime
+		}
 	}
 }
 
@@ -117,7 +155,11 @@ func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time
 
 // scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
 func (attempt *attempt) scheduleFlush() {
+	attempt.study.margin.checkFallback(attempt.announcement.GetLastCommit())
 	attempt.forwardTime = attempt.study.margin.getForwardTime()
+	if attempt.forwardTime == 0 || attempt.study.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
+		attempt.study.margin.startFallback(attempt.id)
+	}
 	attempt.flushTime = attempt.uploadDeadline.Add(-attempt.study.margin.computeMargin(attempt.uploadWindow))
 	attempt.flushTimer = time.AfterFunc(time.Until(attempt.flushTime), func() {
 		attempt.mutex.Lock()
@@ -211,6 +253,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 		open.lastVectorTime = now
 		member.sum = open
 		attempt.missingCount--
+		attempt.study.margin.recordVector(attempt.id, member.clientIndex)
 		attempt.forwardIfDue()
 	}
 	return &pomonav1.UploadResponse{
@@ -290,7 +333,10 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 	duration := time.Since(startTime)
 	// Time after the deadline may be spent behind the clients' direct uploads.
 	attempt.study.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
-	attempt.study.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
+	// A sum without an estimate refutes none. Its failure may come after the next attempt's checkFallback.
+	if response.GetAdded() || attempt.forwardTime > 0 {
+		attempt.study.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
+	}
 	attributes := []any{
 		"study",
 		attempt.study.name,

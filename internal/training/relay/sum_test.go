@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -88,6 +89,7 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 		"fast link":              {10 * millisecond, 10 * millisecond, 5 * time.Second, millisecond, 1, uploadWindow / 16},
 		"time for one sum":       {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, millisecond, 0, 0},
 		"one sum with a dropout": {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 400 * millisecond, 1, 0},
+		"closer uploads":         {2500 * millisecond, 2500 * millisecond, 6 * time.Second, 200 * millisecond, 1, 0},
 		"uploads use the slack":  {2500 * millisecond, 2500 * millisecond, 3500 * millisecond, 70 * millisecond, 1, 0},
 		"estimate is too high":   {2500 * millisecond, 4 * time.Second, 3500 * millisecond, millisecond, 1, 0},
 		"link slows by a third":  {6 * time.Second, 4500 * millisecond, uploadWindow, millisecond, 1, 0},
@@ -155,6 +157,54 @@ func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
 			}
 			if missCount != testCase.expectedMissCount {
 				t.Errorf("%s: %d of 5 attempts have no time for a fallback, expected %d", name, missCount, testCase.expectedMissCount)
+			}
+		})
+	}
+}
+
+// The relay's sums all fail. Three clients upload with 4 s left, and each announcement describes the round before it.
+func TestSumGetsTheLinkAgainAfterAFailedFallback(t *testing.T) {
+	const uploadWindow, linkTime = 4 * time.Second, 2500 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		acceptedTime, downloadTime time.Duration
+		survivorMask               []byte
+		expectedFallbackRounds     []uint64
+	}{
+		"no direct upload arrives":   {0, linkTime, []byte{0b1000}, []uint64{2, 4}},
+		"one direct upload arrives":  {0, linkTime, []byte{0b1001}, []uint64{2, 4}},
+		"most direct uploads arrive": {0, linkTime, []byte{0b1011}, []uint64{2, 3, 4, 5}},
+		"no commit is announced":     {0, linkTime, nil, []uint64{2, 4}},
+		"only the uplink is slow":    {0, 0, []byte{0b1000}, []uint64{1, 3, 5}},
+		"estimate is too high":       {10 * time.Second, linkTime, []byte{0b1000}, []uint64{1, 3, 5}},
+		"survivor_mask is too short": {0, linkTime, []byte{}, []uint64{2, 4}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(2 * linkTime)}, sumMemory: semaphore.NewWeighted(100),
+			}}
+			study.margin.recordDownload(testCase.downloadTime)
+			study.margin.recordResult(true, testCase.acceptedTime, uploadWindow)
+			var fallbackRounds []uint64
+			for round := uint64(1); round <= 5; round++ {
+				announcement := &pomonav1.AttemptAnnouncement{Attempt: &pomonav1.AttemptID{Round: round}}
+				if testCase.survivorMask != nil {
+					announcement.LastCommit = &pomonav1.CommitSummary{Round: round - 1, SurvivorMask: testCase.survivorMask}
+				}
+				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, announcement, &cachedModel{})
+				current.missingCount, current.uploadDeadline, current.uploadWindow = 3, time.Now().Add(uploadWindow), uploadWindow
+				var sender *member
+				var response *pomonav1.UploadResponse
+				for clientIndex := range uint32(3) {
+					sender = &member{clientIndex: clientIndex}
+					response = testutil.Must(current.addVector(sender, nil, []uint32{1}))
+				}
+				if response.GetReceipt().GetFallbackTimeLeft().AsDuration() < uploadWindow {
+					fallbackRounds = append(fallbackRounds, round)
+				}
+				<-sender.sum.done
+			}
+			if !slices.Equal(fallbackRounds, testCase.expectedFallbackRounds) {
+				t.Errorf("%s: clients fall back early in rounds %v, expected %v", name, fallbackRounds, testCase.expectedFallbackRounds)
 			}
 		})
 	}

@@ -36,33 +36,32 @@ func (attempt *attempt) waitsForAbsentClients() bool {
 	return int64(attempt.id.GetAttempt()) <= int64(absentClientTimeout/attemptInterval)
 }
 
-func (runner *studyRunner) addPastSurvivors(attempt *attempt, survivors []string) {
-	if attempt.definition.spec.GetEvaluation() == nil {
-		return
+// fetchPastSurvivors returns the name hashes of the survivors of the latest version, and of the earlier ones since the last skip.
+func (runner *studyRunner) fetchPastSurvivors(ctx context.Context) ([]uint64, error) {
+	latest, err := runner.aggregator.ledger.GetModel(ctx,
+		&pomonav1.GetModelRequest{Study: runner.name, MetadataOnly: true, IncludeSurvivors: true})
+	hashes := latest.GetEarlierSurvivorHashes()
+	for _, survivor := range latest.GetSurvivors() {
+		hashes = append(hashes, evaluation.HashClientName(survivor))
 	}
-	if runner.pastSurvivors == nil {
-		runner.pastSurvivors = map[string]bool{}
-	}
-	for _, survivor := range survivors {
-		runner.pastSurvivors[survivor] = true
-	}
+	return hashes, err
 }
 
 // countAbsentClients returns how many of the study's clients may yet name a patient in the round of attempt. The ledger has
 // only the size of the largest roster, so pastSurvivors shows whom new members have replaced.
-func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*member) int {
+func (runner *studyRunner) countAbsentClients(attempt *attempt, members []*member, pastSurvivors []uint64) int {
 	if !attempt.waitsForAbsentClients() {
 		return 0
 	}
 	isEvaluation := evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound())
-	isJoined, unconfirmedCount, absentSurvivorCount := map[string]bool{}, 0, 0
+	isJoined, unconfirmedCount, absentSurvivorCount := map[uint64]bool{}, 0, 0
 	for _, member := range members {
-		isJoined[member.formatSurvivorName()] = true
+		isJoined[evaluation.HashClientName(member.formatSurvivorName())] = true
 		if isEvaluation && member.hasUnconfirmedEmptyList {
 			unconfirmedCount++
 		}
 	}
-	for survivor := range runner.pastSurvivors {
+	for _, survivor := range pastSurvivors {
 		if !isJoined[survivor] {
 			absentSurvivorCount++
 		}
@@ -77,13 +76,13 @@ func (runner *studyRunner) recordMissingHospitals(ctx context.Context, attempt *
 	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
 	defer cancel()
 	isSkippable := !isShardMissing && evaluation.IsSkippableRound(attempt.definition.spec.StudySpec, attempt.id.GetRound())
+	var pastSurvivors []uint64
 	if isSkippable {
-		latest, err := runner.aggregator.ledger.GetModel(ctx,
-			&pomonav1.GetModelRequest{Study: runner.name, MetadataOnly: true, IncludeSurvivors: true})
-		runner.addPastSurvivors(attempt, latest.GetSurvivors())
+		var err error
+		pastSurvivors, err = runner.fetchPastSurvivors(ctx)
 		isSkippable = err == nil
 	}
-	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, members) >= secagg.MinHospitalCount
+	attempt.lacksClients = countHospitals(members)+runner.countAbsentClients(attempt, members, pastSurvivors) >= secagg.MinHospitalCount
 	attempt.lacksHospitals = !attempt.lacksClients && isSkippable &&
 		runner.aggregator.probeShards(ctx, members[0].key.Principal.Hospital) == nil
 }
@@ -112,10 +111,6 @@ func (runner *studyRunner) shouldSkipRound(attempt *attempt, now time.Time) bool
 		runner.refusedEvaluationRound, runner.evaluationRefusalCount, runner.firstRefusalTime = round, 0, now
 	}
 	runner.evaluationRefusalCount++
-	if runner.evaluationRefusalCount < maxEvaluationRefusalCount || now.Sub(runner.firstRefusalTime) < runner.aggregator.evaluationSkipDelay {
-		return false
-	}
-	// Later evaluations do not wait for the clients that have left.
-	runner.pastSurvivors = nil
-	return true
+	return runner.evaluationRefusalCount >= maxEvaluationRefusalCount &&
+		now.Sub(runner.firstRefusalTime) >= runner.aggregator.evaluationSkipDelay
 }

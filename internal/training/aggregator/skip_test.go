@@ -268,8 +268,18 @@ func TestSkipRequiresEveryShardAndConfirmedEmptyLists(t *testing.T) {
 // The fourth client replaces the third in round 2, and has no patient for the evaluation in round 3.
 func TestEvaluationWaitsForAClientThatWasReplacedEarlier(t *testing.T) {
 	t.Parallel()
+	checkWaitForReplacedClient(t, false)
+}
+
+func TestNewAggregatorWaitsForAClientThatWasReplacedEarlier(t *testing.T) {
+	t.Parallel()
+	checkWaitForReplacedClient(t, true)
+}
+
+func checkWaitForReplacedClient(t *testing.T, replacesAggregator bool) {
 	cluster := startCluster(t)
-	cluster.startAggregator(t, "only", func(started *aggregator) { started.evaluationSkipDelay = 0 })
+	removeSkipDelay := func(started *aggregator) { started.evaluationSkipDelay = 0 }
+	stopAggregator := cluster.startAggregator(t, "first", removeSkipDelay)
 	study := cluster.createStudy(t, "replaced", []int{0, 1, 2, 3}, smallParameterCount, func(spec *pomonav1.StudySpec) {
 		spec.RoundCount, spec.ClientCount, spec.Evaluation = 3, 3, &pomonav1.EvaluationSpec{Interval: 3}
 	})
@@ -277,7 +287,12 @@ func TestEvaluationWaitsForAClientThatWasReplacedEarlier(t *testing.T) {
 	study.clients = clients[:3]
 	announced, _ := study.runAttempt(nil)
 	study.clients = []*testClient{clients[0], clients[1], clients[3]}
-	announced, _ = study.runAttempt(announced.GetAttempt())
+	announced, survivors := study.runAttempt(announced.GetAttempt())
+	if replacesAggregator {
+		study.waitForRelease(survivors)
+		stopAggregator()
+		cluster.startAggregator(t, "second", removeSkipDelay)
+	}
 	removePatients(clients[3:])
 	for range maxEvaluationRefusalCount {
 		announced = study.waitForAttempt(announced.GetAttempt())
@@ -287,13 +302,4 @@ func TestEvaluationWaitsForAClientThatWasReplacedEarlier(t *testing.T) {
 	if outcome := study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED); outcome.GetReason() == evaluation.SkipReason {
 		t.Error("the round was skipped, expected it to wait for the third client")
 	}
-}
-
-// This test shows an open bug, and is expected to fail: the ledger names only the survivors of retained versions, so a new
-// runner does not know that client d replaced client c before the latest one.
-func TestNewAggregatorWaitsForAClientThatWasReplacedEarlier(t *testing.T) {
-	if !(refusedEvaluation{hospitals: "abd", survivorHospitals: "abd", assignedCount: 2, peakCount: 3}).countsTowardSkip(t) {
-		t.Fatal("the round waits: if the bug is fixed, make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: the attempt counts toward a skip")
 }

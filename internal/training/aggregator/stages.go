@@ -322,7 +322,6 @@ func (runner *studyRunner) commitRound(
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
-	runner.addPastSurvivors(attempt, survivors)
 	runner.lastCommit = &pomonav1.CommitSummary{
 		Round: attempt.id.GetRound(), Attempt: attempt.id.GetAttempt(),
 		CostUnits: response.GetOutcome().GetCostUnits(), SurvivorMask: survivorMask,

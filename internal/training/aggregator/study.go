@@ -60,10 +60,8 @@ type studyRunner struct {
 	refusedEvaluationRound uint64
 	evaluationRefusalCount int
 	firstRefusalTime       time.Time
-	// pastSurvivors has those of the rounds that this runner has committed since its last skip, if the study evaluates.
-	pastSurvivors map[string]bool
-	retryDelay    time.Duration
-	backoff       *slotBackoff
+	retryDelay             time.Duration
+	backoff                *slotBackoff
 	// pendingAbort is set from an attempt's failure until confirmAbort.
 	pendingAbort *pomonav1.AbortAttemptRequest
 	// shedRequest is the memory of a shed round, which the next one takes over unless memoryExpiry has released it.

@@ -33,6 +33,7 @@ const (
 // faultyTrustee alters the answers of a real trustee.
 type faultyTrustee struct {
 	pomonav1connect.TrusteeServiceClient
+	nonce       *pomonav1.GetNonceResponse
 	fault       atomic.Int32
 	revealCount atomic.Int32
 	// addedKeyCount and preparedKeyCount count the signed keys in AddClientKeys and in PrepareRound.
@@ -43,11 +44,22 @@ func (trustee *faultyTrustee) hasFault(fault trusteeFault) bool {
 	return trustee.fault.Load() == int32(fault)
 }
 
-func (trustee *faultyTrustee) GetNonce(ctx context.Context, request *pomonav1.GetNonceRequest) (*pomonav1.GetNonceResponse, error) {
+// interceptCalls replaces the client of process. It fetches the nonce now, because an attempt omits a trustee whose nonce takes
+// longer than nonceGracePeriod, and the injected faults leave no spare one.
+func (trustee *faultyTrustee) interceptCalls(t *testing.T, process *trusteeProcess) {
+	trustee.TrusteeServiceClient, process.TrusteeServiceClient = process.TrusteeServiceClient, trustee
+	pollUntil(t, func(ctx context.Context) (err error) {
+		trustee.nonce, err = trustee.TrusteeServiceClient.GetNonce(ctx, &pomonav1.GetNonceRequest{})
+		return err
+	})
+}
+
+func (trustee *faultyTrustee) GetNonce(ctx context.Context, _ *pomonav1.GetNonceRequest) (*pomonav1.GetNonceResponse, error) {
 	if trustee.hasFault(faultSilent) {
 		<-ctx.Done()
+		return nil, ctx.Err()
 	}
-	return trustee.TrusteeServiceClient.GetNonce(ctx, request)
+	return trustee.nonce, nil
 }
 
 func (trustee *faultyTrustee) AddClientKeys(
@@ -94,7 +106,7 @@ func (cluster *testCluster) startWithFaultyTrustees(t *testing.T) *[4]faultyTrus
 	var trustees [4]faultyTrustee
 	cluster.startAggregator(t, "only", func(started *aggregator) {
 		for index, processes := range started.trustees.current.processes {
-			trustees[index].TrusteeServiceClient, processes[0].TrusteeServiceClient = processes[0].TrusteeServiceClient, &trustees[index]
+			trustees[index].interceptCalls(t, processes[0])
 		}
 	})
 	return &trustees
@@ -175,10 +187,9 @@ func startUnrevealedRound(t *testing.T, options ...func(*aggregator)) (*testClus
 	// Trustees 0 to 2 sign, and none reveals until the new manifest replaces the aggregator's clients.
 	cluster.startAggregator(t, "only", func(started *aggregator) {
 		for index, fault := range []trusteeFault{faultRevealUnavailable, faultRevealUnavailable, faultRevealUnavailable, faultPrepareUnavailable} {
-			process := started.trustees.current.processes[index][0]
-			faulty := &faultyTrustee{TrusteeServiceClient: process.TrusteeServiceClient}
+			faulty := &faultyTrustee{}
 			faulty.fault.Store(int32(fault))
-			process.TrusteeServiceClient = faulty
+			faulty.interceptCalls(t, started.trustees.current.processes[index][0])
 		}
 		for _, configure := range options {
 			configure(started)

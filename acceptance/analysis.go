@@ -161,6 +161,17 @@ func (transaction *Transaction) getFirstStart(kind string) time.Duration {
 	return start
 }
 
+// getDecisionTime returns the end of the first call that showed the transaction as decided, or never.
+func (transaction *Transaction) getDecisionTime() time.Duration {
+	decidedBy := never
+	for _, call := range transaction.Calls {
+		if call.Error == "" && !call.isUndecided() || call.Kind == callReserve && call.Reason == reasonStale {
+			decidedBy = min(decidedBy, call.End)
+		}
+	}
+	return decidedBy
+}
+
 func (analysis *analysis) addTransactionCharges() {
 	for _, transaction := range analysis.Transactions {
 		admission := transaction.getAdmission()

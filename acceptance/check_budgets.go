@@ -260,12 +260,7 @@ func checkTransactions(analysis *analysis, report reporter) {
 	}
 	for _, transaction := range analysis.Transactions {
 		key, final, admission := transaction.Key, transaction.Final, transaction.getAdmission()
-		decidedBy := never
-		for _, call := range transaction.Calls {
-			if call.Error == "" && !call.isUndecided() || call.Kind == callReserve && call.Reason == reasonStale {
-				decidedBy = min(decidedBy, call.End)
-			}
-		}
+		decidedBy := transaction.getDecisionTime()
 		for _, call := range transaction.Calls {
 			switch {
 			case call.Reason != 0 && !isRefusalExpected(call, final):

@@ -18,6 +18,8 @@ var checks = []struct {
 	{"exactly-once", checkFinalBalances},
 	{"remaining", checkRemaining},
 	{"read-instants", checkReadInstants},
+	{"read-order", checkReadOrder},
+	{"reserved", checkReservedUnits},
 	{"committed", checkCommitted},
 	{"statements", checkStatements},
 	{"withdrawal", checkWithdrawals},

@@ -321,7 +321,7 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 
 func TestEachCheckReportsItsDefects(t *testing.T) {
 	isTested := map[string]bool{}
-	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects, sequenceDefects) {
+	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects, sequenceDefects, readDefects) {
 		record := newValidRecord()
 		if index < len(pythonDefects) {
 			addPythonStudy(record)

@@ -16,7 +16,7 @@ import (
 const damagedRunDuration = 15 * time.Second
 
 // damagedFileKinds has a pattern for each kind of file in a ledger node's data directory.
-var damagedFileKinds = []string{"MANIFEST-*", "*.log", "*.sst", "*.blob", "*.raftlog", "values.dat", "*.cache", "init.record"}
+var damagedFileKinds = []string{"MANIFEST-*", "*.log", "*.sst", "*.blob", "*.raftlog", "values.dat", "*.cache", "init.record", "layout.toml"}
 
 // injectDamagedFile inverts one bit of a stopped node's file, and starts the node. It may exit with code 1, and the
 // checks show whether it answers wrongly. Its directory is then emptied, because it could meet the damage at any later time.

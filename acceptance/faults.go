@@ -46,7 +46,7 @@ func newInjector(run *run) *injector {
 	}
 }
 
-// injectScenarios applies the scenarios in random permutations, until the run's duration has passed.
+// injectScenarios applies the scenarios in random permutations, until the run's duration has passed and each has run.
 func (injector *injector) injectScenarios(ctx context.Context, selected []scenario) error {
 	run := injector.run
 	deadline, orderRandom := run.getTime()+run.duration, run.newRandom("scenario order")
@@ -64,7 +64,7 @@ func (injector *injector) injectScenarios(ctx context.Context, selected []scenar
 		return err
 	}
 	var order []int
-	for index := 0; run.getTime() < deadline; index++ {
+	for index := 0; run.getTime() < deadline || index < len(selected); index++ {
 		if len(order) == 0 {
 			order = orderRandom.Perm(len(selected))
 		}

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -25,7 +26,7 @@ import (
 )
 
 // A study's record is the file STUDY.approval: one JSON object with "format_version", the fields
-// of Record and, from version 2, "file_id".
+// of Record and, from version 2, "file_id" and "crc32".
 const (
 	formatVersion  = 2
 	lockTimeout    = 20 * time.Second
@@ -80,6 +81,8 @@ type recordFile struct {
 	Record
 	// FileID is that of the file to which the record was written.
 	FileID string `json:"file_id,omitempty"`
+	// Checksum is the CRC-32, in hex, of the record's encoding without it. encodeRecord sets it.
+	Checksum string `json:"crc32,omitempty"`
 }
 
 func parseRecord(data []byte, study string) (recordFile, error) {
@@ -90,7 +93,7 @@ func parseRecord(data []byte, study string) (recordFile, error) {
 	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
 		return recordFile{}, fmt.Errorf("format_version is %d, expected 1 to %d", file.FormatVersion, formatVersion)
 	}
-	// A missing or misspelled field would otherwise read as zero rounds used, or as not revoked.
+	// A missing or misspelled field would otherwise read as zero rounds used, or as not revoked. This also compares the checksum.
 	if file.Study, file.IsSuspended = study, false; !bytes.Equal(data, encodeRecord(file)) {
 		return recordFile{}, errors.New("the record is corrupt or was edited")
 	}
@@ -98,6 +101,13 @@ func parseRecord(data []byte, study string) (recordFile, error) {
 }
 
 func encodeRecord(file recordFile) []byte {
+	if file.Checksum = ""; file.FormatVersion > 1 {
+		file.Checksum = fmt.Sprintf("%08x", crc32.ChecksumIEEE(marshalRecord(file)))
+	}
+	return marshalRecord(file)
+}
+
+func marshalRecord(file recordFile) []byte {
 	data, err := json.Marshal(file)
 	if err != nil {
 		panic(err) // Strings, integers and hashes always marshal.
@@ -315,7 +325,7 @@ func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record,
 	err = config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
 		fileID, err := getFileID(file)
 		if err == nil {
-			_, err = file.Write(encodeRecord(recordFile{formatVersion, record, fileID}))
+			_, err = file.Write(encodeRecord(recordFile{FormatVersion: formatVersion, Record: record, FileID: fileID}))
 		}
 		return err
 	})

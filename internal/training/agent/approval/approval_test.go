@@ -299,7 +299,7 @@ func TestSnapshotOfBothDirectoriesRevivesApproval(t *testing.T) {
 }
 
 func FuzzParseRecord(f *testing.F) {
-	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, false}, "1/2"}))
+	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, false}, "1/2", ""}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := parseRecord(data, "heart"); err == nil && (record.Study != "heart" || !bytes.Equal(encodeRecord(record), data)) {
 			t.Errorf("%q parses as %+v, which is another study's or encodes differently", data, record)

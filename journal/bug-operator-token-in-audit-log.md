@@ -17,4 +17,5 @@ Checking the key against all patients would have let a hospital probe for tokens
 **Not fixed.** A record from before version 3 keeps its key. Changing it breaks the hash chain, so every earlier export and receipt would show a rewritten log.
 The log can withhold only a prefix. Withholding it up to the last key with the form of a token would hide nearly all of it wherever one hospital
 uses hashes as keys, so hospitals could not verify their own charges, and it would recall no export that they already have.
+Withholding single records fails too: a hospital could not check the hash that links each to its predecessor, so it would miss a rewrite of everything before one.
 `TestKeyOfSecondVersionIsRedactedAfterTheUpgrade` is the expected failure.

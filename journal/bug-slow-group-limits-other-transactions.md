@@ -13,4 +13,8 @@ calls take over 500 ms while most of the other groups' take under 125 ms. A limi
 **Open.** Until a call of another group finishes in the same 100 ms as the slow ones, the node has only their durations. Those are the same if its own locks or a shard are slow,
 when the common limit must fall. So it falls, and recovers once the group has its own pools. `TestForwardedTransactionsOfASlowGroupKeepTheLimitOfOthers` is the expected failure.
 
+**A failed attempt.** One group at a time got its own pools as soon as its calls were slow and no other group's finished. In a simulation of 3,000 callers of one group at a
+node that finishes 200 calls a second, that admitted a second burst: the longest call took 5.4 s in place of 3.0 s, and 543 in place of 21 took over 3 s.
+`TestGroupsThatAreAllSlowShareOneLimit` failed too.
+
 **Test.** `TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions`, `TestGroupThatIsSlowBesideAPromptOneGetsItsOwnLimit` and `TestGroupsThatAreAllSlowShareOneLimit`.

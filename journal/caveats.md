@@ -28,7 +28,6 @@ It ran no case for this. *Open* means that a change of the code could still help
 | --- | --- |
 | A `Config` that a program fills in can restart on an old manifest | It has no file in which to store a newer one. |
 | At a sampling rate of 1, all rows together can make `train_model` late | One patient has at most a tenth of the window, and so can still decide that. |
-| The forecast ignores direct transactions; access records have no hash chain | Both need new state. |
 
 ## Inherent
 
@@ -50,6 +49,8 @@ It ran no case for this. *Open* means that a change of the code could still help
 | Accounts are not strict by default | Strictness guards only against a lying operator, and costs about 30% of the allowance. |
 | A researcher's `±` is too low | [The true one reveals the roster](bug-rounds-researchers-noise-too-low.md). |
 | Hospitals read transaction keys; records of version 1 identify patients | Records are chained. New keys with a token's form are [redacted](bug-operator-token-in-audit-log.md), and only auditors read the old records. |
+| The forecast ignores future direct transactions | Its balances include the past ones. Unlike a study, a transaction has no schedule, and one call can spend a whole ceiling at any time. The forecast gates nothing. |
+| Access records have no hash chain | The promise is a durable record. Checksums and the comparison of replicas find damage, so a chain would guard only against lying nodes, which could omit a record before chaining it. A rewrite shows only against an earlier copy, with or without a chain. |
 | A read is true as of one instant; `ListStudies` omits a down group; `Submit` alone can lose an update; arguments show in process lists | The first holds for any read, the list names the group, `Send` is the complete call, and `-` reads a token from standard input. |
 
 One gradient step a round, the need for half of a cohort's shards, and the consortium's latencies are limits of the design, and give no wrong result.

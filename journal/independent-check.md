@@ -13,6 +13,7 @@ The check imports no internal package and does not use `pomona-bench`.
 | A retry charges at most once; no round is half charged; dropouts are not charged; acknowledged charges survive the loss of every process. | Request, guarantees | `exactly-once` |
 | A read never shows more than the true remainder at some instant of it, counting holds that were refunded later. | Request | `remaining`, `read-instants` |
 | A model is visible only after its charge. A read shows every earlier commit, as reserved only if it is provisional. | Request, ledger | `committed`, `gate` |
+| A read has the commits of every earlier read. Unless it is provisional, it counts as reserved only what may have been undecided during it. A model that had read the implementation added these two. | API | `read-order`, `reserved` |
 | A version never changes or disappears, and no node serves an older latest version. | Guarantees, replication | `gate` |
 | Each call of a `BatchReads` is linearizable, and gets its own result. | Ledger, API | `remaining`, `committed`, `withdrawal`, `gate`, `progress` |
 | A crashed aggregator's reservation ends within 60 s. | Request | `expiry` |

@@ -179,7 +179,7 @@ func (result *snapshot) addWarning(format string, arguments ...any) {
 func (collector *collector) updateHistories(ctx context.Context, studies []*pomonav1.Study, result *snapshot) []*history {
 	histories := make([]*history, len(studies))
 	for index, study := range studies {
-		if collector.historiesByStudy[study.GetName()] == nil {
+		if cached := collector.historiesByStudy[study.GetName()]; cached == nil || !cached.isContinuedBy(study) {
 			collector.historiesByStudy[study.GetName()] = newHistory(study)
 		}
 		histories[index] = collector.historiesByStudy[study.GetName()]

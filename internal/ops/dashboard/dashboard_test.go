@@ -268,3 +268,23 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 		checkEqual(t, "warnings of "+principal, result.Warnings, expectedWarnings)
 	}
 }
+
+func TestHistoryOfALostStudyIsDiscarded(t *testing.T) {
+	t.Parallel()
+	for name, restoreStudy := range map[string]func(*pomonav1.Study){
+		"another spec":  func(study *pomonav1.Study) { study.Spec = nil },
+		"lower version": func(study *pomonav1.Study) { study.LatestVersion = 3 },
+		"lower round":   func(study *pomonav1.Study) { study.CurrentRound-- },
+		"another owner": func(study *pomonav1.Study) { study.Owner = "researcher/bob" },
+	} {
+		ledger := &fakeLedger{text: "study", studyCount: 1}
+		collector := newCollector(ledger, operator)
+		listStudies := func() []*pomonav1.Study { return testutil.Must(ledger.ListStudies(t.Context(), nil)).Studies }
+		lost := collector.updateHistories(t.Context(), listStudies(), &snapshot{})[0]
+		studies := listStudies()
+		restoreStudy(studies[0])
+		restored := collector.updateHistories(t.Context(), studies, &snapshot{})[0]
+		checkEqual(t, name+": the history is reused", restored == lost, false)
+		checkEqual(t, name+": row", restored.buildRow(), newCollector(ledger, operator).updateHistories(t.Context(), studies, &snapshot{})[0].buildRow())
+	}
+}

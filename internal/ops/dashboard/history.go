@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -57,6 +58,13 @@ func newHistory(study *pomonav1.Study) *history {
 	spec := &studyspec.Spec{StudySpec: &pomonav1.StudySpec{}}
 	_ = proto.Unmarshal(study.GetSpec(), spec.StudySpec)
 	return &history{spec: spec, reservedCostsByOrder: map[uint32]uint64{}}
+}
+
+// isContinuedBy is false if a restore has lost rounds of the history, or the whole study, whose name is then free again.
+func (history *history) isContinuedBy(study *pomonav1.Study) bool {
+	previous := history.study
+	return bytes.Equal(study.GetSpec(), previous.GetSpec()) && study.GetOwner() == previous.GetOwner() &&
+		study.GetCurrentRound() >= previous.GetCurrentRound() && study.GetLatestVersion() >= previous.GetLatestVersion()
 }
 
 func (history *history) isRunning() bool {

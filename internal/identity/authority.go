@@ -117,6 +117,16 @@ func (authority *Authority) IssueCredential(principal Principal, options IssueOp
 	return authority.createCredential(principal, options)
 }
 
+// HasIssued reports whether certificatePEM is a certificate with the authority's signature.
+func (authority *Authority) HasIssued(certificatePEM []byte) bool {
+	der, _, err := decodePEM(certificatePEM, certificateBlockType)
+	if err != nil {
+		return false
+	}
+	certificate, _, err := parseCertificate(der)
+	return err == nil && certificate.CheckSignatureFrom(authority.certificate) == nil
+}
+
 func (authority *Authority) checkPrincipal(principal Principal) error {
 	if err := principal.Validate(); err != nil {
 		return err

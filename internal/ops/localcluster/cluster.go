@@ -121,7 +121,11 @@ func (cluster *Cluster) createProcesses() error {
 			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleAggregator, Name: name}))
 	}
 	for processIndex := range cluster.Topology.ProcessesPerTrustee {
-		for _, trustee := range cluster.Deployment.GetManifest().Trustees {
+		for index, trustee := range cluster.Deployment.GetManifest().Trustees {
+			if cluster.Deployment.TrusteeKeys[index] == nil {
+				// The holder of its keys runs it, at the manifest's address.
+				continue
+			}
 			cluster.Trustees = append(cluster.Trustees,
 				cluster.newProcess(provision.FormatProcessName(trustee.Name, processIndex), len(cluster.Trustees), trustee.GetPrincipal()))
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/provision"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -180,5 +181,16 @@ func TestDetachedCluster(t *testing.T) {
 		if stoppedCount, err := StopDetached(options.Directory); stoppedCount != expectedCount || err != nil {
 			t.Errorf("StopDetached returned %d, %v; expected %d", stoppedCount, err, expectedCount)
 		}
+	}
+}
+
+func TestOpenOmitsALaterTrusteeWithoutKeys(t *testing.T) {
+	options := Options{Directory: t.TempDir(), Topology: smallTopology}
+	cluster := startCluster(t, options)
+	testutil.RequireNoError(t, cluster.Close())
+	testutil.Must(config.PinManifest(cluster.getPath(provision.ManifestFileName),
+		identitytest.SignSuccessor(t, cluster.Deployment, identitytest.ReplaceTrustee(3, cluster.Trustees[3].Address))))
+	if trusteeCount := len(openCluster(t, options).Trustees); trusteeCount != 3 {
+		t.Errorf("the cluster has %d trustee processes, expected 3", trusteeCount)
 	}
 }

@@ -78,7 +78,8 @@ func Init(directory string, description *Description) (*Inventory, error) {
 			restoreID = max(restoreID, config.ReadRestoreID(planned.getPath()))
 		}
 	}
-	for _, planned := range inventory.planConfigs(directory, deployment, dataDirectory) {
+	configs := inventory.planConfigs(directory, deployment, dataDirectory)
+	for _, planned := range configs {
 		if planned.file.Ledger != nil {
 			planned.file.Ledger.RestoreID = restoreID
 		}
@@ -95,7 +96,7 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	); err != nil {
 		return nil, err
 	}
-	return inventory, nil
+	return inventory, checkIssuers(configs, deployment)
 }
 
 func checkEmptyDirectory(directory string) error {
@@ -140,10 +141,11 @@ func createDeployment(directory string, sizes Sizes) (*identity.Deployment, erro
 
 // planConfigs returns the configurations of the users and the servers.
 func (inventory *Inventory) planConfigs(directory string, deployment *identity.Deployment, dataDirectory string) (configs []plannedConfig) {
-	// A manifest may have removed a trustee that the inventory lists.
+	// A manifest may have removed a trustee that the inventory lists, or replaced it by one whose keys directory lacks.
 	inventory = new(*inventory)
 	inventory.Servers = slices.DeleteFunc(slices.Clone(inventory.Servers), func(server Server) bool {
-		return server.Role == identity.RoleTrustee && findTrustee(deployment.GetManifest(), server) < 0
+		index := findTrustee(deployment.GetManifest(), server)
+		return server.Role == identity.RoleTrustee && (index < 0 || index < len(deployment.TrusteeKeys) && deployment.TrusteeKeys[index] == nil)
 	})
 	writer := Writer{Deployment: deployment, ListRelayAddresses: inventory.ListRelayAddresses}
 	for _, node := range inventory.ListServers(identity.RoleLedger) {

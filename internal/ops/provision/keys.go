@@ -64,6 +64,7 @@ func SaveDeployment(directory string, deployment *identity.Deployment) error {
 }
 
 // LoadDeployment is the inverse of SaveDeployment. It omits the authority of a hospital that a later manifest added.
+// The keys of such a trustee are nil, unless directory has them.
 func LoadDeployment(directory string) (*identity.Deployment, error) {
 	manifest, err := parseFile(filepath.Join(directory, ManifestFileName), identity.ParseManifest)
 	if err != nil {
@@ -91,7 +92,7 @@ func LoadDeployment(directory string) (*identity.Deployment, error) {
 	}
 	for _, trustee := range manifest.Trustees {
 		keys, err := parseFile(filepath.Join(directory, getTrusteeKeyPath(trustee.Name)), identity.ParseTrusteeKeys)
-		if err != nil {
+		if _, isInitial := firstManifest.FindTrustee(trustee.Name); err != nil && (isInitial || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 		deployment.TrusteeKeys = append(deployment.TrusteeKeys, keys)

@@ -3,6 +3,7 @@ package provision
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -47,6 +48,25 @@ func (planned plannedConfig) createCredential(deployment *identity.Deployment) e
 		return err
 	}
 	return config.WriteSyncedFile(certificatePath, certificate, privateFileMode)
+}
+
+// checkIssuers fails if a kept certificate of configs is from an authority that the manifest has replaced. Its key is not
+// certified again, because it may have been stolen with the authority's.
+func checkIssuers(configs []plannedConfig, deployment *identity.Deployment) error {
+	var refusedPaths []string
+	for _, planned := range configs {
+		path, authority := filepath.Join(planned.directory, planned.file.CertificatePath), deployment.Authorities[planned.principal.Hospital]
+		if certificatePEM, err := os.ReadFile(path); err == nil && authority != nil && !authority.HasIssued(certificatePEM) {
+			refusedPaths = append(refusedPaths, path)
+		}
+	}
+	if len(refusedPaths) == 0 {
+		return nil
+	}
+	slices.Sort(refusedPaths)
+	return fmt.Errorf("all files were written, but the manifest's CA did not issue these certificates: %s. Replace each, with "+
+		"'pomona certificate request' and 'pomona certificate issue', or delete it and its key if its machine has a new one",
+		strings.Join(refusedPaths, ", "))
 }
 
 // updateConfig writes the configuration of planned. previous is what the last Init generated for the same path, or nil. An existing

@@ -128,3 +128,29 @@ func TestRepeatedInitGivesANewNodeTheRestoreID(t *testing.T) {
 		t.Errorf("the new node has restore_id %q, expected the newest, which is second", restoreID)
 	}
 }
+
+func TestRepeatedInitReportsCertificatesOfAReplacedAuthority(t *testing.T) {
+	directory := t.TempDir()
+	testutil.Must(initFromText(directory, sampleText))
+	deployment := testutil.Must(LoadDeployment(directory))
+	authority := testutil.Must(identity.NewAuthority(deployment.GetManifest().DeploymentID, ""))
+	testutil.RequireNoError(t, deployment.AdoptManifest(
+		identitytest.SignSuccessor(t, deployment, func(draft *identity.Draft) { draft.OperatorCA = authority.ToEntry().OperatorCA })))
+	deployment.Authorities[""] = authority
+	testutil.RequireNoError(t, SaveDeployment(directory, deployment))
+	_, err := initFromText(directory, sampleText)
+	testutil.RequireErrorText(t, err, "admin.crt")
+	testutil.RequireErrorText(t, err, "ledger-1.crt")
+	if strings.Contains(err.Error(), "hospital-0.crt") {
+		t.Errorf("error is %v, expected no certificate of a hospital", err)
+	}
+}
+
+func TestRepeatedInitOmitsALaterTrusteeWithoutKeys(t *testing.T) {
+	directory := t.TempDir()
+	testutil.Must(initFromText(directory, sampleText))
+	testutil.Must(config.PinManifest(filepath.Join(directory, ManifestFileName),
+		identitytest.SignSuccessor(t, testutil.Must(LoadDeployment(directory)), identitytest.ReplaceTrustee(0, "127.0.0.1:1"))))
+	_, err := initFromText(directory, sampleText)
+	testutil.RequireNoError(t, err)
+}

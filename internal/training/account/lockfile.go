@@ -23,26 +23,57 @@ const (
 // ErrLocked means that the wait for the lock of a shared account has ended. A later call may succeed.
 var ErrLocked = errors.New("resume or end a suspended agent that shares the account")
 
-// acquireFileLock polls, because a blocked flock can be neither canceled nor given a timeout.
+// acquireFileLock takes the writer lock, and then a shared lock on lockFile. The latter excludes agents of version 2,
+// which lock only that file, exclusively, and cannot be preempted.
 func (store *store) acquireFileLock(ctx context.Context) error {
-	deadline := time.Now().Add(lockTimeout)
+	// The first wait keeps the waiters for an agent of version 2 from preempting each other.
+	err := store.waitForLock(ctx, store.lockFile, unix.LOCK_SH, lockTimeout)
+	if unlockFile(store.lockFile); err == nil {
+		err = store.acquireWriterLock(ctx)
+	}
+	if err == nil {
+		err = store.waitForLock(ctx, store.lockFile, unix.LOCK_SH, lockTimeout)
+	}
+	if err == nil {
+		err = store.completePreemption()
+	}
+	if err != nil {
+		store.releaseFileLock()
+	}
+	return err
+}
+
+// waitForLock polls, because a blocked flock can be neither canceled nor given a timeout. It adds up its delays, so
+// the time for which this process was suspended does not count toward timeout.
+func (store *store) waitForLock(ctx context.Context, file *os.File, mode int, timeout time.Duration) error {
 	for delay := minLockDelay; ; delay = min(2*delay, maxLockDelay) {
-		err := unix.Flock(int(store.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		err := unix.Flock(int(file.Fd()), mode|unix.LOCK_NB)
+		if file == store.writerLock {
+			if err := store.checkWriterLock(); err != nil {
+				return err
+			}
+		}
 		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("flock", err)
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if store.isClosing.Load() || time.Now().After(deadline) {
-			return fmt.Errorf("another process holds %s: %w", store.lockFile.Name(), ErrLocked)
+		if store.isClosing.Load() || timeout < 0 {
+			return fmt.Errorf("another process holds %s: %w", file.Name(), ErrLocked)
 		}
 		time.Sleep(delay)
+		timeout -= delay
 	}
 }
 
-// releaseFileLock cannot fail while lockFile is open.
-func (store *store) releaseFileLock() { _ = unix.Flock(int(store.lockFile.Fd()), unix.LOCK_UN) }
+func (store *store) releaseFileLock() {
+	unlockFile(store.lockFile)
+	unlockFile(store.writerLock)
+}
+
+// unlockFile cannot fail while file is open.
+func unlockFile(file *os.File) { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }
 
 // syncMark is the lock file's content, in little-endian order and followed by its CRC-32C. It distinguishes the loss
 // of synced frames from a torn write. It is written after each sync and never synced itself, so it is a lower bound.

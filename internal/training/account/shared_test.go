@@ -128,7 +128,7 @@ func TestWaitForLockEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := makeOptions(t, newMockLedger(worstCaseUnits))
 		holder, waiter := openAccount(t, options), openAccount(t, options)
-		testutil.RequireNoError(t, holder.store.acquireFileLock(t.Context()))
+		testutil.RequireNoError(t, lockAsSecondVersion(holder))
 		startTime := time.Now()
 		_, err := waiter.SelectPatients(t.Context(), makeAttempt("study", 1, 1, nil), nil)
 		testutil.RequireErrorText(t, err, "another process holds "+options.Path)
@@ -151,7 +151,7 @@ func TestWaitForLockEnds(t *testing.T) {
 func TestCloseEndsWaitForLock(t *testing.T) {
 	options := makeOptions(t, newMockLedger(worstCaseUnits))
 	holder, waiter := openAccount(t, options), openAccount(t, options)
-	testutil.RequireNoError(t, holder.store.acquireFileLock(t.Context()))
+	testutil.RequireNoError(t, lockAsSecondVersion(holder))
 	// The test takes the mutex as a transaction does, and waits for the lock while Close runs.
 	waiter.store.mutex.Lock()
 	defer waiter.store.mutex.Unlock()

@@ -144,8 +144,8 @@ type store struct {
 	isClosing atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
-	// lockFile stays open, which saves two system calls in each transaction.
-	lockFile *os.File
+	// The lock files stay open between transactions.
+	lockFile, writerLock *os.File
 	// file is nil if the next transaction must load the account again.
 	file     *os.File
 	fileInfo fs.FileInfo
@@ -177,10 +177,17 @@ func openStore(ctx context.Context, path string) (*store, error) {
 }
 
 func (store *store) loadOrCreateFile(ctx context.Context) error {
+	if err := store.openWriterLock(); err != nil {
+		return err
+	}
 	if err := store.acquireFileLock(ctx); err != nil {
 		return err
 	}
 	defer store.releaseFileLock()
+	return store.readOrCreateFile()
+}
+
+func (store *store) readOrCreateFile() error {
 	if _, err := os.Stat(store.path); errors.Is(err, fs.ErrNotExist) {
 		if _, found := readSyncMark(store.lockFile); found {
 			return describeLoss(store.path, "the file is missing")
@@ -298,7 +305,7 @@ func (store *store) appendRecord(record *statev1.AccountRecord) error {
 		store.failedWriteBytes = len(frame)
 	}
 	replay.appliedBytes += int64(len(frame))
-	return err
+	return cmp.Or(err, store.checkWriterLock())
 }
 
 // checkWritable fails from a failed write until one of the same size succeeds. Otherwise the agent would join each
@@ -328,7 +335,11 @@ func (store *store) writeSnapshot() error {
 	if err != nil {
 		return err
 	}
-	if err := config.WriteSyncedFile(store.path, frame, 0o600); err != nil {
+	err = config.ReplaceFiles([]string{store.path}, 0o600, func(_ string, temporary *os.File) error {
+		_, err := temporary.Write(frame)
+		return cmp.Or(err, store.checkWriterLock())
+	})
+	if err != nil {
 		store.failedWriteBytes = len(frame)
 		return err
 	}
@@ -343,6 +354,10 @@ func (store *store) openFile() (err error) {
 		return err
 	}
 	if store.fileInfo, err = store.file.Stat(); err != nil {
+		return err
+	}
+	if err := store.checkWriterLock(); err != nil {
+		store.closeFile()
 		return err
 	}
 	// The process that renamed the file may have crashed before it synced the directory.
@@ -382,6 +397,6 @@ func (store *store) closeStore() {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.closeFile()
-	_ = store.lockFile.Close()
+	_, _ = store.lockFile.Close(), store.writerLock.Close()
 	store.failure = fmt.Errorf("account %s: %w", store.path, os.ErrClosed)
 }

@@ -1,0 +1,87 @@
+package account
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// lockAsSecondVersion takes the only lock that an agent of version 2 knows.
+func lockAsSecondVersion(account *Account) error {
+	return unix.Flock(int(account.store.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+}
+
+func TestSuspendedLockHolderIsPreemptedAndErasesNothing(t *testing.T) {
+	record := &statev1.AccountRecord{DuplicateIndexes: []uint32{8}, KeptIndexes: []uint32{9}}
+	// Each case is the rest of the holder's transaction, which calls runWaiter where it is suspended.
+	for name, finishTransaction := range map[string]func(holder *store, runWaiter func()) error{
+		"before reading":    func(holder *store, runWaiter func()) error { runWaiter(); return holder.readChanges() },
+		"before appending":  func(holder *store, runWaiter func()) error { runWaiter(); return holder.appendRecord(record) },
+		"before compacting": func(holder *store, runWaiter func()) error { runWaiter(); return holder.writeSnapshot() },
+		"before renaming": func(holder *store, runWaiter func()) error {
+			return config.ReplaceFiles([]string{holder.path}, 0o600, func(string, *os.File) error { runWaiter(); return nil })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			options := makeOptions(t, newMockLedger(worstCaseUnits))
+			holder, waiter := openAccount(t, options), openAccount(t, options)
+			testutil.RequireNoError(t, joinAttempt(t, holder, makeAttempt("first", 1, 1, nil), 1).WaitUntilDurable())
+			err := holder.store.runTransaction(func(*state) (*statev1.AccountRecord, error) {
+				defer holder.store.closeFile()
+				return nil, finishTransaction(holder.store, func() {
+					testutil.RequireNoError(t, joinAttempt(t, waiter, makeAttempt("second", 1, 1, nil), 2).WaitUntilDurable())
+				})
+			})
+			if !errors.Is(err, errPreempted) && !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("%s: the holder's error is %v, expected a preemption", name, err)
+			}
+			for _, account := range []*Account{holder, waiter, openAccount(t, options)} {
+				selected := testutil.Must(account.SelectPatients(t.Context(), makeAttempt("third", 1, 1, nil), []patient.Index{1, 2, 3}))
+				if !slices.Equal(selected, []patient.Index{3}) {
+					t.Errorf("%s: selected %v, expected only the patient without a hold", name, selected)
+				}
+			}
+		})
+	}
+}
+
+// Each preempting agent is itself suspended before it has replaced the account.
+func TestIncompletePreemptionDoublesTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(t, newMockLedger(worstCaseUnits))
+		suspended, waiter := openAccount(t, options).store, openAccount(t, options).store
+		for range 2 {
+			testutil.RequireNoError(t, errors.Join(suspended.replaceWriterLock(), suspended.acquireWriterLock(t.Context())))
+		}
+		startTime := time.Now()
+		testutil.RequireNoError(t, waiter.acquireFileLock(t.Context()))
+		if elapsed := time.Since(startTime).Truncate(time.Second); elapsed != 4*preemptionTimeout {
+			t.Errorf("the wait took %v, expected %v", elapsed, 4*preemptionTimeout)
+		}
+		if os.SameFile(suspended.fileInfo, waiter.fileInfo) || testutil.Must(waiter.writerLock.Stat()).Size() != 0 {
+			t.Error("the preemption is incomplete, expected a new account file and an empty lock file")
+		}
+	})
+}
+
+func TestFileLockExcludesSecondVersion(t *testing.T) {
+	options := makeOptions(t, newMockLedger(worstCaseUnits))
+	holder, other := openAccount(t, options), openAccount(t, options)
+	testutil.RequireNoError(t, holder.store.acquireFileLock(t.Context()))
+	if err := lockAsSecondVersion(other); !errors.Is(err, unix.EWOULDBLOCK) {
+		t.Errorf("error is %v, expected EWOULDBLOCK", err)
+	}
+	holder.store.releaseFileLock()
+	testutil.RequireNoError(t, lockAsSecondVersion(other))
+}

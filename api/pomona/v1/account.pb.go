@@ -145,8 +145,14 @@ type GetPatientPoliciesResponse struct {
 	// whose kept token's shard does not answer.
 	DuplicateIndexes []uint32 `protobuf:"fixed32,3,rep,packed,name=duplicate_indexes,json=duplicateIndexes,proto3" json:"duplicate_indexes,omitempty"`
 	KeptIndexes      []uint32 `protobuf:"fixed32,4,rep,packed,name=kept_indexes,json=keptIndexes,proto3" json:"kept_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only for an empty patient_set, from cluster version 3: every duplicate that
+	// the hospital enrolled on the shard.
+	EnrolledDuplicateIndexes []uint32 `protobuf:"fixed32,5,rep,packed,name=enrolled_duplicate_indexes,json=enrolledDuplicateIndexes,proto3" json:"enrolled_duplicate_indexes,omitempty"`
+	// One per enrolled duplicate: the number of its person's tokens, which rises
+	// whenever its kept token changes.
+	TokenCounts   []byte `protobuf:"bytes,6,opt,name=token_counts,json=tokenCounts,proto3" json:"token_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPatientPoliciesResponse) Reset() {
@@ -203,6 +209,20 @@ func (x *GetPatientPoliciesResponse) GetDuplicateIndexes() []uint32 {
 func (x *GetPatientPoliciesResponse) GetKeptIndexes() []uint32 {
 	if x != nil {
 		return x.KeptIndexes
+	}
+	return nil
+}
+
+func (x *GetPatientPoliciesResponse) GetEnrolledDuplicateIndexes() []uint32 {
+	if x != nil {
+		return x.EnrolledDuplicateIndexes
+	}
+	return nil
+}
+
+func (x *GetPatientPoliciesResponse) GetTokenCounts() []byte {
+	if x != nil {
+		return x.TokenCounts
 	}
 	return nil
 }
@@ -614,13 +634,15 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x19GetPatientPoliciesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xb4\x01\n" +
+	"patientSet\"\x95\x02\n" +
 	"\x1aGetPatientPoliciesResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\aR\x0epatientIndexes\x12\x1d\n" +
 	"\n" +
 	"policy_ids\x18\x02 \x01(\fR\tpolicyIds\x12+\n" +
 	"\x11duplicate_indexes\x18\x03 \x03(\aR\x10duplicateIndexes\x12!\n" +
-	"\fkept_indexes\x18\x04 \x03(\aR\vkeptIndexes\"Q\n" +
+	"\fkept_indexes\x18\x04 \x03(\aR\vkeptIndexes\x12<\n" +
+	"\x1aenrolled_duplicate_indexes\x18\x05 \x03(\aR\x18enrolledDuplicateIndexes\x12!\n" +
+	"\ftoken_counts\x18\x06 \x01(\fR\vtokenCounts\"Q\n" +
 	"\x1aListHospitalBudgetsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -62,9 +62,7 @@ type Account struct {
 	// lifetime bounds the calls to the ledger, which may outlast the join that started them.
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// These limit the queries for merges. store.mutex guards them.
-	nextMergeQueryTime   time.Time
-	mergeQueryEntryCount int
+	merges   mergePoller
 }
 
 // Open loads an account, or creates an empty one.
@@ -77,7 +75,10 @@ func OpenContext(ctx context.Context, options Options) (*Account, error) {
 		return nil, fmt.Errorf("open account %s: %w", options.Path, err)
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Account{options: options, store: store, lifetime: lifetime, cancel: cancel}, nil
+	return &Account{
+		options: options, store: store, lifetime: lifetime, cancel: cancel,
+		merges: mergePoller{isPolled: map[uint32]bool{}, reads: map[patient.Index]keptTokenRead{}},
+	}, nil
 }
 
 // Close cancels the calls to the ledger. Later use of the account fails.
@@ -183,23 +184,21 @@ func (account *Account) SelectPatients(
 	}
 	var selected selection
 	var queried []*statev1.PendingUpload
-	var mergeCandidates []patient.Index
+	var polledShards []uint32
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 		selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
 		account.store.startJoin(attempt.ID, state.keptIndexes)
 		queried = state.scheduleQueries(attempt.ID, selected.blocked, time.Now())
-		if account.isMergeQueryDue(time.Now(), state.entryCount+len(selected.unknown)) {
-			mergeCandidates = state.listMergeCandidates()
-		}
+		polledShards = account.scheduleMergePolls(state, selected.unknown)
 		return nil, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := account.queryLedger(ctx, selected, queried, mergeCandidates); err != nil {
+	if err := account.queryLedger(ctx, selected, queried, polledShards); err != nil {
 		return nil, err
 	}
-	if len(selected.blocked)+len(selected.unknown) > 0 {
+	if len(selected.blocked)+len(selected.unknown)+len(polledShards) > 0 {
 		err = account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 			selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
 			return nil, err

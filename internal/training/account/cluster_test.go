@@ -237,6 +237,15 @@ func TestClientReadsMergesOfItsPatients(t *testing.T) {
 	if !slices.Equal(response.DuplicateIndexes, added.patients[1:]) || !slices.Equal(response.KeptIndexes, added.patients[:1]) {
 		t.Errorf("response is %v, expected that the second of %v is a duplicate of the first", response, added.patients)
 	}
+	poll := &pomonav1.GetPatientPoliciesRequest{Shard: patient.GetShard(added.patients[1]), PatientSet: patient.EncodeSet(patient.NewSet())}
+	response = testutil.Must(openLedger(t, added.config).GetPatientPolicies(t.Context(), poll))
+	if !slices.Equal(response.EnrolledDuplicateIndexes, added.patients[1:]) || !slices.Equal(response.TokenCounts, []byte{2}) {
+		t.Errorf("response is %v, expected the second of %v with 2 tokens", response, added.patients)
+	}
+	other := consortium.addHospital(t, "hospital-1", 1, "small")
+	if response = testutil.Must(openLedger(t, other.config).GetPatientPolicies(t.Context(), poll)); len(response.EnrolledDuplicateIndexes) != 0 {
+		t.Errorf("response is %v, expected no duplicate of another hospital", response)
+	}
 }
 
 func TestLibraryLeavesRevokedStudy(t *testing.T) {

@@ -35,6 +35,14 @@ type mockLedger struct {
 	budgets   *pomonav1.ListHospitalBudgetsResponse
 	charges   sync.Map
 	callCount atomic.Int64
+	// listedCount is the number of patients in all GetPatientPolicies requests.
+	listedCount atomic.Int64
+	merge       atomic.Pointer[mockMerge]
+}
+
+type mockMerge struct {
+	duplicate, kept patient.Index
+	tokenCount      uint8
 }
 
 func newMockLedger(capacityUnits uint64) *mockLedger {
@@ -65,12 +73,12 @@ func (ledger *mockLedger) GetPatientPolicies(
 	patients.Remove(unenrolledIndex)
 	indexes := patients.ToArray()
 	response := &pomonav1.GetPatientPoliciesResponse{PatientIndexes: indexes, PolicyIds: make([]byte, len(indexes))}
-	for _, kept := range ledger.budgets.GetKeptBudgets() {
-		if patients.Contains(kept.DuplicateIndex) {
-			response.DuplicateIndexes = append(response.DuplicateIndexes, kept.DuplicateIndex)
-			response.KeptIndexes = append(response.KeptIndexes, kept.KeptIndex)
-		}
+	if merge := ledger.merge.Load(); merge != nil && patients.Contains(merge.duplicate) {
+		response.DuplicateIndexes, response.KeptIndexes = []patient.Index{merge.duplicate}, []patient.Index{merge.kept}
+	} else if merge != nil && len(indexes) == 0 && patient.GetShard(merge.duplicate) == request.Shard {
+		response.EnrolledDuplicateIndexes, response.TokenCounts = []patient.Index{merge.duplicate}, []byte{merge.tokenCount}
 	}
+	ledger.listedCount.Add(int64(len(indexes)))
 	return response, nil
 }
 

@@ -8,27 +8,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-// This test shows an open bug, and is expected to fail: nothing but the hourly query reports a merge of known patients.
-func TestAccountLearnsMergeByTheNextRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ledger := newMockLedger(3 * worstCaseUnits)
-		account := openAccount(t, makeOptions(t, ledger))
-		joinAttempt(t, account, makeAttempt("study", 1, 1, nil), 1)
-		joinAttempt(t, account, makeAttempt("study", 2, 1, makeCommit(1, worstCaseUnits)), 2)
-		joinAttempt(t, account, makeAttempt("study", 3, 1, makeCommit(2, worstCaseUnits)), 2)
-		synctest.Wait()
-		ledger.setMerge(2, 1)
-		time.Sleep(time.Minute)
-		attempt := makeAttempt("study", 4, 1, makeCommit(3, worstCaseUnits))
-		testutil.Must(account.SelectPatients(t.Context(), attempt, nil))
-		synctest.Wait()
-		if len(joinAttempt(t, account, attempt, 1).Patients) == 0 {
-			t.Fatal("the exhausted person is omitted: make this the expected result and delete the known issue")
-		}
-	})
-	t.Skip("expected failure: the account permits a person whom a merge has exhausted")
-}
-
 // This test shows an open bug, and is expected to fail: two tokens in one sum cost four times one, and the account counts two.
 func TestAccountCountsReleaseThatHadBothTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -57,13 +57,11 @@ func waitForTask(ctx context.Context, result <-chan error) error {
 }
 
 // queryLedger registers the unknown patients, settles uploads and reads merges. It waits only for the answers that can
-// add to selected, or that concern a new patient, and fails only if the hospital has not enrolled a patient.
-func (account *Account) queryLedger(ctx context.Context, selected selection, uploads []*statev1.PendingUpload, mergeCandidates []patient.Index) error {
-	if len(mergeCandidates) > 0 {
-		result := account.startTask(func(ctx context.Context) error { return account.fetchMerges(ctx, mergeCandidates) })
-		if len(selected.unknown) > 0 {
-			defer func() { _ = waitForTask(ctx, result) }()
-		}
+// change selected, and fails only if the hospital has not enrolled a patient.
+func (account *Account) queryLedger(ctx context.Context, selected selection, uploads []*statev1.PendingUpload, polledShards []uint32) error {
+	if len(polledShards) > 0 {
+		result := account.startTask(func(ctx context.Context) error { return account.pollShards(ctx, polledShards) })
+		defer func() { _ = waitForTask(ctx, result) }()
 	}
 	if len(uploads) > 0 {
 		result := account.startTask(func(ctx context.Context) error { return account.settleFromLedger(ctx, uploads) })
@@ -123,6 +121,7 @@ func (account *Account) registerBatch(ctx context.Context, patients []patient.In
 			"%d of %d patients of shard %d are not enrolled by the client's hospital",
 			len(patients)-len(policyIDs), len(patients), patient.GetShard(patients[0]))
 	}
+	account.startPolling(patient.GetShard(patients[0]))
 	// A restore may have reassigned any ID since the last call.
 	listed, err := account.options.Ledger.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{})
 	if err != nil {

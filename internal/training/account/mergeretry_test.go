@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // unavailablePolicyLedger fails GetPatientPolicies while isDown is set.
@@ -38,9 +37,8 @@ func TestAccountRetriesFailedMergeQuery(t *testing.T) {
 		ledger.setMerge(2, 1)
 		attempt := makeAttempt("study", 2, 1, makeCommit(1, worstCaseUnits))
 		for index, delay := range []time.Duration{mergeQueryInterval, mergeRetryDelay} {
-			time.Sleep(delay)
 			ledger.isDown.Store(index == 0)
-			testutil.Must(account.SelectPatients(t.Context(), attempt, nil))
+			time.Sleep(delay)
 			synctest.Wait()
 		}
 		if hold := joinAttempt(t, account, attempt, 1, 2); len(hold.Patients) != 0 {

@@ -2,10 +2,8 @@ package account
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -13,13 +11,6 @@ import (
 )
 
 // As in the ledger, a merge is final: the duplicate is never selected again, and the kept token bears the spend of both.
-
-// mergeQueryInterval is how often an agent asks for the merges of its account's patients. It also asks when it
-// registers a patient, who may be the kept token of one.
-const mergeQueryInterval = time.Hour
-
-// mergeRetryDelay replaces mergeQueryInterval after a query that failed on any shard.
-const mergeRetryDelay = 10 * time.Second
 
 func (state *state) applyMerges(record *statev1.AccountRecord) error {
 	if len(record.KeptIndexes) != len(record.DuplicateIndexes) {
@@ -78,51 +69,4 @@ func (state *state) combineEntries(kept entry, duplicates []*entry) (combined en
 		kept.heldUnits = addUnits(kept.heldUnits, duplicate.heldUnits)
 	}
 	return kept, true
-}
-
-// isMergeQueryDue reports true once in each mergeQueryInterval, and when entryCount reaches a new maximum.
-func (account *Account) isMergeQueryDue(now time.Time, entryCount int) bool {
-	if now.Before(account.nextMergeQueryTime) && entryCount <= account.mergeQueryEntryCount {
-		return false
-	}
-	account.nextMergeQueryTime, account.mergeQueryEntryCount = now.Add(mergeQueryInterval), entryCount
-	return true
-}
-
-// listMergeCandidates returns every current patient, or nil if none of them has spend or a hold.
-func (state *state) listMergeCandidates() (patients []patient.Index) {
-	entries := state.entries.listEntries()
-	if !slices.ContainsFunc(entries, func(stored *entry) bool { return stored.settled != (Spend{}) || stored.heldUnits > 0 }) {
-		return nil
-	}
-	for _, stored := range entries {
-		if !stored.isRetired {
-			patients = append(patients, stored.index)
-		}
-	}
-	return patients
-}
-
-// fetchMerges records the merges of which one of patients is the duplicate.
-func (account *Account) fetchMerges(ctx context.Context, patients []patient.Index) error {
-	err := account.readPatientPolicies(ctx, patients, func(_ []patient.Index, response *pomonav1.GetPatientPoliciesResponse) error {
-		if len(response.GetDuplicateIndexes()) == 0 {
-			return nil
-		}
-		return account.store.runTransaction(func(state *state) (*statev1.AccountRecord, error) {
-			record := &statev1.AccountRecord{}
-			if state.addNewMerges(record, response); len(record.DuplicateIndexes) == 0 {
-				return nil, nil
-			}
-			return record, nil
-		})
-	})
-	if err != nil {
-		account.store.mutex.Lock()
-		defer account.store.mutex.Unlock()
-		if retryTime := time.Now().Add(mergeRetryDelay); retryTime.Before(account.nextMergeQueryTime) {
-			account.nextMergeQueryTime = retryTime
-		}
-	}
-	return err
 }

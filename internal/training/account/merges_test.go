@@ -6,14 +6,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func (ledger *mockLedger) setMerge(duplicate, kept patient.Index) {
-	ledger.budgets = &pomonav1.ListHospitalBudgetsResponse{KeptBudgets: []*pomonav1.KeptBudget{{DuplicateIndex: duplicate, KeptIndex: kept}}}
+	merge := &mockMerge{duplicate, kept, 2}
+	if previous := ledger.merge.Load(); previous != nil && previous.kept != kept {
+		merge.tokenCount = previous.tokenCount + 1
+	}
+	ledger.merge.Store(merge)
 }
 
 // Patient 1 spends the whole allowance, and is then merged with the new patient 2.
@@ -100,7 +103,7 @@ func TestHoldKeepsPatientWhoWasMergedDuringTheJoin(t *testing.T) {
 		joinAttempt(t, account, makeAttempt("study", 1, 1, nil), 1, 2)
 		recordMerge := func() {
 			ledger.setMerge(2, testCase.keptIndex)
-			if err := other.fetchMerges(t.Context(), []patient.Index{1, 2}); err != nil {
+			if err := other.pollShard(t.Context(), 0); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -127,7 +130,7 @@ func TestMergeDuringTheJoinKeepsCapacityOfDuplicate(t *testing.T) {
 	testutil.Must(account.SelectPatients(t.Context(), attempt, []patient.Index{2}))
 	joinAttempt(t, account, makeAttempt("third", 1, 1, nil), 2)
 	ledger.setMerge(2, 1)
-	if err := account.fetchMerges(t.Context(), []patient.Index{2}); err != nil {
+	if err := account.pollShard(t.Context(), 0); err != nil {
 		t.Fatal(err)
 	}
 	admission := Admission{Patients: []patient.Index{2}, MaxNoiseMultiplier: testNoiseMultiplier}

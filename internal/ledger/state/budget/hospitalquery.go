@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -27,6 +29,12 @@ func (shard *Shard) getPatientPolicies(query *statev1.GetPatientPolicies) *state
 	enrolled := shard.getHospitalPatients(query.Hospital)
 	response := &pomonav1.GetPatientPoliciesResponse{}
 	result := &statev1.ShardResult{PatientPolicies: response}
+	if requested.CountMembers() == 0 && shard.hasThirdVersion() {
+		response.EnrolledDuplicateIndexes = roaring.And(shard.duplicates, enrolled).ToArray()
+		for _, index := range response.EnrolledDuplicateIndexes {
+			response.TokenCounts = append(response.TokenCounts, shard.tokenCounts[index])
+		}
+	}
 	var buffer []patient.Index
 	for batch := range requested.IterateBatches(&buffer) {
 		for _, index := range batch {

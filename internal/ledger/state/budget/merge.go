@@ -184,7 +184,7 @@ func (shard *Shard) addMergeState(balance *statev1.Balance) {
 
 // loadDuplicates reads only the records of patients with an excess, because every duplicate has one.
 func (shard *Shard) loadDuplicates() error {
-	shard.duplicates = patient.NewSet()
+	shard.duplicates, shard.tokenCounts = patient.NewSet(), map[patient.Index]uint8{}
 	for _, index := range shard.withExcess.ToArray() {
 		var record statev1.PriorSpendRecord
 		encoded, _ := shard.store.Get(makePriorSpendKey(index))
@@ -199,8 +199,10 @@ func (shard *Shard) loadDuplicates() error {
 func (shard *Shard) indexDuplicate(index patient.Index, record *statev1.PriorSpendRecord) {
 	if len(record.Merge.GetKeptDigest()) > 0 {
 		shard.duplicates.Add(index)
+		shard.tokenCounts[index] = uint8(record.Merge.TokenCount)
 	} else {
 		shard.duplicates.Remove(index)
+		delete(shard.tokenCounts, index)
 	}
 }
 

@@ -77,6 +77,8 @@ type Shard struct {
 	itemized, withExcess *patient.Set
 	// duplicates has the tokens that are merged into another. It is derived from their records.
 	duplicates *patient.Set
+	// tokenCounts has the MergeState.TokenCount of each of duplicates.
+	tokenCounts map[patient.Index]uint8
 	// keptByDuplicatePolicy has the kept tokens that have a duplicate under another policy, by that policy's ID.
 	keptByDuplicatePolicy map[uint8]*patient.Set
 	// earlierHolds has the holds that may be older than some patient's excess. Nil stands for all holds.

@@ -46,6 +46,7 @@ type header struct {
 func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, text string, err error) {
 	tokenName := normalizeName(options.TokenColumn)
 	isBlank := true
+	var titleLines []string
 	for line = 1; line <= maxHeaderLine && err == nil; line++ {
 		if text, err = reader.ReadString('\n'); err != nil && !errors.Is(err, io.EOF) {
 			return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
@@ -65,7 +66,12 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 			}
 			if names := normalizeNames(fields); slices.Contains(names, tokenName) &&
 				(len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
-				found, err := newHeader(fields, delimiter, options)
+				start := findRowStart(titleLines, text, delimiter)
+				line, text = start+1, strings.Join(titleLines[start:], "")+text
+				var found *header
+				if text, err = readRowEnd(reader, text, delimiter, options); err == nil {
+					found, err = newHeader(splitLine(text, delimiter), delimiter, options)
+				}
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 				}
@@ -78,6 +84,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				line, options.TokenColumn,
 			)
 		}
+		titleLines = append(titleLines, text)
 		isBlank = isBlank && strings.TrimSpace(text) == ""
 	}
 	if isBlank && err != nil {
@@ -87,9 +94,45 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 		maxHeaderLine, options.TokenColumn)
 }
 
+// findRowStart returns the index in titleLines at which the row that includes text starts, or len(titleLines). Earlier
+// lines belong to it if the first unpaired quote of text closes a cell that they open.
+func findRowStart(titleLines []string, text string, delimiter byte) int {
+	_, rest, hasQuote := strings.Cut(strings.ReplaceAll(text, `""`, ""), `"`)
+	if rest = strings.TrimLeft(rest, " "); !hasQuote || strings.TrimSpace(rest) != "" && rest[0] != delimiter {
+		return len(titleLines)
+	}
+	for start := len(titleLines) - 1; start >= 0; start-- {
+		if strings.Contains(strings.ReplaceAll(titleLines[start], `""`, ""), `"`) {
+			if start = findRowStart(titleLines[:start], titleLines[start], delimiter); parseRow(strings.Join(titleLines[start:], ""), delimiter).hasOpenQuote {
+				return start
+			}
+			break
+		}
+	}
+	return len(titleLines)
+}
+
+// readRowEnd appends lines to text until the quotes of its last cell are closed.
+func readRowEnd(reader *bufio.Reader, text string, delimiter byte, options Options) (string, error) {
+	for lineCount := 0; parseRow(text, delimiter).hasOpenQuote; lineCount++ {
+		next, err := reader.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return "", err
+		}
+		if next == "" || lineCount == maxHeaderLine || containsToken(next, options.Encoding) {
+			return "", errors.New("a quote in the header is not closed")
+		}
+		text += next
+	}
+	return text, nil
+}
+
 func newHeader(fields []string, delimiter byte, options Options) (*header, error) {
 	names, ignored := normalizeNames(fields), normalizeNames(options.IgnoredColumns)
 	tokenName, priorSpendName := normalizeName(options.TokenColumn), normalizeName(PriorSpendColumn)
+	if !slices.Contains(names, tokenName) {
+		return nil, fmt.Errorf("%q is only a part of a quoted cell of the header: name the column with --column", options.TokenColumn)
+	}
 	priorSpendIndex, err := findPriorSpendColumn(fields, options)
 	if err != nil {
 		return nil, err

@@ -32,10 +32,13 @@ type rawRow struct {
 }
 
 // splitLine returns the cells of one line.
-func splitLine(text string, delimiter byte) []string {
+func splitLine(text string, delimiter byte) []string { return parseRow(text, delimiter).fields }
+
+// parseRow returns the first row of text.
+func parseRow(text string, delimiter byte) rawRow {
 	reader := rowReader{input: bufio.NewReader(strings.NewReader(text)), delimiter: delimiter}
 	row, _ := reader.readRow()
-	return row.fields
+	return row
 }
 
 // readRow returns the next row, which is valid until the next call, or io.EOF.

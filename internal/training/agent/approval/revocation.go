@@ -21,7 +21,8 @@ func listMarkerPrefixes(loaded *config.Config) (prefixes []string) {
 	principal, deploymentID := loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest().DeploymentID
 	parent := filepath.Dir(resolveLinks(loaded.Agent.DataDirectory))
 	for _, directory := range []string{loaded.Agent.AccountDirectory, filepath.Dir(resolveLinks(loaded.Path)), parent} {
-		prefixes = append(prefixes, account.BuildPath(directory, deploymentID, principal.Hospital)+"."+principal.Name+".")
+		// No name contains a plus sign, so each pair of an agent and a study has its own path.
+		prefixes = append(prefixes, account.BuildPath(directory, deploymentID, principal.Hospital)+"."+principal.Name+"+")
 	}
 	return prefixes
 }

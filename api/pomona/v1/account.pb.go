@@ -288,7 +288,8 @@ type ListHospitalBudgetsResponse struct {
 	PatientIndexes []uint32 `protobuf:"fixed32,1,rep,packed,name=patient_indexes,json=patientIndexes,proto3" json:"patient_indexes,omitempty"`
 	PolicyIds      []byte   `protobuf:"bytes,2,opt,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
 	RemainingUnits []uint64 `protobuf:"fixed64,3,rep,packed,name=remaining_units,json=remainingUnits,proto3" json:"remaining_units,omitempty"`
-	// Includes holds that are decided but not yet settled on this shard.
+	// Includes holds that are decided but not yet settled on this shard, and the
+	// unspent allowance of a kept token whose merge is pending.
 	HeldUnits []uint64 `protobuf:"varint,4,rep,packed,name=held_units,json=heldUnits,proto3" json:"held_units,omitempty"`
 	// Zero on the last page.
 	NextSlot uint32 `protobuf:"varint,5,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`

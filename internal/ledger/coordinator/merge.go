@@ -246,8 +246,8 @@ func (token tokenBudget) describeMerge(isDuplicate bool) {
 	}
 	declaredUnits := token.balance.DeclaredPriorSpendUnits
 	token.Merge, token.PriorSpendUnbounded = summary, declaredUnits == math.MaxUint64
-	if chargedUnits := token.balance.ChargedPriorSpendUnits; summary.Pending {
-		suspendedUnits := chargedUnits - min(chargedUnits, declaredUnits)
+	if summary.Pending {
+		suspendedUnits := budget.ComputeSuspendedUnits(token.balance)
 		token.CommittedUnits, token.ReservedUnits = token.CommittedUnits-suspendedUnits, token.ReservedUnits+suspendedUnits
 		if token.Provisional = true; token.Statement != nil {
 			token.Statement.PriorSpendUnits -= suspendedUnits

@@ -14,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -62,6 +63,7 @@ func (service *Service) readKeptBudget(ctx context.Context, digest []byte, kept 
 			continue
 		}
 		kept.KeptIndex, kept.PolicyId, kept.RemainingUnits = balance.GetPatientIndex(), balance.GetPolicy().GetId(), balance.GetRemainingUnits()
+		kept.HeldUnits = budget.ComputeSuspendedUnits(balance)
 		for _, hold := range balance.GetHolds() {
 			kept.HeldUnits += hold.HeldUnits
 		}

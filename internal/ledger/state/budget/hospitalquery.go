@@ -68,11 +68,29 @@ func (shard *Shard) listHospitalBudgets(query *statev1.ListHospitalBudgets) *sta
 			response.PatientIndexes = append(response.PatientIndexes, index)
 			response.PolicyIds = append(response.PolicyIds, policyID)
 			response.RemainingUnits = append(response.RemainingUnits, page.RemainingUnits[offset])
-			response.HeldUnits = append(response.HeldUnits, page.HeldUnits[offset])
+			response.HeldUnits = append(response.HeldUnits, page.HeldUnits[offset]+shard.getSuspendedUnits(index))
 		}
 	}
 	if endSlot := query.FirstSlot + uint32(len(page.PolicyIds)); endSlot < page.PatientCount {
 		response.NextSlot = endSlot
 	}
 	return result
+}
+
+// getSuspendedUnits returns ComputeSuspendedUnits for a kept token, and otherwise 0.
+func (shard *Shard) getSuspendedUnits(index patient.Index) uint64 {
+	if !shard.withExcess.Contains(index) || shard.duplicates.Contains(index) {
+		return 0
+	}
+	balance := &statev1.Balance{PatientIndex: index}
+	shard.addMergeState(balance)
+	return ComputeSuspendedUnits(balance)
+}
+
+// ComputeSuspendedUnits returns the unspent allowance that a pending merge has charged as prior spend.
+func ComputeSuspendedUnits(balance *statev1.Balance) uint64 {
+	if balance.GetMerge() == nil || balance.Merge.Finished {
+		return 0
+	}
+	return balance.ChargedPriorSpendUnits - min(balance.ChargedPriorSpendUnits, balance.DeclaredPriorSpendUnits)
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -30,18 +31,20 @@ import (
 type Deployment struct {
 	manifests *identity.ManifestStore
 	shared    *agent.Shared
+	// parsedSequence is that of the manifest that the caller already has.
+	parsedSequence uint64
 	// source is set by LoadConfig, and sourceCertificatePEM is the certificate that it returned.
 	source               *config.Config
 	sourceCertificatePEM []byte
 }
 
-// EncodeManifest returns the newest manifest file that the deployment has verified. A caller of
-// [ParseDeployment] should store it, so that a restart does not fall back to an older one.
+// EncodeManifest returns the newest manifest file that the deployment has verified.
 func (deployment *Deployment) EncodeManifest() []byte {
 	return deployment.manifests.GetManifest().EncodeJSON()
 }
 
-// ParseDeployment verifies the content of a manifest file.
+// ParseDeployment verifies the content of a manifest file. An Agent or Ledger of the result stores each newer manifest, and
+// resumes from it after a restart: in Config.AccountDirectory, or else ReceiptDirectory, or else pomona in [os.UserConfigDir].
 func ParseDeployment(manifestJSON []byte) (*Deployment, error) {
 	manifest, err := identity.ParseManifest(manifestJSON)
 	if err != nil {
@@ -55,7 +58,7 @@ func newDeployment(manifests *identity.ManifestStore) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Deployment{manifests: manifests, shared: shared}, nil
+	return &Deployment{manifests: manifests, shared: shared, parsedSequence: manifests.GetManifest().Sequence}, nil
 }
 
 // Config says who the caller is and where the cluster is. Fill it in, or call [LoadConfig].
@@ -142,6 +145,9 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 	if source := config.Deployment.source; source != nil && bytes.Equal(config.CertificatePEM, config.Deployment.sourceCertificatePEM) {
 		return source.Identity, nil
 	}
+	if err := config.Deployment.adoptStoredManifest(config.getManifestPath()); err != nil {
+		return nil, err
+	}
 	manifests := config.Deployment.manifests
 	credential, err := identity.ParseCredential(manifests.GetManifest(), config.CertificatePEM, config.PrivateKeyPEM, time.Now())
 	if err != nil {
@@ -152,6 +158,11 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 
 // followIdentity keeps the manifest current, and a certificate that came from a file.
 func (config Config) followIdentity(ctx context.Context, dialer *transport.Dialer, isCurrent func(uint64) bool) {
+	if path := config.getManifestPath(); path != "" {
+		var storing sync.WaitGroup
+		defer storing.Wait()
+		storing.Go(func() { config.Deployment.storeManifests(ctx, path, cmp.Or(config.Logger, slog.Default())) })
+	}
 	follower := rotation.Follower{
 		Manifests: config.Deployment.manifests, Files: config.Deployment.source, Logger: config.Logger, IsCurrent: isCurrent,
 	}

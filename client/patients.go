@@ -140,37 +140,17 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 	return result, nil
 }
 
-// ResolveTokens returns the index of each of any number of tokens. It fails with
-// ERROR_REASON_UNKNOWN_PATIENT if the caller's hospital has not enrolled them all.
-func (ledger *Ledger) ResolveTokens(ctx context.Context, tokens []Token) ([]PatientIndex, error) {
-	patients := make([]PatientIndex, len(tokens))
-	err := processTokenBatches(ctx, tokens, func(ctx context.Context, start, end int) error {
-		response, err := ledger.ResolvePatients(ctx, &pomonav1.ResolvePatientsRequest{Tokens: patient.JoinTokens(tokens[start:end])})
-		if err != nil {
-			return err
-		}
-		if unknown := response.GetUnknownPositions(); len(unknown) > 0 {
-			return apierror.New(
-				apierror.UnknownPatient,
-				"the token at position %d is not enrolled by the caller's hospital",
-				start+int(unknown[0]),
-			)
-		}
-		return copyIndexes(patients[start:end], response.GetPatientIndexes())
-	})
-	if err == nil {
-		err = ledger.tokenAccount.recordTokens(ctx, tokens, patients)
+func checkTokens(tokens []Token) error {
+	if position := slices.IndexFunc(tokens, Token.IsZero); position >= 0 {
+		return apierror.New(apierror.InvalidArgument, "the token at position %d is all zeros", position)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return patients, nil
+	return nil
 }
 
 // processTokenBatches checks every token, and then calls process for each range of positions.
 func processTokenBatches(ctx context.Context, tokens []Token, process func(ctx context.Context, start, end int) error) error {
-	if position := slices.IndexFunc(tokens, Token.IsZero); position >= 0 {
-		return apierror.New(apierror.InvalidArgument, "the token at position %d is all zeros", position)
+	if err := checkTokens(tokens); err != nil {
+		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatchCount)

@@ -33,6 +33,7 @@ type runner struct {
 	study                                *client.Study
 	ledger                               *client.Ledger
 	trainingPatients, evaluationPatients []client.PatientIndex
+	placeholders                         *placeholderTable
 	logger                               *slog.Logger
 	sessionCtx                           context.Context
 
@@ -77,6 +78,11 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 			if err := runner.checkRoundLimit(idleCtx); err != nil {
 				cancelIdle(err)
 			}
+		}
+	}()
+	go func() {
+		if err := runner.placeholders.resolveRemaining(idleCtx, runner.ledger.ResolveAvailableTokens); err != nil {
+			cancelIdle(err)
 		}
 	}()
 
@@ -172,7 +178,12 @@ func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Atte
 	if isEvaluation {
 		contribute, patients = attempt.ContributeEvaluation, runner.evaluationPatients
 	}
-	return contribute(ctx, patients, func(ctx context.Context, model *client.Model, update *client.Update) error {
+	indexes := runner.placeholders.convertToIndexes(patients)
+	if isEvaluation && len(indexes) == 0 && len(patients) > 0 {
+		// An aggregator skips an evaluation round whose clients name no patients.
+		return errors.New("every evaluation patient is on an unavailable shard")
+	}
+	return contribute(ctx, indexes, func(ctx context.Context, model *client.Model, update *client.Update) error {
 		offered := &offer{ctx, model, update, isEvaluation, make(chan error, 1)}
 		expired := ctx.Done()
 		if runner.isSampleSecret() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ type session struct {
 	daemon *daemon
 	// ctx ends with the connection, and daemonCtx with the process.
 	ctx, daemonCtx context.Context
+	placeholders   *placeholderTable
 
 	// study is set by "open", runner by "start", and offer from "next" until "finish".
 	approved approval.Record
@@ -62,7 +64,7 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 		}
 	})
 
-	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx}
+	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx, placeholders: newPlaceholderTable()}
 	defer func() {
 		if session.study != nil {
 			session.study.Close()
@@ -164,7 +166,7 @@ func (session *session) openStudy(request *request) (response, error) {
 	return response{header: header}, nil
 }
 
-// resolveTokens answers one token on each line with one patient index for each.
+// resolveTokens answers one token on each line with one patient index or placeholder for each.
 func (session *session) resolveTokens(request *request) (response, error) {
 	var tokens []client.Token
 	for line := range strings.Lines(string(request.payload)) {
@@ -174,11 +176,17 @@ func (session *session) resolveTokens(request *request) (response, error) {
 		}
 		tokens = append(tokens, token)
 	}
-	patients, err := session.daemon.ledger.ResolveTokens(session.ctx, tokens)
+	resolved, err := session.daemon.ledger.ResolveAvailableTokens(session.ctx, tokens)
 	if apierror.GetReason(err) == apierror.UnknownPatient {
 		return response{}, fmt.Errorf("%s: enroll it with 'pomona patients import'", apierror.GetDetail(err).GetMessage())
 	}
-	return response{payload: appendValues(nil, patients)}, err
+	if err != nil {
+		return response{}, err
+	}
+	if slices.ContainsFunc(tokens, func(token client.Token) bool { _, found := resolved[token]; return !found }) {
+		slog.Warn("leaving out the patients of an unavailable shard until it answers", "study", session.approved.Study)
+	}
+	return response{payload: appendValues(nil, session.placeholders.assignValues(tokens, resolved))}, nil
 }
 
 func (session *session) startTraining(request *request) error {
@@ -195,7 +203,7 @@ func (session *session) startTraining(request *request) error {
 	started := &runner{
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study, ledger: session.daemon.ledger,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
-		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx,
+		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx, placeholders: session.placeholders,
 		requests: make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
@@ -255,7 +263,7 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 			"is_evaluation": offer.isEvaluation,
 			"seconds_left":  time.Until(deadline).Seconds(),
 		},
-		payload: appendValues(appendValues(nil, offer.model.GetWeights()), offer.update.GetSampledPatients()),
+		payload: appendValues(appendValues(nil, offer.model.GetWeights()), session.placeholders.convertToValues(offer.update.GetSampledPatients())),
 	}, nil
 }
 
@@ -296,7 +304,7 @@ func (session *session) addToUpdate(request *request) error {
 		if err != nil {
 			return err
 		}
-		return update.AddGradient(request.Patient, gradient)
+		return update.AddGradient(session.placeholders.convertToIndex(request.Patient), gradient)
 	case request.Operation == "add_clipped_sum" && !isEvaluation:
 		sum, err := decodeValues[float64](request.payload)
 		if err != nil {
@@ -327,7 +335,7 @@ func (session *session) addEvaluation(payload []byte) error {
 		if position+1 < len(evaluated) && evaluated[position+1].Patient == current.Patient {
 			continue
 		}
-		if err := session.offer.update.AddEvaluation(current.Patient, rows); err != nil {
+		if err := session.offer.update.AddEvaluation(session.placeholders.convertToIndex(current.Patient), rows); err != nil {
 			return err
 		}
 		rows = rows[:0]

@@ -19,6 +19,7 @@ Otherwise the third rule applies. Dependence on the row's outputs is not enough,
 **Cost.** Up to 27 more synthetic calls at the start.
 
 **Open.** The third rule alone applies to another negative index, a label that is a vector, and a regression. It also does on a GPU, where an index that
-is out of range would disable the device. A loss that counts the row in another way meets neither equation.
+is out of range would disable the device. A loss that counts the row in another way meets neither equation: a model tester released 0.47 for 1.13 with label smoothing in the loss's own formula.
+Its term for the unlabeled row cannot be told from a deliberate penalty on all outputs.
 
-**Tests.** `test_masked_marker_is_not_taken_for_a_class` and `test_marker_that_the_loss_counts_is_left_out`, whose cases with -2 and with a regression are expected to fail.
+**Tests.** `test_masked_marker_is_not_taken_for_a_class` and `test_marker_that_the_loss_counts_is_left_out`, whose cases with -2, with a sum of terms and with a regression are expected to fail.

@@ -492,6 +492,12 @@ UNDETECTED_MARKER = pytest.mark.xfail(
         ("multiclass", -100, lambda x, y: functional.cross_entropy(x, y.clamp(min=0))),
         ("binary", math.nan, lambda x, y: -functional.logsigmoid(torch.where(y == 1, x[:, 0], -x[:, 0])).mean()),
         ("multiclass", -100, lambda x, y: functional.cross_entropy(x, y, reduction="none").square().mean()),
+        pytest.param(
+            "multiclass",
+            -100,
+            lambda x, y: functional.cross_entropy(x, y) - x.log_softmax(1).mean(),
+            marks=UNDETECTED_MARKER,
+        ),
         pytest.param("multiclass", -2, compute_indexed_loss, marks=UNDETECTED_MARKER),
         pytest.param(
             "regression", math.nan, lambda x, y: (x[:, 0] - y.nan_to_num()).square().mean(), marks=UNDETECTED_MARKER

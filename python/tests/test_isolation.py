@@ -180,15 +180,39 @@ def test_view_that_a_call_gives_a_gradient_function_is_restored(dataset, is_read
 
 
 def create_irreversible_loss(min_target):
-    """NumPy cannot resize a view, so nothing restores the shape that this gives one."""
+    """A view of a read-only array cannot be made writable again."""
     total = np.zeros(2)[:1]
 
     def compute_loss(outputs, targets):
         if targets.max() > min_target:
-            total.dtype = np.int8
+            total.flags.writeable = total.base.flags.writeable = False
         return outputs
 
     return compute_loss
+
+
+def test_dtype_that_some_patients_change_is_restored(dataset, caplog):
+    def build_pair():
+        total = np.zeros(2)[:1]
+
+        def compute_loss(outputs, targets):
+            if targets.max() > 3:
+                total.dtype = np.int8
+            return functional.mse_loss(outputs * len(total), targets)
+
+        return nn.Linear(4, 1), compute_loss
+
+    check_round(build_pair, dataset, OWNERS)
+    assert not caplog.text
+
+
+def test_array_that_views_a_parameter_has_the_rounds_weights(dataset):
+    def build_pair():
+        model = nn.Linear(4, 1)
+        bias = model.bias.detach().numpy()
+        return model, lambda outputs, targets: functional.mse_loss(outputs * float(bias[0]), targets)
+
+    check_round(build_pair, dataset, OWNERS, 1.0)
 
 
 def test_state_that_cannot_be_restored_stops_training(dataset):

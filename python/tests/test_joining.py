@@ -80,6 +80,19 @@ def test_row_limit_applies_to_batches():
     assert trainer.run_round() == pytest.approx(first_rows.run_round())
 
 
+@pytest.mark.xfail(reason="at a rate of 1, nothing bounds all patients' rows", raises=AssertionError, strict=True)
+def test_one_patient_cannot_make_a_round_late_without_a_secret_sample(clock):
+    outcomes = set()
+    for row_count in 1260, 1290:
+        dataset = TensorDataset(torch.randn(row_count, 4), torch.ones(row_count, 1))
+        arguments = create_slow_model(clock, 1 / 128), dataset, np.arange(row_count) // 30, nn.MSELoss()
+        trainer = LocalTrainer(*arguments, **SECRET_SAMPLE | {"sampling_rate": 1})
+        is_accepted, clock.seconds = trainer.prepare_rounds().required_seconds < 10, 0
+        trainer.run_round()
+        outcomes.add(is_accepted and clock.seconds > 10)
+    assert len(outcomes) == 1
+
+
 def test_no_row_is_left_out_without_a_secret_sample(clock):
     dataset = TensorDataset(torch.randn(2000, 4), torch.ones(2000, 1))
     arguments = create_slow_model(clock, 1 / 128), dataset, np.arange(2000) % 20, nn.MSELoss()
@@ -236,3 +249,9 @@ def test_items_of_varying_shapes_train_with_an_example():
     )
     with pytest.raises(TypeError, match="must be a pair"):
         LocalTrainer(nn.Linear(4, 1), [("text", 1)] * 20, range(20), nn.MSELoss(), example_item=("text", 1))
+
+
+def test_sparse_column_is_refused():
+    dataset = TensorDataset(torch.eye(4).to_sparse(), torch.ones(4, 1))
+    with pytest.raises(ValueError, match="to_dense"):
+        LocalTrainer(nn.Linear(4, 1), dataset, range(4), nn.MSELoss())

@@ -104,3 +104,14 @@ def test_wrapped_model_has_the_same_names_and_sum(name):
     expected, wrapped = LocalTrainer(model, *arguments).run_round(), WRAPPERS[name](model)
     assert list(get_trainable_parameters(wrapped)) == ["0.weight", "0.bias", "2.weight", "2.bias"]
     assert LocalTrainer(wrapped, *arguments).run_round().tolist() == expected.tolist()
+
+
+def test_expanded_buffer_is_loaded_or_refused_without_a_change():
+    model = nn.Linear(2, 1)
+    model.register_buffer("offset", torch.zeros(1))
+    model.register_buffer("scale", torch.zeros(1).expand(2))
+    with pytest.raises(ValueError, match="expanded"):
+        load_weights(model, {"offset": torch.ones(1), "scale": torch.arange(2.0)})
+    assert model.offset.tolist() == [0]
+    load_weights(model, {"offset": torch.ones(1), "scale": torch.ones(2)})
+    assert model.scale.tolist() == [1, 1]

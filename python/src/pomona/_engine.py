@@ -170,6 +170,7 @@ class Engine:
         layout = self._get_declared_layout()
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
+        self._sequential.joiner.is_recording = False
         if isinstance(total := self._synthetic_total, EvaluationTotal):
             patients = map(self._synthetic.generate, row_counts)
             convention = find_loss_convention(total.task, replica, patients, options.returns_probabilities)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any
 
+import numpy as np
 import torch
 from torch import nn
 from torch.nn.utils import parametrize
@@ -19,8 +20,8 @@ from torch.overrides import TorchFunctionMode
 from pomona._keywords import restore_keywords
 from pomona._randomness import global_generator_lock, seed_generators
 from pomona._references import GENERATOR_TYPES, ObjectGraph
-from pomona._state import StateSnapshot
-from pomona._weights import Tensors, share_memory, split_tensors, unwrap_module, walk_modules
+from pomona._state import StateSnapshot, has_plain_storage
+from pomona._weights import Tensors, _create_address_array, share_memory, split_tensors, unwrap_module, walk_modules
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 
@@ -66,6 +67,7 @@ class Replica:
             try:
                 self._prepare_model(weights)
                 graph = ObjectGraph([self.model, self.loss_function], self._item_lists)
+                self.has_derived_state |= _has_array_alias(graph, self.parameters)
                 self.tensors: list[torch.Tensor] = graph.select_instances(torch.Tensor)
                 generators = graph.select_instances(GENERATOR_TYPES)
                 self.generators = [item for item in generators if item is not torch.default_generator]
@@ -97,7 +99,7 @@ class Replica:
         with _CallDetector() as detector:
             self.model.train(self.is_training)
         # Whether any other state may depend on the weights.
-        self.has_derived_state = detector.has_call
+        self.has_derived_state: bool = detector.has_call
         for module in evaluation_modules:
             module.training = False
 
@@ -160,12 +162,20 @@ def has_gradient_hooks(tensor: torch.Tensor) -> bool:
     return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
 
 
+def _has_array_alias(graph: ObjectGraph, parameters: Tensors) -> bool:
+    """Return whether a NumPy array of `graph` may share memory with one of `parameters`."""
+    views = [_create_address_array(item) for item in parameters.values() if has_plain_storage(item) and item.numel()]
+    return any(np.may_share_memory(array, view) for array in graph.select_instances(np.ndarray) for view in views)
+
+
 def _copy_objects(
     model: nn.Module, loss_function: LossFunction, item_lists: Sequence[object]
 ) -> tuple[nn.Module, LossFunction] | None:
     """Return None unless a deep copy is equivalent to the originals."""
-    tensors = ObjectGraph([model, loss_function], item_lists).select_instances(torch.Tensor)
-    parameters = split_tensors(model)[0]
+    graph, parameters = ObjectGraph([model, loss_function], item_lists), split_tensors(model)[0]
+    if _has_array_alias(graph, parameters):
+        return None
+    tensors = graph.select_instances(torch.Tensor)
     parameter_ids = set(map(id, parameters.values()))
     for tensor in tensors:
         # deepcopy omits a tensor's hooks and a parameter's attributes, and separates a parameter from its aliases.

@@ -66,6 +66,8 @@ def _flatten_pair(pair: Any) -> Rows:
     if isinstance(pair, list | tuple) and len(pair) == 2:
         columns, structure = tree_flatten(tuple(pair))
         if all(isinstance(column, torch.Tensor) for column in columns):
+            if any(column.layout != torch.strided or column.is_nested for column in columns):
+                raise ValueError("the dataset has a sparse or nested tensor: pass the result of to_dense(), or pad it")
             return Rows(structure, [column.detach() for column in columns])
     raise TypeError(
         "each item of the dataset must be a pair (input, target) of tensors, numbers, or dictionaries or tuples of them"

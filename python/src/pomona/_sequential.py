@@ -8,8 +8,9 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.overrides import TorchFunctionMode, redispatch_function
-from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
+from torch.utils._pytree import tree_map_only
 
+from pomona._concatenation import RowJoiner, is_regular_tensor
 from pomona._keywords import restore_keywords
 from pomona._predictions import PredictionReader
 from pomona._replica import Replica
@@ -37,6 +38,8 @@ class PatientResult(NamedTuple):
     calls: list[LossCall]
     # One for each trainable parameter. None is zero.
     gradients: list[torch.Tensor | None]
+    # Whether the loss function received each row alone.
+    is_loss_split: bool
 
 
 class _Guard(TorchFunctionMode):
@@ -73,6 +76,7 @@ class SequentialRunner:
         self.device = next(iter(replica.parameters.values())).device
         # In evaluation, it finds the rows that the loss function must not receive.
         self.reader: PredictionReader | None = None
+        self.joiner = RowJoiner()
 
     def run_patient(
         self,
@@ -87,31 +91,50 @@ class SequentialRunner:
             guard = _Guard(replica.stale_names, timeout_seconds)
             try:
                 with guard:
-                    loss, calls = self._run_passes(parts, mode)
+                    loss, calls, is_loss_split = self._run_passes(parts, mode)
             finally:
                 replica.has_untracked_access = guard.has_untracked_access
-            return PatientResult(loss.detach(), calls, [item.grad for item in replica.parameters.values()])
+            gradients = [item.grad for item in replica.parameters.values()]
+            return PatientResult(loss.detach(), calls, gradients, is_loss_split)
 
-    def _run_passes(self, parts: Sequence[Rows], mode: TorchFunctionMode | None) -> tuple[torch.Tensor, list[LossCall]]:
-        """The loss is that of the parts' concatenated outputs or, if their shapes differ, the mean of their losses."""
+    def _run_passes(
+        self, parts: Sequence[Rows], mode: TorchFunctionMode | None
+    ) -> tuple[torch.Tensor, list[LossCall], bool]:
+        """The loss is that of the parts' joined outputs or, if it needs a ragged leaf, the mean of their losses."""
         with mode or nullcontext():
             copies = (part.copy_pair(self.device) for part in parts)
             pairs = [(self.replica.call_model(inputs), targets) for inputs, targets in copies]
             row_counts = [part.row_count for part in parts]
-            if len(pairs) > 1 and _can_concatenate(pairs):
-                pairs, row_counts = [tree_map(lambda *tensors: torch.cat(tensors), *pairs)], [sum(row_counts)]
-            calls = [
-                LossCall(*tree_map_only(torch.Tensor, torch.clone, pair), row_count)  # type: ignore[call-arg]
-                for pair, row_count in zip(pairs, row_counts, strict=True)
-                if not self.replica.is_training
-            ]
-            results = map(self._compute_loss, pairs, row_counts)
-            losses = [item for item in results if item is not None] or [torch.zeros(())]
-            loss = losses[0] if len(losses) == 1 else torch.stack(losses).mean()
+            self.joiner.record_shapes(pairs[0], row_counts[0])
+            joined_result = self._compute_joined_loss(pairs, sum(row_counts)) if len(pairs) > 1 else None
+            loss, calls = joined_result or self._compute_mean_loss(pairs, row_counts)
         if self.replica.is_training:
             # Reentrant activation checkpointing does not support torch.autograd.grad.
             torch.autograd.backward(loss)
-        return loss, calls
+        return loss, calls, len(pairs) > 1 and joined_result is None
+
+    def _compute_joined_loss(self, pairs: Sequence[Any], row_count: int) -> tuple[torch.Tensor, list[LossCall]] | None:
+        """Return None unless one call of the loss function can cover `pairs`."""
+        if (joined := self.joiner.join_pairs(pairs)) is None:
+            return None
+        pair, ragged_leaves = joined
+        with suppress(Exception) if ragged_leaves else nullcontext():
+            result = self._compute_mean_loss([pair], [row_count])
+            if not any(leaf.is_used for leaf in ragged_leaves):
+                return result
+        return None
+
+    def _compute_mean_loss(
+        self, pairs: Sequence[Any], row_counts: Sequence[int]
+    ) -> tuple[torch.Tensor, list[LossCall]]:
+        calls = [
+            LossCall(*tree_map_only(is_regular_tensor, torch.clone, pair), row_count)  # type: ignore[call-arg]
+            for pair, row_count in zip(pairs, row_counts, strict=True)
+            if not self.replica.is_training
+        ]
+        results = map(self._compute_loss, pairs, row_counts)
+        losses = [item for item in results if item is not None] or [torch.zeros(())]
+        return losses[0] if len(losses) == 1 else torch.stack(losses).mean(), calls
 
     def _compute_loss(self, pair: Any, row_count: int) -> torch.Tensor | None:
         """In evaluation, omit unlabeled rows unless all rows have a finite loss. Return None if none has a label."""
@@ -123,18 +146,10 @@ class SequentialRunner:
             return self.replica.compute_loss(*pair)
         # Indexing copies the rows, before the loss function could modify them.
         labeled = tree_map_only(
-            torch.Tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item.clone(), pair
+            is_regular_tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item.clone(), pair
         )
         if not self.reader.find_excluded_rows(pair[1], row_count).any():
             with suppress(Exception):
                 if (loss := self.replica.compute_loss(*pair)).isfinite():
                     return loss
         return self.replica.compute_loss(*labeled)
-
-
-def _can_concatenate(trees: Sequence[Any]) -> bool:
-    return all(
-        isinstance(leaf, torch.Tensor) and leaf.ndim > 0 and leaf.shape[1:] == leaves[0].shape[1:]
-        for leaves in zip(*map(tree_leaves, trees), strict=True)
-        for leaf in leaves
-    )

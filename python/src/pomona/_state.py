@@ -213,6 +213,8 @@ def _restore_slot(slot: Any, owner: object, value: object) -> None:
 
 
 def _restore_array(values: NDArray[Any], content: NDArray[Any]) -> None:
+    if values.dtype != content.dtype:
+        values.dtype = content.dtype  # type: ignore[misc]
     if values.shape != content.shape:
         values.resize(content.shape, refcheck=False)
     if not values.flags.writeable:

@@ -200,11 +200,26 @@ def load_weights(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
     }
     if names := sorted(name for name, array in arrays.items() if not array.flags.writeable):
         raise ValueError(f"the model's NumPy arrays {names[:10]} are read-only, and differ from those of tensors")
+    # An expanded tensor stores one element for each dimension whose stride is 0.
+    indexes = {name: _index_stored_elements(destinations[name]) for name in values}
+    for name, index in indexes.items():
+        if index and not torch.allclose(values[name], values[name][index], 0, 0, equal_nan=True):
+            raise ValueError(f"the model's {name!r} is expanded, and cannot hold the value in tensors: clone it")
     with torch.no_grad():
-        for name, value in values.items():
-            destinations[name].copy_(value)
+        for name, index in indexes.items():
+            if index:
+                destinations[name][index].copy_(values[name][index])
+            else:
+                destinations[name].copy_(values[name])
     for name, array in arrays.items():
         np.copyto(array, frozen[name].numpy())
+
+
+def _index_stored_elements(tensor: torch.Tensor) -> tuple[slice, ...]:
+    """Return an empty tuple unless `tensor` is expanded."""
+    if tensor.layout != torch.strided or all(tensor.stride()):
+        return ()
+    return tuple(slice(None) if stride else slice(1) for stride in tensor.stride())
 
 
 def find_digest(names: Collection[str]) -> str | None:

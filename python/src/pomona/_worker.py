@@ -40,6 +40,8 @@ class Outcome:
     atypical_count: int = 0
     # The values that are in no worker's final total: evaluated rows, and the sums of processes that have exited.
     partial_totals: list[NDArray[Any]] = field(default_factory=list)
+    # The number of patients with `PatientResult.is_loss_split`.
+    split_loss_count: int = 0
 
     @property
     def has_exception(self) -> bool:
@@ -49,6 +51,7 @@ class Outcome:
         self.zeroed_counts += other.zeroed_counts
         self.truncated_count += other.truncated_count
         self.atypical_count += other.atypical_count
+        self.split_loss_count += other.split_loss_count
         self.partial_totals += other.partial_totals
 
 
@@ -134,7 +137,12 @@ class RoundWorker:
             # Ending the round would show the operator, without noise, that such a patient was sampled.
             return Outcome(zeroed_counts=Counter([type(error).__name__]))
         counts = Counter({self._total.zeroing_cause: zeroed_count})
-        return Outcome(counts, int(used_row_count < row_count), partial_totals=self._total.take_unshared_values())
+        return Outcome(
+            counts,
+            int(used_row_count < row_count),
+            partial_totals=self._total.take_unshared_values(),
+            split_loss_count=int(result.is_loss_split),
+        )
 
     def _create_last_outcome(self, cause: type[Exception]) -> Outcome:
         return Outcome(Counter([cause.__name__]), partial_totals=[self._total.get_values()])

@@ -330,6 +330,14 @@ class _Trainer:
                 dict(outcome.zeroed_counts),
                 outcome.truncated_count,
             )
+        if outcome.split_loss_count:
+            _logger.warning(
+                "%s: loss_function received the rows of %d patients one at a time, because it needs an output or a "
+                "target that cannot be concatenated: pad the rows if it weighs, sums or compares them; this count "
+                "must not leave the hospital",
+                self._study.name,
+                outcome.split_loss_count,
+            )
         if outcome.atypical_count and self._options.has_uniform_shapes:
             _logger.warning(
                 "%s: has_uniform_shapes is True, but %d patients differ from example_item in structure, shapes or "

@@ -1,0 +1,14 @@
+# With rows of varying shape, an unused output changed the loss
+
+Found by a model tester. A model returned attention weights beside its logits, and the released step had cosine 0.18 with the right one.
+
+**Cause.** If any output could not be concatenated, the loss function received each row alone, which cancels class weights. The other outputs were always
+concatenated along their first dimension.
+
+**Fix.** Each tensor is joined separately, along the dimension that grew in the existing synthetic calls. One that cannot be joined is replaced by an object that
+detects any use. Only a use makes the loss the mean of the rows' losses, with a warning.
+
+**Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
+mask, which only the caller knows. No item may be read before joining, so it cannot be refused.
+
+**Tests.** `test_concatenation.py`, in which `test_sum_over_a_ragged_output_covers_all_rows` is expected to fail.

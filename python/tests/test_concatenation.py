@@ -1,0 +1,90 @@
+"""Rows that run separately must give the loss of the same rows in one padded call."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from local_round import LocalTrainer, compute_losses, sum_clipped_gradients
+
+OWNERS = [0, 0, 0, 1, 1, 2]
+CLASS_WEIGHTS = torch.tensor([1.0, 9.0])
+
+
+class VisitModel(nn.Linear):
+    def __init__(self, build_outputs):
+        super().__init__(3, 2)
+        self.build_outputs = build_outputs
+
+    def forward(self, inputs):
+        return self.build_outputs(self, super().forward(inputs.sum(1)), inputs)
+
+
+def create_datasets(labels=(0, 1, 1, 0, 1, 0)):
+    """Return items of varying length, and the same items padded with zeros."""
+    items = [(torch.randn(length, 3), label) for length, label in zip([2, 4, 3, 1, 4, 2], labels, strict=True)]
+    return items, [(functional.pad(inputs, (0, 0, 0, 4 - len(inputs))), label) for inputs, label in items]
+
+
+def compute_weighted_loss(outputs, labels):
+    return functional.cross_entropy(outputs["logits"], labels, CLASS_WEIGHTS)
+
+
+def check_gradient(build_outputs, loss_function):
+    model, (items, padded) = VisitModel(build_outputs), create_datasets()
+    actual = LocalTrainer(model, items, OWNERS, loss_function, clip_norm=1e3, example_item=padded[0]).run_round()
+    expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, loss_function), 1e3)
+    assert actual == pytest.approx(expected, abs=1e-4)
+
+
+def add_attention(_, logits, inputs):
+    return {"logits": logits, "attention": inputs.sum(2) * logits[:, :1]}
+
+
+@pytest.mark.parametrize(
+    ("build_outputs", "loss_function"),
+    [
+        (add_attention, compute_weighted_loss),
+        (lambda _, x, inputs: {"logits": x, "a": None, "b": x.sum(), "c": inputs.shape[1]}, compute_weighted_loss),
+        (lambda _, x, __: {"logits": x.squeeze()}, compute_weighted_loss),
+        (lambda _, x, __: x[None], lambda x, y: compute_weighted_loss({"logits": x[-1]}, y)),
+        (lambda model, x, _: {"logits": x, "a": model.bias}, lambda x, y: compute_weighted_loss(x, y) + x["a"].sum()),
+    ],
+    ids=["unused attention", "unused scalars", "squeeze", "rows in the second dimension", "parameter"],
+)
+def test_loss_receives_all_rows_of_varying_length(build_outputs, loss_function, caplog):
+    def compute_loss(outputs, labels):
+        if isinstance(outputs, dict):
+            outputs["logits"] = torch.atleast_2d(outputs["logits"])
+        return loss_function(outputs, labels)
+
+    check_gradient(build_outputs, compute_loss)
+    assert not caplog.text
+
+
+def compute_guarded_loss(outputs, _):
+    try:
+        return outputs["attention"].sum(1)
+    except TypeError:
+        return outputs["logits"]
+
+
+@pytest.mark.parametrize("loss_function", [lambda outputs, _: outputs["attention"].sum(1), compute_guarded_loss])
+def test_loss_that_needs_a_ragged_output_is_averaged_with_a_warning(loss_function, caplog):
+    check_gradient(add_attention, loss_function)
+    assert "the rows of 2 patients one at a time" in caplog.text
+
+
+@pytest.mark.xfail(reason="only the caller knows how to pad the rows", raises=AssertionError, strict=True)
+def test_sum_over_a_ragged_output_covers_all_rows():
+    check_gradient(add_attention, lambda outputs, _: outputs["attention"].sum())
+
+
+def test_evaluation_ignores_an_unused_ragged_output(caplog):
+    model, (items, padded) = VisitModel(add_attention), create_datasets((0, -100, 1, 0, 1, 0))
+    rows = LocalTrainer(model, items, OWNERS, compute_weighted_loss, task="binary", example_item=padded[0]).run_round()
+    expected = np.array([loss.item() for loss in compute_losses(model, padded, OWNERS, compute_weighted_loss)])
+    assert rows["patient"].tolist() == [0, 0, 1, 1, 2]
+    assert rows["loss"] == pytest.approx(expected[rows["patient"]], abs=1e-5)
+    assert not caplog.text

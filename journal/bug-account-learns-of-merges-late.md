@@ -3,13 +3,17 @@
 Found by a model that read the [fix for merges](bug-account-ignores-merges-and-reassigned-policies.md). The ledger enforces both, so they matter only if it
 later loses the merge or its charges. An operator that lies can hide a merge from any account.
 
-**Open, for the delay.** A merge is on the duplicate's shard, and nothing that a client receives in a round shows it. A denial would not do as a trigger:
-the hospital stops naming the duplicate, and the tokens may be in different studies. Asking before every join was tried, at b1b1034, and made the
-test's account omit the person. It lists all of the account's patients: with a million on a local cluster, selecting 2,000 took 80 ms instead of 0.04 ms, and each join of each
-study would read 5 MB from the ledger. The join must also wait for every shard, or it can still miss a merge, so one shard's outage would delay every study. It was dropped.
-A count of merges that a client could poll would save the bytes but not that wait, and would show a hospital the merges of others.
+**Cause of the delay.** The only query listed all of the account's patients, 5 MB for a million, so it ran hourly. Running it before every join worked, at
+b1b1034, but made each join wait for every shard.
+
+**Fix.** For an empty `patient_set`, `GetPatientPolicies` lists from memory the hospital's duplicates and their persons' token counts. An agent polls each shard in
+the background, at random times, and reads the kept token of only a new or changed duplicate. A shard has at most one background poll in progress. With 16 shards, an account
+learns of a merge within 48 s. No read can make that zero, because a merge may follow it.
+
+**Cost.** On average, at most one small read for each agent every 2 s.
 
 **Open, for the cost.** An account keeps one total for each token, and not the rounds that had it. The totals give no bound for sampled rounds, so the account
 could only exhaust every person whose tokens both have spend. The ledger's figure covers all hospitals, and cannot be divided among them.
 
-**Tests.** `TestAccountLearnsMergeByTheNextRound` and `TestAccountCountsReleaseThatHadBothTokens` are expected to fail.
+**Tests.** `TestAccountLearnsMergeByTheNextRound`, `TestMergePollsHaveABoundedRateAndListOnlyNewDuplicates` and `TestClientReadsMergesOfItsPatients`.
+`TestAccountCountsReleaseThatHadBothTokens` is expected to fail.

@@ -9,7 +9,9 @@ committed but unreleased, or the ledger does not answer, the client drops out un
 
 **Cost.** Up to 1 s of such a round's window, or the attempt.
 
-**Not changed.** If the other round is undecided, the ledger holds as much for it as the account does. The account then differs because it is strict, has
+**Open.** If the other round is undecided, the ledger holds as much for it as the account does. The account then differs because it is strict, has
 uploads of unknown outcome, or the ledger is wrong, and it overrides the admission as promised. Dropping out there would cost a large hospital most rounds.
+Holding the allowance before the join would also hold it for patients whom the ledger denies, so a study that has reached its ceiling could keep them from all others. Neither was built.
+No spend is understated, and the charge is not repeated while the account omits the patient, because the next join does not name them.
 
-**Tests.** `TestHoldSettlesUploadsThatBlockAdmittedPatients` and `TestUploadChargeFollowsTheAttempt`.
+**Tests.** `TestHoldSettlesUploadsThatBlockAdmittedPatients` and `TestUploadChargeFollowsTheAttempt`. `TestStrictAccountOmitsNoAdmittedPatient` is expected to fail.

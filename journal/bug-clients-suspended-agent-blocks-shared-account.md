@@ -4,9 +4,13 @@ Found by a model tester. The other agent logged nothing, and ignored SIGTERM.
 
 **Cause.** `flock` had no timeout.
 
-**Fix.** The wait ends after 20 s, or at shutdown, with an error that names the lock file. So does the wait for the lock of the approvals.
+**Fix.** The wait ends at shutdown. After 10 s, a waiter preempts the holder: it replaces a second lock file, removes any temporary snapshot, and
+rewrites the account. The former holder's writes then reach only an unlinked file, and its transaction fails. `account/writerlock.go` has the argument.
+The wait for the lock of the approvals ends after 20 s.
 
-**Cost.** The other agents still miss rounds until the holder resumes or ends, because a live lock cannot be broken safely: an agent of
-version 2 that resumes would write at its earlier offset, or rename its snapshot over the file, and so erase the others' spend.
+**Cost.** Each transaction makes about ten more system calls. A compaction of over 10 s is repeated by a waiter, with a doubled timeout.
 
-**Test.** `TestWaitForLockEnds`. `TestSuspendedLockHolderBlocksOtherAgents` is expected to fail.
+**Agents of version 2** are excluded by a shared lock on the first lock file. One that resumes would write at its earlier offset, or rename its snapshot
+over the file, so it is never preempted: the wait for it ends after 20 s, with an error that names the file. Nor can it preempt another.
+
+**Tests.** `TestSuspendedLockHolderIsPreemptedAndErasesNothing`, `TestIncompletePreemptionDoublesTheTimeout`, `TestFileLockExcludesSecondVersion` and `TestWaitForLockEnds`.

@@ -13,6 +13,7 @@ It ran no case for this. *Open* means that a change of the code could still help
 | `pomona init` kept every party's key by default | [Only for loopback hosts](bug-known-init-keeps-all-keys.md) |
 | Each agent had its own account | [One for the hospital](bug-known-agents-separate-accounts.md) |
 | A `Config` that a program fills in had no account | [It has a default](bug-filled-config-keeps-no-account.md) |
+| A `Config` that a program fills in could restart on an old manifest | [It stores newer ones](bug-filled-config-restarts-on-old-manifest.md) |
 | The API counted the operator's equal prior spends once | [They are added](bug-known-operator-prior-spend-counted-once.md) |
 | A wrong file withdrew other hospitals' patients | [That needs a flag](bug-known-foreign-withdrawal.md) |
 | `budget reserve` succeeded with denied patients | [It exits with 1](bug-known-reserve-exits-0-with-denied.md) |
@@ -26,8 +27,7 @@ It ran no case for this. *Open* means that a change of the code could still help
 
 | Caveat | State |
 | --- | --- |
-| A `Config` that a program fills in can restart on an old manifest | It has no file in which to store a newer one. |
-| At a sampling rate of 1, all rows together can make `train_model` late | One patient has at most a tenth of the window, and so can still decide that. |
+| At a sampling rate of 1, all rows together can make `train_model` late | A known issue, after [a failed attempt](bug-python-all-rows-make-round-late.md). |
 
 ## Inherent
 

@@ -495,7 +495,7 @@ UNDETECTED_MARKER = pytest.mark.xfail(
         pytest.param(
             "multiclass",
             -100,
-            lambda x, y: functional.cross_entropy(x, y) - x.log_softmax(1).mean(),
+            lambda x, y: functional.cross_entropy(x, y) - (9 * x**3).log_softmax(1).mean(),
             marks=UNDETECTED_MARKER,
         ),
         pytest.param("multiclass", -2, compute_indexed_loss, marks=UNDETECTED_MARKER),

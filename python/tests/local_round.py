@@ -71,6 +71,7 @@ class LocalTrainer:
             is_evaluation=self.is_evaluation,
             _add_clipped_sum=lambda vector, _: results.append(vector),
             _add_encoded_evaluations=results.append,
+            _add_unlabeled_patients=lambda patients: setattr(self, "unlabeled_count", len(patients)),
         )
         if is_same_key:
             self.trainer._key_generator = np.random.default_rng(0)

@@ -628,3 +628,31 @@ class ClassAttributeLoss(MaskedLoss):
 def test_ignore_index_of_a_class_or_a_wrapped_loss_applies(create_loss):
     rows = evaluate_rows(build_identity(3), TensorDataset(torch.zeros(6, 3), LABELS), create_loss(), "multiclass")
     assert rows["label"].tolist() == [1, 2, 2, 1]
+
+
+@pytest.mark.parametrize(
+    "loss_function",
+    [
+        nn.PoissonNLLLoss(),
+        lambda x, y: functional.gaussian_nll_loss(x, y, x.exp()),
+        pytest.param(
+            lambda x, y: x.exp() - x * y,
+            marks=pytest.mark.xfail(reason="a formula's range is unknown", raises=pytest.fail.Exception, strict=True),
+        ),
+    ],
+)
+def test_loss_that_can_be_negative_is_refused(loss_function):
+    arguments = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.full((4, 1), 9.0)), range(4)
+    assert (LocalTrainer(*arguments, nn.PoissonNLLLoss(full=True), task="regression").run_round()["loss"] > 0).all()
+    LocalTrainer(*arguments, lambda x, y: loss_function(x, y) + 7, task="regression")
+    with pytest.raises(ValueError, match="can be negative"):
+        LocalTrainer(*arguments, loss_function, task="regression")
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_unlabeled_patients_are_not_reported_as_failures(vectorize):
+    dataset = TensorDataset(torch.eye(5), torch.tensor([0, -100, 7, -100, 1]))
+    trainer = LocalTrainer(
+        nn.Linear(5, 3), dataset, range(5), nn.CrossEntropyLoss(), task="multiclass", vectorize=vectorize
+    )
+    assert (len(trainer.run_round()), trainer.unlabeled_count) == (2, 2)

@@ -255,3 +255,12 @@ def test_sparse_column_is_refused():
     dataset = TensorDataset(torch.eye(4).to_sparse(), torch.ones(4, 1))
     with pytest.raises(ValueError, match="to_dense"):
         LocalTrainer(nn.Linear(4, 1), dataset, range(4), nn.MSELoss())
+
+
+def test_trainable_tensor_outside_the_model_is_refused():
+    dataset, head = TensorDataset(torch.eye(4), torch.ones(4, 1)), nn.Linear(2, 1)
+    arguments = nn.Linear(4, 2), dataset, range(4), lambda outputs, targets: (head(outputs) - targets).square()
+    with pytest.raises(ValueError, match="not parameters of the model"):
+        LocalTrainer(*arguments)
+    head.requires_grad_(False)
+    assert LocalTrainer(*arguments).run_round().any()

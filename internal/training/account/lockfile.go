@@ -80,6 +80,15 @@ func unlockFile(file *os.File) { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }
 type syncMark struct {
 	SnapshotHeader [frameHeaderBytes]byte
 	SyncedBytes    int64
+	// LockInode is that of the lock file to which the mark was written.
+	LockInode uint64
+}
+
+// readInode returns 0 after an error.
+func readInode(file *os.File) uint64 {
+	var status unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &status)
+	return status.Ino
 }
 
 // writeSyncMark ignores errors, which leave an earlier mark or an invalid one.

@@ -225,3 +225,12 @@ func TestReconciliationAddsUpAMergedPerson(t *testing.T) {
 		t.Errorf("a duplicate has CommittedUnits %d, expected the person's %d", balances[3].CommittedUnits, 2*worstCaseUnits)
 	}
 }
+
+func TestCopyWithANewerLockFileIsReadable(t *testing.T) {
+	options, content, lastOffset := writeTwoUploads(t)
+	testutil.RequireNoError(t, openAccount(t, options).store.syncFile())
+	path, mark := options.Path+"-copy", testutil.Must(os.ReadFile(options.Path+".lock"))
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, content[:lastOffset], 0o600), os.WriteFile(path+".lock", mark, 0o600)))
+	_, err := readState(path)
+	testutil.RequireNoError(t, err)
+}

@@ -119,7 +119,10 @@ func readState(path string) (*state, error) {
 	// The mark is read first, so that it covers no frame that is appended later. A copy of an account may have no lock file.
 	var mark syncMark
 	if lockFile, err := os.Open(path + ".lock"); err == nil {
-		mark, _ = readSyncMark(lockFile)
+		// The lock file of a copy may be newer than its account file.
+		if stored, _ := readSyncMark(lockFile); stored.LockInode == readInode(lockFile) {
+			mark = stored
+		}
 		_ = lockFile.Close()
 	}
 	data, err := os.ReadFile(path)
@@ -375,7 +378,7 @@ func (store *store) closeFile() {
 // syncFile makes all earlier transactions durable, without blocking later ones.
 func (store *store) syncFile() error {
 	store.mutex.Lock()
-	file, mark := store.file, syncMark{store.replay.snapshotHeader, store.replay.appliedBytes}
+	file, mark := store.file, syncMark{store.replay.snapshotHeader, store.replay.appliedBytes, readInode(store.lockFile)}
 	store.mutex.Unlock()
 	var err error
 	if file != nil {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
@@ -53,6 +54,9 @@ func (update *Update) Evaluate(ctx context.Context, model *model.Model, evaluato
 func (update *Update) AddEvaluation(index patient.Index, rows []evaluation.Row) error {
 	if err := update.attempt.checkRoundKind(true); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(rows, func(row evaluation.Row) bool { return row.Loss < 0 }) && !update.hasNegativeLoss.Swap(true) {
+		update.attempt.getLogger().Warn("a negative loss counts as 0: add a constant to the loss function")
 	}
 	spec := update.attempt.feed.spec
 	vector := make([]float32, evaluation.CountCoordinates(spec.GetEvaluation()))

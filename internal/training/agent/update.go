@@ -39,6 +39,9 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 // With a secret sample, nothing that leaves the process may depend on the sample. So the schedule
 // is fixed before the coins are drawn, and no failure of the trainer reaches Seal or Send.
 type Update struct {
+	// hasNegativeLoss limits its warning to one for each update.
+	hasNegativeLoss atomic.Bool
+
 	attempt           *Attempt
 	session           *secagg.Session
 	assignment        *secagg.Assignment

@@ -9,6 +9,7 @@ from types import MethodType
 from typing import Any
 
 import torch
+from torch.nn.functional import gaussian_nll_loss, poisson_nll_loss
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
@@ -242,10 +243,32 @@ def find_loss_convention(
     )
 
 
+class _SignedLossRecorder(TorchFunctionMode):
+    """Records the result of a loss of PyTorch that can be negative."""
+
+    signed_loss: torch.Tensor | None = None
+
+    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        keywords = restore_keywords(function, keywords)
+        result = function(*arguments, **keywords)
+        if function is gaussian_nll_loss or (function is poisson_nll_loss and not keywords.get("full")):
+            self.signed_loss = result
+        return result
+
+
 def _has_row_losses(replica: Replica, rows: Rows) -> bool:
+    """Raise EvaluationError if the loss function returns an unchanged signed loss."""
     inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
     with replica.isolate_call(0):
-        return replica.loss_function(replica.call_model(inputs), targets).shape[:1] == (rows.row_count,)
+        outputs = replica.call_model(inputs)
+        with _SignedLossRecorder() as recorder:
+            losses = replica.loss_function(outputs, targets)
+    if losses is recorder.signed_loss:
+        raise EvaluationError(
+            "loss_function can be negative, and evaluation rounds count a negative loss as 0: pass full=True to a "
+            "Poisson loss, or add 7 to a Gaussian one, neither of which changes the gradient"
+        )
+    return losses.shape[:1] == (rows.row_count,)
 
 
 def _find_ignore_index(function: Any) -> Any:

@@ -28,6 +28,7 @@ from pomona._preflight import (
     find_synthetic_rows,
     generate_weights,
     measure_activation_bytes,
+    refuse_outside_parameters,
 )
 from pomona._processes import WorkerPool, use_one_thread
 from pomona._randomness import (
@@ -169,7 +170,8 @@ class Engine:
         options, replica, self._synthetic_total = self._options, self._sequential.replica, self._create_total()
         layout = self._get_declared_layout()
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
-        self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
+        with refuse_outside_parameters(self._sequential):
+            self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
         self._sequential.joiner.is_recording = False
         if isinstance(total := self._synthetic_total, EvaluationTotal):
             patients = map(self._synthetic.generate, row_counts)

@@ -4,8 +4,8 @@ Whether a hospital joins, and how it batches, must not depend on one patient's r
 rows, which have only the layout of a table's columns or of `example_item`. No item is read before a round.
 """
 
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -101,6 +101,33 @@ def find_synthetic_rows(
         f"{[tuple(shape) for shape in layout.shapes]} of dtypes {list(layout.dtypes)}: "
         f"{type(cause).__name__}: {cause}; {remedy}"
     ) from cause
+
+
+@contextmanager
+def refuse_outside_parameters(runner: SequentialRunner) -> Iterator[None]:
+    """Raise ValueError if a loss in the block has a gradient for a lasting tensor that is not in the study."""
+    leaf_ids: set[int] = set()
+    runner.observe_loss = lambda loss: leaf_ids.update(map(id, _iterate_leaves(loss)))
+    yield
+    runner.observe_loss = None
+    leaf_ids -= set(map(id, runner.replica.parameters.values()))
+    if shapes := [tuple(tensor.shape) for tensor in runner.replica.tensors if id(tensor) in leaf_ids]:
+        raise ValueError(
+            f"the loss depends on trainable tensors of shapes {shapes[:10]} that are not parameters of the model, and "
+            "would never be trained: register them in the model, or give them equal values at all hospitals and call "
+            "requires_grad_(False)"
+        )
+
+
+def _iterate_leaves(loss: torch.Tensor) -> Iterator[torch.Tensor]:
+    pending: list[Any] = [loss.grad_fn]
+    visited = set()
+    while pending:
+        if (node := pending.pop()) is not None and node not in visited:
+            visited.add(node)
+            pending.extend(child for child, _ in node.next_functions)
+            if hasattr(node, "variable"):
+                yield node.variable
 
 
 def check_repeatability(runner: SequentialRunner, rows: Rows) -> None:

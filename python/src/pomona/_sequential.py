@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
 from typing import Any, NamedTuple
 
@@ -77,6 +77,8 @@ class SequentialRunner:
         # In evaluation, it finds the rows that the loss function must not receive.
         self.reader: PredictionReader | None = None
         self.joiner = RowJoiner()
+        # It receives each training loss before the backward pass.
+        self.observe_loss: Callable[[torch.Tensor], object] | None = None
 
     def run_patient(
         self,
@@ -109,6 +111,8 @@ class SequentialRunner:
             joined_result = self._compute_joined_loss(pairs, sum(row_counts)) if len(pairs) > 1 else None
             loss, calls = joined_result or self._compute_mean_loss(pairs, row_counts)
         if self.replica.is_training:
+            if self.observe_loss is not None:
+                self.observe_loss(loss)
             # Reentrant activation checkpointing does not support torch.autograd.grad.
             torch.autograd.backward(loss)
         return loss, calls, len(pairs) > 1 and joined_result is None

@@ -284,7 +284,9 @@ class CallTracer:
         self._replica, parameters = replica, replica.parameters.values()
         with replica.isolate_call(0):
             if replica.has_derived_state:
-                raise VectorizationError("a module's train() or eval() uses tensors, or a NumPy array views a parameter")
+                raise VectorizationError(
+                    "a module's train() or eval() uses tensors, or a NumPy array views a parameter"
+                )
             if any(map(has_gradient_hooks, parameters)):
                 raise VectorizationError("a parameter has a gradient hook")
             tensors = [tensor for tensor in replica.tensors if has_plain_storage(tensor)]

@@ -303,11 +303,16 @@ class _Trainer:
             current._add_clipped_sum(vector, len(current.patients) - zeroed_count)
 
     def evaluate_round(self, current: Round, dataset: Dataset[Any]) -> None:
-        if not (totals := self._run_round(current, dataset)[0]):
+        totals, zeroed_count = self._run_round(current, dataset)
+        if not totals:
             return
         rows = np.concatenate(totals)
         if not current.is_expired:
             current._add_encoded_evaluations(rows)
+            # The other patients are unlabeled or have failed. Both add nothing, so only their numbers matter.
+            others = np.setdiff1d([patient._ledger_index for patient in current.patients], rows["patient"])
+            if len(others) > zeroed_count:
+                current._add_unlabeled_patients(others[zeroed_count:])
 
     def _get_cohort(self, is_evaluation: bool) -> _Cohort:
         return self._study._evaluation_cohort if is_evaluation else self._study._training_cohort

@@ -41,6 +41,8 @@ var (
 	ErrNotApproved = errors.New("not approved")
 	// ErrRevoked is the ErrNotApproved of a study that was revoked.
 	ErrRevoked = fmt.Errorf("was revoked, and is %w", ErrNotApproved)
+	// errSuspended is the ErrNotApproved of a record with IsSuspended.
+	errSuspended = fmt.Errorf("%w until you approve it again", ErrNotApproved)
 	// ErrRoundLimit means that the agent has joined all the rounds that were approved.
 	ErrRoundLimit = errors.New("all approved rounds are used")
 )
@@ -184,7 +186,7 @@ func (store *Store) FindApproval(study string) (Record, error) {
 	}
 	if record.IsSuspended {
 		return Record{}, fmt.Errorf("the approval of study %q is a copy or has a corrupt round count, and may lack a revocation "+
-			"or used rounds, so it is %w until you approve it again", study, ErrNotApproved)
+			"or used rounds, so it is %w", study, errSuspended)
 	}
 	return record, err
 }
@@ -262,10 +264,13 @@ func (store *Store) RevokeStudy(study string) (Record, error) {
 	if err := studyspec.ValidateName(study); err != nil {
 		return Record{}, err
 	}
-	return store.replaceRecord(func() (Record, error) {
+	hasMarker := false
+	record, err := store.replaceRecord(func() (Record, error) {
 		record, err := store.readRecord(study)
 		if err == nil {
 			record.IsRevoked = true
+			// The marker is first, because it needs no free block.
+			hasMarker = store.updateRevocationMarker(record) == nil
 			return record, nil
 		}
 		if err := store.updateRevocationMarker(Record{Study: study, IsRevoked: true}); err != nil {
@@ -277,6 +282,10 @@ func (store *Store) RevokeStudy(study string) (Record, error) {
 		}
 		return Record{}, fmt.Errorf("study %q is now revoked, but its record is unreadable: %w", study, err)
 	})
+	if err != nil && hasMarker {
+		err = fmt.Errorf("study %q is now revoked, but its record cannot be written: %w", study, err)
+	}
+	return record, err
 }
 
 // UseRound durably counts round against the limit. The agent may train in the round only if it succeeds.

@@ -119,12 +119,16 @@ func (store *Store) createMarker(study string) error {
 	return errors.Join(errs...)
 }
 
-// CheckRevocation fails with ErrRevoked if study was revoked. It requires no approval, and any study passes if store is nil.
+// CheckRevocation fails with ErrRevoked if study was revoked or its approval is suspended. It requires no approval, and
+// any study passes if store is nil.
 func (store *Store) CheckRevocation(study string) error {
 	if store == nil {
 		return nil
 	}
 	_, err := store.FindApproval(study)
+	if errors.Is(err, errSuspended) {
+		return fmt.Errorf("%w: the agent assumes that it %w", err, ErrRevoked)
+	}
 	if errors.Is(err, ErrNotApproved) && !errors.Is(err, ErrRevoked) {
 		return nil
 	}

@@ -1,6 +1,11 @@
 package approval
 
 import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -18,4 +23,37 @@ func TestNamesWithPeriodsHaveDistinctMarkers(t *testing.T) {
 	if path := buildPath("icu", "adult.sepsis"); path == buildPath("icu.adult", "sepsis") {
 		t.Errorf("two agents have the marker %s, expected one each", path)
 	}
+}
+
+func TestSuspendedApprovalStopsAGoProgram(t *testing.T) {
+	store := openApprovedStore(t, 2)
+	copied := &Store{filepath.Join(t.TempDir(), "copy"), store.markerPrefixes}
+	expectError(t, os.CopyFS(copied.directory, os.DirFS(store.directory)), nil)
+	expectError(t, copied.CheckRevocation("heart"), ErrRevoked)
+	expectError(t, copied.CheckRevocation("other"), nil)
+	_, err := copied.ApproveStudy("heart", testHash, 2)
+	expectError(t, errors.Join(err, copied.CheckRevocation("heart")), nil)
+}
+
+// The limit applies to a whole process, so the test repeats itself in a child.
+func TestFullDiskPreventsJoinsAndAllowsRevocation(t *testing.T) {
+	const variable = "POMONA_TEST_FULL_DISK"
+	if os.Getenv(variable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), variable+"=1")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	store := openApprovedStore(t, 2)
+	expectError(t, errors.Join(store.UseRound("heart", testHash, 1), store.CheckWritable()), nil)
+	var limit syscall.Rlimit
+	expectError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit), nil)
+	defer func() { expectError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit), nil) }()
+	expectError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}), nil)
+	expectError(t, store.CheckWritable(), syscall.EFBIG)
+	_, err := store.RevokeStudy("heart")
+	expectError(t, err, syscall.EFBIG)
+	expectError(t, store.CheckRevocation("heart"), ErrRevoked)
 }

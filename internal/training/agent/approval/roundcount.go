@@ -2,6 +2,7 @@ package approval
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -58,4 +59,20 @@ func (store *Store) writeRoundCount(record Record) error {
 		return err
 	}
 	return config.WriteSyncedFile(path, encodeRecord(recordFile{FormatVersion: formatVersion, Record: counted}), 0o600)
+}
+
+// CheckWritable fails if a directory that UseRound writes is full or read-only. An agent would otherwise join each attempt and drop out.
+func (store *Store) CheckWritable() error {
+	for _, directory := range []string{store.directory, filepath.Dir(store.markerPrefixes[0])} {
+		file, err := os.CreateTemp(directory, ".probe")
+		if err == nil {
+			removeErr := os.Remove(file.Name())
+			_, err = file.Write(make([]byte, maxRecordBytes))
+			err = errors.Join(err, removeErr, file.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("the used rounds cannot be written: %w", err)
+		}
+	}
+	return nil
 }

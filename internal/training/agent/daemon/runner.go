@@ -168,6 +168,9 @@ func (guard attemptGuard) CheckAdmission() error {
 func (guard attemptGuard) CheckUpload() error { return guard.runner.checkApproval() }
 
 func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) error {
+	if err := runner.approvals.CheckWritable(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	detachSession := context.AfterFunc(runner.sessionCtx, cancel)

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -313,6 +314,12 @@ func (session *session) addToUpdate(request *request) error {
 		return update.AddClippedSum(sum, request.PatientCount)
 	case request.Operation == "add_evaluation" && isEvaluation:
 		return session.addEvaluation(request.payload)
+	case request.Operation == "add_unlabeled" && isEvaluation:
+		patients, err := decodeValues[client.PatientIndex](request.payload)
+		for _, value := range patients {
+			err = cmp.Or(err, update.AddEvaluation(session.placeholders.convertToIndex(value), nil))
+		}
+		return err
 	default:
 		return fmt.Errorf("operation is %.32q, which does not apply to a round with is_evaluation %t", request.Operation, isEvaluation)
 	}

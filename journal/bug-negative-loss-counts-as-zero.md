@@ -1,0 +1,12 @@
+# Evaluation counted a negative loss as 0
+
+Found by a model tester. With `nn.PoissonNLLLoss`, a round released 0.60 for -2.48.
+
+**Cause.** A loss is encoded in the range from 0 to `max_loss`.
+
+**Fix.** `train_model` refuses PyTorch's Poisson and Gaussian losses where they can be negative. The package and the agent warn of any other negative loss.
+
+**Open.** Clients of version 2 share that encoding in one sum, so another range needs a new setting. No check can bound a formula: synthetic rows miss the tester's
+case, and give negative values for valid losses, such as a divergence from targets that do not sum to 1.
+
+**Test.** `test_loss_that_can_be_negative_is_refused`, whose formula is expected to fail.

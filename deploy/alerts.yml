@@ -72,6 +72,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Attempts at {{ $labels.instance }} lack a quorum of trustees, and it releases no round"}
 
+      - alert: PomonaRoundNotReleased
+        # The range covers a move of the study between aggregators.
+        expr: sum(max_over_time(pomona_delayed_releases[1m])) > 0
+        for: 4m
+        labels: {severity: critical}
+        annotations: {summary: "A charged round has not been released for several minutes"}
+
       - alert: PomonaRoundNotUnmasked
         expr: increase(pomona_attempts_total{result="unmask_failed"}[1h]) > 0
         labels: {severity: critical}

@@ -112,3 +112,18 @@ tests:
           - {labels: '{alertname="PomonaOverloaded",instance="busy"}', value: 1}
           - {labels: '{alertname="PomonaProcessDown",instance="down"}', value: 1}
           - {labels: '{alertname="PomonaProcessDown",instance="recovering"}', value: 1}
+
+  - name: releases
+    interval: 15s
+    input_series:
+      # One release is delayed for 2 minutes. From minute 10, another moves between the aggregators.
+      - {series: 'pomona_delayed_releases{instance="a"}', values: 1x7 0x31 1x7 0x40}
+      - {series: 'pomona_delayed_releases{instance="b"}', values: 0x48 1x40}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[10m])
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PomonaRoundNotReleased"}', value: 1}

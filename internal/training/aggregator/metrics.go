@@ -72,9 +72,19 @@ func (aggregator *aggregator) registerMonitoring(ctx context.Context) {
 			}
 			return studyCount
 		}),
+		monitoring.NewGauge("pomona_delayed_releases", "Charged rounds whose release this aggregator is retrying.", aggregator.countDelayedReleases),
 	)
 	monitoring.Register(ctx, &aggregator.refusals)
 	monitoring.MarkReady(ctx)
+}
+
+func (aggregator *aggregator) countDelayedReleases() (roundCount float64) {
+	for _, runner := range aggregator.runnersByStudy.Range {
+		if runner.(*studyRunner).isReleaseDelayed.Load() {
+			roundCount++
+		}
+	}
+	return roundCount
 }
 
 // stageLog logs and measures the stages of one attempt, each with the time since the previous one.

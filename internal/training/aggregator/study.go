@@ -44,6 +44,8 @@ type studyRunner struct {
 	requestArrived  chan struct{}
 	// assignmentNumber is the study's when the runner started. The runner ends once it changes.
 	assignmentNumber uint64
+	// isReleaseDelayed is set while the study has a round that the step which charged it did not release.
+	isReleaseDelayed atomic.Bool
 
 	// Only runStudy's goroutine uses the fields below.
 
@@ -140,6 +142,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err != nil {
 		return err
 	}
+	runner.isReleaseDelayed.Store(study.GetReleasePending())
 	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
 		return transport.Sleep(idleCtx, ledgerPollInterval)
 	}
@@ -204,7 +207,9 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		runner.confirmAbort(ctx)
 		return runner.waitBeforeRetry(idleCtx, attempt.plan)
 	}
-	return runner.releaseRound(ctx, committed)
+	err = runner.releaseRound(ctx, committed)
+	runner.isReleaseDelayed.Store(err != nil)
+	return err
 }
 
 // readStudy reads the study from the ledger, and publishes its state.

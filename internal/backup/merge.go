@@ -29,6 +29,15 @@ type mergedToken struct {
 	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
 	separateDeclarations []budget.Declaration
 	spend                budget.DuplicateSpend
+	// totals is set for a kept token. They are the values that were declared after the person's last merge.
+	totals []budget.Declaration
+}
+
+// isPersonTotal reports whether the lost ledger applied declared, which names token, to all of the person's tokens.
+func (token *mergedToken) isPersonTotal(declared budget.Declaration) bool {
+	tokenCount, keptState := token.suspension.State.TokenCount, token.kept.backupState
+	return !declared.IsSeparate && declared.DuplicateCount+1 == tokenCount &&
+		keptState.GetTokenCount() <= tokenCount && len(keptState.GetKeptDigest()) == 0
 }
 
 // isFinishedInBackup reports whether the backup of the kept token has all of the person's merges.
@@ -150,8 +159,19 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 		}
 	}
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
+	for _, shard := range state.shards {
+		shard.declarations = slices.DeleteFunc(shard.declarations, func(declared budget.Declaration) bool {
+			token := tokensByDigest[declared.Digest]
+			return token != nil && token.isPersonTotal(declared)
+		})
+	}
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
+		if token.isPersonTotal(declared) {
+			declared.Digest = token.kept.getDigest()
+			token.kept.totals = append(token.kept.totals, declared)
+			continue
+		}
 		if token.isFinishedInBackup() {
 			// No repeated merge will read the duplicate, whose shard may have been captured before the merge.
 			token = token.kept
@@ -214,6 +234,9 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 	for _, token := range state.shards[number].merged {
 		if isFinished := shard.ReplayMerge(token.suspension, state.caller); !isFinished && token.kept == token {
 			unfinishedCount++
+		}
+		for _, declared := range token.totals {
+			shard.ReplayDeclaration(declared)
 		}
 		if token.isFinishedInBackup() &&
 			slices.ContainsFunc(token.duplicates, func(duplicate *mergedToken) bool { return len(duplicate.separateDeclarations) > 0 }) {

@@ -10,6 +10,7 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -181,4 +182,80 @@ func TestRestoreAddsADuplicatesPriorSpendOfSecondVersion(t *testing.T) {
 			t.Errorf("budget is %v, expected committed_units 9", budget)
 		}
 	}
+}
+
+func TestRestoreKeepsTheOrderOfPriorSpendAndAMerge(t *testing.T) {
+	t.Parallel()
+	// Each pair has the units of the kept token and of the duplicate.
+	testCases := map[string]struct {
+		beforeBackup, beforeMerge, withoutReceipt, afterMerge []uint64
+		expectedUnits                                         uint64
+	}{
+		"restated for the kept token": {beforeBackup: []uint64{0, 30}, afterMerge: []uint64{30, 0}, expectedUnits: 30},
+		"raised for the duplicate":    {beforeBackup: []uint64{30, 0}, afterMerge: []uint64{0, 40}, expectedUnits: 40},
+		"enrolled in the gap":         {beforeMerge: []uint64{30, 40}, afterMerge: []uint64{80, 0}, expectedUnits: 80},
+		"repeated after the merge":    {beforeMerge: []uint64{30, 40}, afterMerge: []uint64{30, 40}, expectedUnits: 70},
+		// The first attempt of a call precedes the merge, and only its retry is answered.
+		"retried after the merge": {withoutReceipt: []uint64{30, 40}, afterMerge: []uint64{30, 40}, expectedUnits: 70},
+	}
+	topology := singleNodeTopology
+	topology.ShardCount = 3
+	cluster := startFixture(t, topology)
+	declareUnits := func(name string, units []uint64) {
+		if units != nil {
+			cluster.enrollTokens("standard", makeTokens(name, 2), units...)
+		}
+	}
+	mergeTokens := func(name string) (committedUnits uint64) {
+		tokens := makeTokens(name, 2)
+		return testutil.Must(cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[1]))).Budget.CommittedUnits
+	}
+	for name, testCase := range testCases {
+		declareUnits(name, testCase.beforeBackup)
+	}
+	cluster.createBackup()
+	for name, testCase := range testCases {
+		declareUnits(name, testCase.beforeMerge)
+		if testCase.withoutReceipt != nil {
+			testutil.Must(cluster.hospital.LedgerServiceClient.EnrollPatients(t.Context(), &pomonav1.EnrollPatientsRequest{
+				Policy: "standard", Tokens: patient.JoinTokens(makeTokens(name, 2)), PriorSpendUnits: testCase.withoutReceipt,
+			}))
+		}
+		mergeTokens(name)
+		declareUnits(name, testCase.afterMerge)
+	}
+	for restoreCount := range 3 {
+		if restoreCount > 0 {
+			cluster.destroyLedger()
+			cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+		}
+		for name, testCase := range testCases {
+			restoredUnits := mergeTokens(name)
+			declareUnits(name, testCase.afterMerge)
+			if repeatedUnits := mergeTokens(name); restoredUnits != testCase.expectedUnits || repeatedUnits != restoredUnits {
+				t.Errorf("%s: committed_units is %d after %d restores, and %d after a repeated import, expected %d",
+					name, restoredUnits, restoreCount, repeatedUnits, testCase.expectedUnits)
+			}
+		}
+	}
+}
+
+// This test shows an open bug, and is expected to fail: a receipt has the number of the person's tokens, and not the tokens.
+func TestRestoreKeepsATotalStatedBetweenTwoMerges(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 3)
+	mergeToken := func(duplicate int) (committedUnits uint64) {
+		return testutil.Must(cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[duplicate]))).Budget.CommittedUnits
+	}
+	cluster.enrollTokens("standard", tokens, 0, 30, 0)
+	cluster.createBackup()
+	mergeToken(1)
+	cluster.enrollTokens("standard", tokens[:1], 30)
+	lostUnits := mergeToken(2)
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	if units := mergeToken(2); lostUnits != 30 || units != 60 {
+		t.Fatalf("committed_units was %d and is %d: if the bug is fixed, make this the expected result and delete the known issue", lostUnits, units)
+	}
+	t.Skip("expected failure: the restated prior spend counts twice")
 }

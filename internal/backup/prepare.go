@@ -426,7 +426,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 			withdrawalCount++
 		}
 	}
-	// A value that precedes a merge is added to the other tokens' values, which is the worse case.
+	// A value that may precede a merge is added to the other tokens' values, which is the worse case.
 	for _, declared := range state.shards[number].declarations {
 		shard.RestoreDeclaration(declared)
 	}

@@ -139,7 +139,9 @@ func (state *preparation) addReceipt(party string, stored receipt.Receipt) error
 // addDeclarations adds the receipt of an enrollment. One from the previous release has only the prior spend.
 func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 	order := state.findPolicy(stored.Policy).GetOrder()
+	duplicateCounts := make([]uint32, len(stored.PriorSpendUnits))
 	if enrollment := stored.Details.Enrollment; enrollment != nil {
+		copy(duplicateCounts, enrollment.DuplicateCounts)
 		policy, err := state.addEnrollment(enrollment)
 		if err != nil {
 			return err
@@ -156,7 +158,7 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 		shard.declarations = append(shard.declarations, budget.Declaration{
 			Digest: stored.GetDigest(position), Hospital: stored.Hospital, Units: units, Order: order, IsShared: stored.IsShared,
 			// An upgraded node or caller writes the current format while version 2 still applies its calls.
-			IsSeparate: state.report.PrecedesNodeReceipts,
+			IsSeparate: state.report.PrecedesNodeReceipts, DuplicateCount: duplicateCounts[position],
 		})
 	}
 	return nil

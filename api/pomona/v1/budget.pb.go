@@ -652,8 +652,12 @@ type EnrollPatientsResponse struct {
 	// order than their own policy's, which does not bound it. They have no
 	// allowance until the hospital states at least as much under their own policy.
 	UnboundedPositions []uint32 `protobuf:"varint,5,rep,packed,name=unbounded_positions,json=unboundedPositions,proto3" json:"unbounded_positions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One per token, or empty if all are zero: the number of duplicates that the
+	// person had when the hospital first stated this prior spend for the token.
+	// A restore adds no such value to those of the duplicates.
+	DuplicateCounts []uint32 `protobuf:"varint,6,rep,packed,name=duplicate_counts,json=duplicateCounts,proto3" json:"duplicate_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnrollPatientsResponse) Reset() {
@@ -717,6 +721,13 @@ func (x *EnrollPatientsResponse) GetRaisedPriorSpendCount() uint32 {
 func (x *EnrollPatientsResponse) GetUnboundedPositions() []uint32 {
 	if x != nil {
 		return x.UnboundedPositions
+	}
+	return nil
+}
+
+func (x *EnrollPatientsResponse) GetDuplicateCounts() []uint32 {
+	if x != nil {
+		return x.DuplicateCounts
 	}
 	return nil
 }
@@ -2635,13 +2646,14 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x121\n" +
 	"\x12shares_prior_spend\x18\x06 \x01(\bH\x00R\x10sharesPriorSpend\x88\x01\x01B\x15\n" +
-	"\x13_shares_prior_spend\"\x81\x02\n" +
+	"\x13_shares_prior_spend\"\xac\x02\n" +
 	"\x16EnrollPatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12%\n" +
 	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\x12-\n" +
 	"\x12conflict_positions\x18\x03 \x03(\rR\x11conflictPositions\x127\n" +
 	"\x18raised_prior_spend_count\x18\x04 \x01(\rR\x15raisedPriorSpendCount\x12/\n" +
-	"\x13unbounded_positions\x18\x05 \x03(\rR\x12unboundedPositions\"0\n" +
+	"\x13unbounded_positions\x18\x05 \x03(\rR\x12unboundedPositions\x12)\n" +
+	"\x10duplicate_counts\x18\x06 \x03(\rR\x0fduplicateCounts\"0\n" +
 	"\x16ResolvePatientsRequest\x12\x16\n" +
 	"\x06tokens\x18\x01 \x01(\fR\x06tokens\"o\n" +
 	"\x17ResolvePatientsResponse\x12'\n" +

@@ -116,7 +116,7 @@ func NewUnansweredPolicyUpdate(request *pomonav1.UpdatePolicyRequest) Receipt {
 	return receipt
 }
 
-// AddResponse records the indexes and the conflicts. A conflict of a token without prior spend is one of policy.
+// AddResponse records the indexes, duplicate counts and conflicts. A conflict of a token without prior spend is one of policy.
 func (enrollment *Enrollment) AddResponse(
 	request *pomonav1.EnrollPatientsRequest, response *pomonav1.EnrollPatientsResponse,
 ) {
@@ -124,11 +124,21 @@ func (enrollment *Enrollment) AddResponse(
 		return
 	}
 	enrollment.Indexes = response.GetPatientIndexes()
+	for position, duplicateCount := range response.GetDuplicateCounts() {
+		if hasPriorSpend(request, position) {
+			enrollment.DuplicateCounts = append(enrollment.DuplicateCounts, duplicateCount)
+		}
+	}
 	for _, position := range response.GetConflictPositions() {
-		if units := request.GetPriorSpendUnits(); int(position) < len(units) && units[position] > 0 {
+		if hasPriorSpend(request, int(position)) {
 			enrollment.ConflictPositions = append(enrollment.ConflictPositions, position)
 		} else {
 			enrollment.OtherPolicyPositions = append(enrollment.OtherPolicyPositions, position)
 		}
 	}
+}
+
+func hasPriorSpend(request *pomonav1.EnrollPatientsRequest, position int) bool {
+	units := request.GetPriorSpendUnits()
+	return position < len(units) && units[position] > 0
 }

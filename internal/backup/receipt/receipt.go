@@ -114,6 +114,8 @@ type Enrollment struct {
 	// The tokens at ConflictPositions may have another policy, and those at OtherPolicyPositions do.
 	ConflictPositions    []uint32 `json:"conflict_positions,omitempty"`
 	OtherPolicyPositions []uint32 `json:"other_policy_positions,omitempty"`
+	// DuplicateCounts is empty, or has the response's count for each of [Receipt.PriorSpendUnits].
+	DuplicateCounts []uint32 `json:"duplicate_counts,omitempty"`
 }
 
 // GetCaller returns the party that made the call of a receipt in the subdirectory of party.

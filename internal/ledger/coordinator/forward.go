@@ -68,6 +68,7 @@ func (protocol *Protocol) declareBatch(
 		for index, result := range results {
 			part, answer := parts[index], result.Enrollment
 			response.PatientIndexes = append(response.PatientIndexes, answer.GetPatientIndexes()...)
+			response.DuplicateCounts = append(response.DuplicateCounts, answer.GetDuplicateCounts()...)
 			response.EnrolledCount += answer.GetEnrolledCount()
 			response.RaisedPriorSpendCount += answer.GetRaisedPriorSpendCount()
 			response.ConflictPositions = appendSelected(response.ConflictPositions, part.positions, answer.GetConflictPositions())

@@ -92,6 +92,12 @@ func (coordinator *Coordinator) EnrollTokens(
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if len(answer.DuplicateCounts) > 0 && response.DuplicateCounts == nil {
+				response.DuplicateCounts = make([]uint32, len(tokens))
+			}
+			for offset, duplicateCount := range answer.DuplicateCounts {
+				response.DuplicateCounts[batch.positions[offset]] = duplicateCount
+			}
 			response.ConflictPositions = append(response.ConflictPositions, answer.ConflictPositions...)
 			response.UnboundedPositions = append(response.UnboundedPositions, answer.UnboundedPositions...)
 			response.EnrolledCount += answer.EnrolledCount

@@ -113,6 +113,7 @@ func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, 
 		}) {
 		return false
 	}
+	batch.recordDuplicateCount(position, record, value)
 	if isImpliedByAny(value, record.ValuesAfterMerge) {
 		return len(record.Merge.KeptDigest) > 0 && countDuplicates(record.Merge) > 1
 	}
@@ -122,6 +123,21 @@ func (batch *declarationBatch) recordValueAfterMerge(position int, slot uint32, 
 	shard.writePriorSpend(index, record)
 	batch.raisedPositions = append(batch.raisedPositions, uint32(position))
 	return true
+}
+
+// recordDuplicateCount reports the count at the first declaration of value, so that a retry after a further merge gets the
+// same result. record must be merged, and lack value from before its first merge.
+func (batch *declarationBatch) recordDuplicateCount(position int, record *statev1.PriorSpendRecord, value *statev1.PriorSpendValue) {
+	response, duplicateCount := batch.result.Enrollment, countDuplicates(record.Merge)
+	for _, earlier := range record.ValuesAfterMerge {
+		if impliesValue(earlier, value) {
+			duplicateCount = min(duplicateCount, earlier.DuplicateCount)
+		}
+	}
+	if response.DuplicateCounts == nil {
+		response.DuplicateCounts = make([]uint32, len(response.PatientIndexes))
+	}
+	response.DuplicateCounts[position] = duplicateCount
 }
 
 func (batch *declarationBatch) recordRise(position int, isRaised bool) bool {

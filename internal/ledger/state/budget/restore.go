@@ -90,6 +90,8 @@ type Declaration struct {
 	Order uint32
 	// IsSeparate is set if cluster version 2 may have applied the value, and so added it to those of the person's other tokens.
 	IsSeparate bool
+	// DuplicateCount is the number of duplicates that the person had at the declaration, or zero if that is unknown.
+	DuplicateCount uint32
 }
 
 // RestoreDeclaration is [Shard.ReplayDeclaration], but a separate value of a merged token describes that token alone. That

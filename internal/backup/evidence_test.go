@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -23,7 +25,7 @@ func (cluster *fixture) exportLogs() []string {
 	return []string{"--audit-log=audit.jsonl", "--access-log=access.jsonl", "--unrecorded-share=0"}
 }
 
-// The calls on LedgerServiceClient leave no receipt.
+// The calls on LedgerServiceClient leave no receipt with their caller.
 func TestRestoreUsesOrRefusesLoggedCalls(t *testing.T) {
 	t.Parallel()
 	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 4)
@@ -38,6 +40,7 @@ func TestRestoreUsesOrRefusesLoggedCalls(t *testing.T) {
 		&pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
 	flags := cluster.exportLogs()
 	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-1")))
 
 	_, err := cluster.prepareRestore(flags...)
 	testutil.RequireErrorText(t, err, "without a receipt by hospital-0")
@@ -331,4 +334,38 @@ func TestRestoreChargesAPolicyWhoseIDHasChanged(t *testing.T) {
 			}
 		}
 	}
+}
+
+// This test shows an open bug, and is expected to fail: two patients with equal receipts had different policies.
+func TestRestoreOfSecondVersionKeepsThePolicyOfAGapPatient(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	bounded, unbounded := tokens[0], tokens[1]
+	testutil.Must(cluster.operator.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
+		Name: "high-order", Delta: 1e-5, Order: 8, Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: capacityUnits},
+	}))
+	cluster.createBackup()
+	// Version 2 wrote a receipt only for prior spend, and without details.
+	hospital := cluster.hospital.LedgerServiceClient
+	testutil.Must(hospital.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "high-order", Tokens: unbounded[:]}))
+	request := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: patient.JoinTokens(tokens), PriorSpendUnits: []uint64{7, 7}}
+	testutil.Must(hospital.EnrollPatients(ctx, request))
+	stored := receipt.NewEnrollment(request, "hospital-0", nil)
+	stored.DeploymentID, stored.Details = cluster.Deployment.GetManifest().DeploymentID.String(), receipt.Details{}
+	path := stored.MakePath(filepath.Join(cluster.Directory, "receipts"), "hospital-0")
+	testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), receipt.WriteReceipt(path, stored)))
+	if units := cluster.getBudget(bounded).CommittedUnits; units != 7 || cluster.getBudget(unbounded).RemainingUnits != 0 {
+		t.Fatalf("committed_units is %d before the loss, expected 7, and no allowance for the other patient", units)
+	}
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+
+	cluster.enrollTokens("high-order", tokens)
+	if units := cluster.getBudget(unbounded).RemainingUnits; units != 0 {
+		t.Fatalf("remaining_units is %d for the patient who was exhausted before the loss, expected 0", units)
+	}
+	if units := cluster.getBudget(bounded).RemainingUnits; units != 0 {
+		t.Fatalf("remaining_units is %d: if the bug is fixed, make this the expected result and delete the known issue", units)
+	}
+	t.Skip("expected failure: the patient has the policy of the later import, whose order does not bound the prior spend")
 }

@@ -78,3 +78,22 @@ func TestEmptiedNodeWritesNoReceiptBelowAnEmptyMountPoint(t *testing.T) {
 		t.Error("creationTime is zero, expected the time of the restart")
 	}
 }
+
+func TestRestoreKeepsAWithdrawalWhoseCallersReceiptIsHidden(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	cluster.enrollTokens("standard", tokens)
+	cluster.createBackup()
+	// The restore does not get this directory.
+	cluster.setReceiptDirectory("hospital-0")
+	cluster.hospital = cluster.openLedger("hospital-0")
+	cluster.withdrawConsent(tokens[0])
+	testutil.Must(cluster.hospital.WithdrawPatients(t.Context(), &pomonav1.WithdrawPatientsRequest{Tokens: tokens[1][:]}))
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	for position, token := range tokens {
+		if !cluster.getBudget(token).ConsentWithdrawn {
+			t.Errorf("token %d is not withdrawn", position)
+		}
+	}
+}

@@ -19,11 +19,18 @@ const creationFileName = ".created"
 // firstStartFileName exists in a node's data directory from the initialization of its replicas until its first start.
 const firstStartFileName = "receipts.first-start"
 
+const (
+	copyTimeout         = time.Second
+	maxPendingCopyCount = 256
+)
+
 // NodeWriter writes the receipts of a ledger node. It is safe for concurrent use.
 type NodeWriter struct {
 	directory, party string
 	// IsRequired is set if the subdirectory has ever existed, so that a restore would not miss one of its receipts.
 	IsRequired bool
+	// pendingCopies has an element for each write that [NodeWriter.WriteCopy] has in progress.
+	pendingCopies chan struct{}
 }
 
 // MarkFirstStart records that the node of dataDirectory has answered no call of its new or restored ledger.
@@ -35,6 +42,7 @@ func MarkFirstStart(dataDirectory string) error {
 func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 	dataDirectory := configuration.Server.DataDirectory
 	writer := NodeWriter{directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID)}
+	writer.pendingCopies = make(chan struct{}, maxPendingCopyCount)
 	location := Location{
 		Path:              filepath.Join(writer.directory, writer.party),
 		MarkerDirectories: []string{dataDirectory, configuration.GetReceiptMarkerDirectory()},
@@ -54,6 +62,27 @@ func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 // WriteReceipt fails unless the node's own subdirectory is present before and after the write.
 func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
 	return cmp.Or(writer.checkDirectory(), WriteReceipt(receipt.MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
+}
+
+// WriteCopy is [NodeWriter.WriteReceipt] for a receipt that the caller also keeps. It waits at most copyTimeout, so that
+// storage that hangs blocks no such call.
+func (writer NodeWriter) WriteCopy(receipt Receipt) error {
+	select {
+	case writer.pendingCopies <- struct{}{}:
+	default:
+		return fmt.Errorf("%d receipts are waiting for a write", maxPendingCopyCount)
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- writer.WriteReceipt(receipt)
+		<-writer.pendingCopies
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(copyTimeout):
+		return fmt.Errorf("a write has taken over %v", copyTimeout)
+	}
 }
 
 func (writer NodeWriter) checkDirectory() error {

@@ -24,7 +24,8 @@ import (
 
 // NewReceiptInterceptor writes the receipts of callers who keep none, which are those of the API and of earlier releases,
 // before they get an answer. It also writes those of stops and changes of nodes, whose callers a restore cannot list, and
-// those of manifests, whose callers cannot tell whether a failed call has published one.
+// those of manifests, whose callers cannot tell whether a failed call has published one. It copies that of every successful
+// withdrawal, which then survives the loss of the caller's receipt.
 //
 // A node that has never had a directory only logs that, because a restore misses it. A restore cannot miss one
 // receipt of an existing directory, so that call then fails, although it has taken effect.
@@ -44,7 +45,8 @@ func NewReceiptInterceptor(
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			keepsOwnReceipt := transport.GetCallerVersion(ctx) >= clusterversion.Third
-			if keepsOwnReceipt && !isAlwaysRecorded(request.Any()) {
+			isCopy := keepsOwnReceipt && isWithdrawal(request.Any())
+			if keepsOwnReceipt && !isCopy && !isAlwaysRecorded(request.Any()) {
 				return next(ctx, request)
 			}
 			update, _ := request.Any().(*pomonav1.UpdateNodesRequest)
@@ -67,11 +69,16 @@ func NewReceiptInterceptor(
 					content = receipt.NewPublication(manifest)
 				}
 			}
-			if !isNeeded {
+			// The caller deletes its receipt of a failed call if the ledger rejects the retry, and could not delete a copy.
+			if !isNeeded || isCopy && err != nil {
 				return response, err
 			}
 			content.DeploymentID = deploymentID
-			if writeErr := writer.WriteReceipt(content); writeErr != nil {
+			writeReceipt := writer.WriteReceipt
+			if isCopy {
+				writeReceipt = writer.WriteCopy
+			}
+			if writeErr := writeReceipt(content); writeErr != nil {
 				reportFailure(writeErr)
 				if writer.IsRequired && err == nil && !keepsOwnReceipt {
 					return nil, apierror.New(apierror.Unavailable,
@@ -94,6 +101,15 @@ func checkMembership(current *statev1.Placement, nodeID uint64) error {
 func changesPatients(request any) bool {
 	switch request.(type) {
 	case *pomonav1.WithdrawConsentRequest, *pomonav1.WithdrawPatientsRequest, *pomonav1.MergePatientsRequest, *pomonav1.EnrollPatientsRequest:
+		return true
+	default:
+		return false
+	}
+}
+
+func isWithdrawal(request any) bool {
+	switch request.(type) {
+	case *pomonav1.WithdrawConsentRequest, *pomonav1.WithdrawPatientsRequest:
 		return true
 	default:
 		return false

@@ -154,7 +154,8 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 			study.getLatestModel().Model.Evaluation, models.Models[0].Evaluation,
 			page.Attempts[len(page.Attempts)-1].Evaluation,
 		} {
-			deviations = append(deviations, metrics.Noise*metrics.PatientCount)
+			countNoiseFactor := math.Hypot(1, max(math.Abs(metrics.Loss/2-1), math.Abs(2*metrics.GetAccuracy()-1)))
+			deviations = append(deviations, metrics.Noise*metrics.PatientCount/countNoiseFactor)
 			if math.Abs(metrics.Loss-1.5) > 0.1 || math.Abs(metrics.GetAccuracy()-0.5) > 0.03 ||
 				metrics.GetAuroc() < 0.8 {
 				t.Errorf("metrics are %v, expected loss 1.5, accuracy 0.5 and AUROC 1", metrics)
@@ -162,7 +163,7 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 		}
 	}
 	if slices.Max(deviations)-slices.Min(deviations) > 1e-12 || math.Abs(deviations[0]-0.285) > 0.001 {
-		t.Errorf("noise times patient_count is %v, expected 0.285 for every roster", deviations)
+		t.Errorf("noise times patient_count over countNoiseFactor is %v, expected 0.285 for every roster", deviations)
 	}
 }
 

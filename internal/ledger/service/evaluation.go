@@ -5,6 +5,7 @@ import (
 	"math"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 // redactEvaluation removes the roster's size from metrics, which may be nil, unless the caller may see
@@ -24,5 +25,5 @@ func (definition *studyDefinition) redactEvaluation(ctx context.Context, metrics
 	}
 	metrics.PatientCount = max(math.Round(metrics.PatientCount), 1)
 	deviation := definition.GetEncodingSettings().EstimateCoordinateDeviation(int(definition.GetClientCount()))
-	metrics.Noise = deviation / metrics.PatientCount
+	metrics.Noise = evaluation.ComputeNoiseFactor(definition.GetEvaluation(), metrics) * deviation / metrics.PatientCount
 }

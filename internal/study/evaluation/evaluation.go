@@ -179,14 +179,24 @@ func DecodeMetrics(spec *pomonav1.StudySpec, sum quantization.Sum) *pomonav1.Eva
 	metrics := &pomonav1.Evaluation{
 		Loss:         decodeMean(lossCoordinate) * settings.GetMaxLoss(),
 		PatientCount: patientCount,
-		Noise:        sum.GetCoordinateDeviation() / patientCount,
 	}
 	if settings.GetTask() != regressionTask {
 		metrics.Accuracy = new(decodeMean(accuracyCoordinate))
 	}
+	metrics.Noise = ComputeNoiseFactor(settings, metrics) * sum.GetCoordinateDeviation() / patientCount
 	bins := values[firstBinCoordinate:]
 	metrics.Auroc = computeAUROC(bins[:len(bins)/2], bins[len(bins)/2:])
 	return metrics
+}
+
+// ComputeNoiseFactor returns how much the division by a noised count raises the standard deviation of the accuracy or of
+// the loss, whichever is more. It is from 1 to √2, and depends only on those two values.
+func ComputeNoiseFactor(settings *pomonav1.EvaluationSpec, metrics *pomonav1.Evaluation) float64 {
+	offset := math.Abs(metrics.GetLoss()/settings.GetMaxLoss() - 0.5)
+	if metrics.Accuracy != nil {
+		offset = max(offset, math.Abs(metrics.GetAccuracy()-0.5))
+	}
+	return math.Sqrt(1 + float64(4*offset*offset))
 }
 
 // computeAUROC counts a pair in one bin as half. It keeps negative bins, because clamping them would

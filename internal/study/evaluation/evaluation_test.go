@@ -2,6 +2,7 @@ package evaluation
 
 import (
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -113,6 +114,29 @@ func TestValidateSpec(t *testing.T) {
 		err := ValidateSpec(newSpec(testCase.settings, testCase.parameterCount), testCase.parameterCount)
 		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
 			t.Errorf("settings %v: error is %v, expected %q", testCase.settings, err, testCase.expectedError)
+		}
+	}
+}
+
+func TestNoiseIsTheDeviationOfTheNoisierMetric(t *testing.T) {
+	const patientCount, sampleCount = 1000, 10_000
+	spec := newSpec(&pomonav1.EvaluationSpec{Task: multiclassTask}, testParameterCount)
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, exact := range []struct{ lossFraction, accuracy float64 }{{0.5, 0.5}, {0.5, 0.95}, {0.05, 0.6}} {
+		var lossVariance, accuracyVariance, meanNoise float64
+		for range sampleCount {
+			sum := quantization.Sum{CountStandardDeviation: 8}
+			for _, value := range []float64{1, 2*exact.lossFraction - 1, 2*exact.accuracy - 1} {
+				sum.Gradient = append(sum.Gradient, spec.ClipNorm*(value*patientCount/2+sum.GetCoordinateDeviation()*random.NormFloat64()))
+			}
+			metrics := DecodeMetrics(spec, sum)
+			lossError, accuracyError := metrics.Loss/DefaultMaxLoss-exact.lossFraction, metrics.GetAccuracy()-exact.accuracy
+			lossVariance += lossError * lossError / sampleCount
+			accuracyVariance += accuracyError * accuracyError / sampleCount
+			meanNoise += metrics.Noise / sampleCount
+		}
+		if deviation := math.Sqrt(max(lossVariance, accuracyVariance)); math.Abs(meanNoise/deviation-1) > 0.03 {
+			t.Errorf("%+v: noise is %v, expected %v", exact, meanNoise, deviation)
 		}
 	}
 }

@@ -294,7 +294,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	// Each tolerance is at least 7 standard deviations of the noise.
 	for name, values := range map[string][3]float64{
 		"weight": {float64(model.GetWeights()[0]), -1, 0.02}, "loss": {metrics.GetLoss(), 1, 0.15}, "accuracy": {metrics.GetAccuracy(), 0.5, 0.03},
-		"auroc": {metrics.GetAuroc(), 1, 0.4}, "patient_count": {metrics.GetPatientCount(), 200, 11}, "noise": {metrics.GetNoise(), 0.00356, 0.0003},
+		"auroc": {metrics.GetAuroc(), 1, 0.4}, "patient_count": {metrics.GetPatientCount(), 200, 11}, "noise": {metrics.GetNoise(), 0.00398, 0.0003},
 	} {
 		if math.Abs(values[0]-values[1]) > values[2] {
 			t.Errorf("%s is %v, expected %v ± %v", name, values[0], values[1], values[2])

@@ -97,12 +97,15 @@ def test_patient_with_an_invalid_label_is_reported(valid_target, invalid_target,
     targets = torch.tensor([valid_target] * 5 + [invalid_target])
     dataset, model = TensorDataset(targets, targets), build_identity(len(valid_target))
     assert evaluate_rows(model, dataset, nn.MSELoss(), "binary", vectorize)["patient"].tolist() == [0, 0, 0, 1]
-    assert "1 patients count as zero {'invalid label': 1}" in caplog.text
+    assert "1 patients count as zero {'NaN loss or invalid label': 1}" in caplog.text
 
 
 def test_logit_that_is_not_a_number_predicts_no_class():
     dataset = TensorDataset(torch.full((6, 3), math.nan), torch.zeros(6, dtype=torch.long))
-    assert np.isnan(evaluate_rows(build_identity(3), dataset, nn.CrossEntropyLoss(), "multiclass")["prediction"]).all()
+    rows = evaluate_rows(
+        build_identity(3), dataset, lambda x, y: functional.cross_entropy(x, y).nan_to_num(), "multiclass"
+    )
+    assert np.isnan(rows["prediction"]).tolist() == [True] * 6
 
 
 class AdaptedLinear(nn.Linear):
@@ -656,3 +659,11 @@ def test_unlabeled_patients_are_not_reported_as_failures(vectorize):
         nn.Linear(5, 3), dataset, range(5), nn.CrossEntropyLoss(), task="multiclass", vectorize=vectorize
     )
     assert (len(trainer.run_round()), trainer.unlabeled_count) == (2, 2)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_patient_with_a_nan_loss_counts_as_zero(vectorize, caplog):
+    dataset = TensorDataset(torch.tensor([[0], [math.nan], [1]]), torch.ones(3, 1))
+    trainer = LocalTrainer(nn.Linear(1, 1), dataset, range(3), nn.MSELoss(), task="regression", vectorize=vectorize)
+    assert sorted(trainer.run_round()["patient"]) == [0, 2]
+    assert "1 patients count as zero" in caplog.text

@@ -115,3 +115,14 @@ def test_expanded_buffer_is_loaded_or_refused_without_a_change():
     assert model.offset.tolist() == [0]
     load_weights(model, {"offset": torch.ones(1), "scale": torch.ones(2)})
     assert model.scale.tolist() == [1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:Sparse CSR")
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+def test_sparse_buffer_is_saved_and_loaded(layout):
+    source, destination = nn.Linear(2, 1), nn.Linear(2, 1)
+    source.register_buffer("adjacency", torch.eye(3).to_sparse(layout=layout))
+    destination.register_buffer("adjacency", torch.ones(3, 3).to_sparse(layout=layout))
+    load_weights(destination, load(save(get_frozen_tensors(source))))
+    assert destination.adjacency.layout == layout
+    assert destination.adjacency.to_dense().equal(torch.eye(3))

@@ -15,7 +15,7 @@ from pomona._study import _EVALUATED_ROW, encode_evaluations
 from pomona._vectorized import BatchResult
 
 NON_FINITE_CAUSE = "non-finite gradient"
-INVALID_LABEL_CAUSE = "invalid label"
+INVALID_LABEL_CAUSE = "NaN loss or invalid label"
 
 
 class Total(Protocol):
@@ -100,7 +100,8 @@ class EvaluationTotal:
     def _add_rows(
         self, ledger_indexes: Sequence[int], losses: torch.Tensor, is_included: torch.Tensor, predictions: Predictions
     ) -> int:
-        is_invalid = (predictions.is_labeled & ~predictions.is_valid).any(dim=1) & is_included
+        is_invalid = (predictions.is_labeled & (~predictions.is_valid | losses.isnan()[:, None])).any(dim=1)
+        is_invalid &= is_included
         rows = encode_evaluations(ledger_indexes, losses, predictions.labels, predictions.values)
         self._encoded_rows.append(rows[(predictions.is_labeled & (is_included & ~is_invalid)[:, None]).numpy()])
         return int(is_invalid.sum())

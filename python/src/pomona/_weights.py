@@ -209,6 +209,9 @@ def load_weights(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
         for name, index in indexes.items():
             if index:
                 destinations[name][index].copy_(values[name][index])
+            elif (layout := destinations[name].layout) != torch.strided:
+                value = values[name].to(destinations[name].dtype).to_sparse(layout=layout)
+                destinations[name].zero_().resize_as_sparse_(value).copy_(value)
             else:
                 destinations[name].copy_(values[name])
     for name, array in arrays.items():
@@ -240,7 +243,9 @@ def check_digest(model: nn.Module, frozen: Tensors, expected_digest: str) -> Non
 
 
 def _copy_tensors(tensors: Tensors) -> Tensors:
-    return {name: item.detach().clone(memory_format=torch.contiguous_format) for name, item in tensors.items()}
+    return {
+        name: item.detach().to_dense().clone(memory_format=torch.contiguous_format) for name, item in tensors.items()
+    }
 
 
 def _compute_digest(tensors: Tensors) -> str:

@@ -61,7 +61,7 @@ class LocalTrainer:
         formats = self.engine.plan.formats
         return "sequential" if not formats else "rows" if formats[max(formats)].rows_per_slot == 1 else "patients"
 
-    def run_round(self, sample=None, is_same_key=True):
+    def run_round(self, sample=None, is_same_key=True, waits_for_log=True):
         """Return the clipped sum, or the evaluated rows, of the patients in `sample`. The default is all."""
         results = []
         current = SimpleNamespace(
@@ -76,6 +76,8 @@ class LocalTrainer:
         if is_same_key:
             self.trainer._key_generator = np.random.default_rng(0)
         (self.trainer.evaluate_round if self.is_evaluation else self.trainer.train_round)(current, self.dataset)
+        if waits_for_log:
+            self.trainer._log_executor.submit(int).result()
         return results[0]
 
 

@@ -56,7 +56,8 @@ func (update *Update) AddEvaluation(index patient.Index, rows []evaluation.Row) 
 		return err
 	}
 	if slices.ContainsFunc(rows, func(row evaluation.Row) bool { return row.Loss < 0 }) && !update.hasNegativeLoss.Swap(true) {
-		update.attempt.getLogger().Warn("a negative loss counts as 0: add a constant to the loss function")
+		// A blocked log must not delay the upload.
+		go update.attempt.getLogger().Warn("a negative loss counts as 0: add a constant to the loss function")
 	}
 	spec := update.attempt.feed.spec
 	vector := make([]float32, evaluation.CountCoordinates(spec.GetEvaluation()))

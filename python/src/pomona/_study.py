@@ -5,6 +5,7 @@ import math
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from types import MappingProxyType
 from typing import Literal, Self
@@ -108,7 +109,7 @@ class Round:
         self.patients: Sequence[Patient] = cohort.find_patients(np.frombuffer(payload, "<u4", offset=offset))
         self._study = study
         self._deadline: float = time.monotonic() + header["seconds_left"]
-        self._is_lost = self._has_negative_loss = False
+        self._is_lost = False
         self._is_closed = False
 
     @property
@@ -145,13 +146,12 @@ class Round:
         self._add_encoded_evaluations(encode_evaluations([patient._ledger_index], [loss], *columns))
 
     def _add_encoded_evaluations(self, rows: NDArray[np.void]) -> None:
-        if not self._has_negative_loss and (rows["loss"] < 0).any():
-            self._has_negative_loss = True
-            _logger.warning("%s: a negative loss counts as 0: add a constant to the loss function", self._study.name)
         self._send_request("add_evaluation", rows.tobytes())
 
     def _add_unlabeled_patients(self, ledger_indexes: NDArray[np.uint32]) -> None:
-        self._send_request("add_unlabeled", ledger_indexes.astype("<u4").tobytes())
+        # An agent of version 2 refuses the operation, and does not need it, because it counts no failures.
+        with suppress(AgentError):
+            self._send_request("add_unlabeled", ledger_indexes.astype("<u4").tobytes())
 
     def _add_clipped_sum(self, clipped_sum: NDArray[np.float64], patient_count: int) -> None:
         """Private because the agent cannot verify that each patient in a sum was clipped."""

@@ -6,6 +6,7 @@ import operator
 import os
 import time
 from collections.abc import Collection, Mapping, Sequence, Sized
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -230,10 +231,16 @@ class _Trainer:
             self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
         self._engines: dict[bool, Engine] = {}
         self._key_generator = np.random.default_rng(torch.initial_seed())
+        # A record decides whether a round warns, so a blocked log must not delay the round.
+        self._log_executor = ThreadPoolExecutor(1)
+
+    def _queue_warning(self, message: str, *arguments: object) -> None:
+        self._log_executor.submit(_logger.warning, message, *arguments)
 
     def close(self) -> None:
         for engine in self._engines.values():
             engine.pool.stop_processes()
+        self._log_executor.shutdown()
 
     def get_engine(self, dataset: Dataset[Any], is_evaluation: bool) -> Engine:
         if is_evaluation not in self._engines:
@@ -307,6 +314,8 @@ class _Trainer:
         if not totals:
             return
         rows = np.concatenate(totals)
+        if (rows["loss"] < 0).any():
+            self._queue_warning("%s: a negative loss counts as 0: add a constant to loss_function", self._study.name)
         if not current.is_expired:
             current._add_encoded_evaluations(rows)
             # The other patients are unlabeled or have failed. Both add nothing, so only their numbers matter.
@@ -327,7 +336,7 @@ class _Trainer:
         engine = self.get_engine(dataset, current.is_evaluation)
         totals, outcome = engine.run_round(weights, current.patients, key, lambda: current.is_expired)
         if outcome.zeroed_counts or outcome.truncated_count:
-            _logger.warning(
+            self._queue_warning(
                 "%s: %d patients count as zero %s, and %d exceeded the time or memory limit and contribute only their "
                 "first rows; these counts must not leave the hospital",
                 self._study.name,
@@ -336,7 +345,7 @@ class _Trainer:
                 outcome.truncated_count,
             )
         if outcome.split_loss_count:
-            _logger.warning(
+            self._queue_warning(
                 "%s: loss_function received the rows of %d patients one at a time, because it needs an output or a "
                 "target that cannot be concatenated: pad the rows if it weighs, sums or compares them; this count "
                 "must not leave the hospital",
@@ -344,7 +353,7 @@ class _Trainer:
                 outcome.split_loss_count,
             )
         if outcome.atypical_count and self._options.has_uniform_shapes:
-            _logger.warning(
+            self._queue_warning(
                 "%s: has_uniform_shapes is True, but %d patients differ from example_item in structure, shapes or "
                 "dtypes, and are computed one at a time, which can make rounds late; this count must not leave the "
                 "hospital",

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -57,8 +58,9 @@ func TestRaisedCeilingAppliesAtANodeThatMissedIt(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
-func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
-	t.Parallel()
+// startFixtureWithMissedPolicy enrolls a token under a second policy and calls prepare. It then restarts the nodes,
+// except the catalog's, with caches that lack that policy.
+func startFixtureWithMissedPolicy(t *testing.T, prepare func(*fixture, patient.Token)) (*fixture, patient.Token) {
 	f, token := startFixture(t, separatedTopology), makeTokens(patientCount, 1)[0]
 	f.StopNodes(decisionNodeID)
 	cachePath := filepath.Join(f.Configs[decisionNodeID-1].Server.DataDirectory, "policies.cache")
@@ -67,11 +69,28 @@ func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
 	f.WaitForLeaders()
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("later", capacityUnits)))
 	f.enrollWithPriorSpend("later", token, 0)
+	prepare(f, token)
 	f.StopNodes(f.ListNodeIDs()...)
 	for _, node := range f.Configs {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Server.DataDirectory, "policies.cache"), staleCache, 0o600))
 	}
 	f.StartNodes(1, shardNodeID, decisionNodeID)
 	f.waitForLeadersExceptCatalog()
+	return f, token
+}
+
+func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
+	t.Parallel()
+	f, token := startFixtureWithMissedPolicy(t, func(*fixture, patient.Token) {})
 	checkEqual(t, "charged_count", f.chargeTokens("key", 1, token), 1)
+}
+
+func TestCommitLowersTheCostAtANodeThatMissedThePolicy(t *testing.T) {
+	t.Parallel()
+	f, _ := startFixtureWithMissedPolicy(t, func(f *fixture, token patient.Token) {
+		testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(token))))
+	})
+	committed := testutil.Must(f.hospital.CommitBudget(f.ctx,
+		&pomonav1.CommitBudgetRequest{Key: "key", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 100}}))
+	checkEqual(t, "cost_units", committed.Transaction.CostUnits, []uint64{computeCostUnits(100), computeCostUnits(100)})
 }

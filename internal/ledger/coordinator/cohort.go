@@ -137,11 +137,14 @@ func (cohort *Cohort) listNamedShards() []uint32 {
 	return shards
 }
 
+// GetMinShardCount returns how many of the cohort's shards a reservation needs.
+func (cohort *Cohort) GetMinShardCount() int { return (cohort.countShards() + 1) / 2 }
+
 // CheckMajority returns a retryable error if more than half of the cohort's
 // shards are not among availableCount.
 func (cohort *Cohort) CheckMajority(availableCount int) error {
-	if shardCount := cohort.countShards(); 2*availableCount < shardCount {
-		return apierror.New(apierror.Unavailable, "only %d of the patients' %d shards answered in time", availableCount, shardCount)
+	if availableCount < cohort.GetMinShardCount() {
+		return apierror.New(apierror.Unavailable, "only %d of the patients' %d shards answered in time", availableCount, cohort.countShards())
 	}
 	return nil
 }

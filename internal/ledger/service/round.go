@@ -222,7 +222,7 @@ func (service *Service) CommitAttempt(
 	}
 	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: staging.RequestDigest, Round: round}
 	commit.CheckedSets = checkedSets
-	outcome, err := service.proposeCommit(ctx, study.group, &staging, commit, request.Mechanism, request.UnchargedPatientSet)
+	outcome, err := service.proposeCommit(ctx, request.Attempt.GetStudy(), &staging, commit, request.Mechanism, request.UnchargedPatientSet)
 	return &pomonav1.CommitAttemptResponse{Outcome: outcome}, err
 }
 

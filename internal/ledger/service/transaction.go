@@ -103,6 +103,10 @@ func (service *Service) reserveBudget(
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
 	}
+	var minShardCount uint32
+	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
+		minShardCount = uint32(cohort.GetMinShardCount())
+	}
 	requestDigest := hashRequest(request)
 	reservation, err := service.coordinator.ReserveTransaction(ctx, group, &statev1.OpenTransaction{
 		Id:             id,
@@ -110,6 +114,7 @@ func (service *Service) reserveBudget(
 		CostUnits:      costUnits,
 		PolicyVersion:  service.getPolicyVersion(policies),
 		Shards:         shards,
+		MinShardCount:  minShardCount,
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),
 		Actor:          getActor(ctx),
@@ -189,7 +194,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
 	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	outcome, err := service.proposeCommit(ctx, group, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
+	outcome, err := service.proposeCommit(ctx, request.Key, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
 }
 
@@ -248,23 +253,25 @@ func (service *Service) resolveReservedTokens(
 }
 
 // proposeCommit completes and proposes the commit of a round or a direct
-// transaction. A nil mechanism charges the reserved cost.
+// transaction, whose study or key is name. A nil mechanism charges the reserved cost.
 func (service *Service) proposeCommit(
-	ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism,
+	ctx context.Context, name string, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism,
 	unchargedPatientSet []byte,
 ) (*pomonav1.Outcome, error) {
-	if mechanism != nil {
-		var err error
-		if commit.CostUnits, _, err = service.computeCosts(ctx, mechanism); err != nil {
-			return nil, err
-		}
-	}
 	if len(unchargedPatientSet) > decision.ChunkSize {
 		commit.StagedUnchargedPatientSet = staging.AddBlob(unchargedPatientSet)
 	} else {
 		commit.UnchargedPatientSet = unchargedPatientSet
 	}
-	return service.coordinator.Commit(ctx, group, staging, commit)
+	return retryWithGroupPolicies(ctx, service, name, func() (*pomonav1.Outcome, error) {
+		if mechanism != nil {
+			var err error
+			if commit.CostUnits, _, err = service.computeCosts(ctx, mechanism); err != nil {
+				return nil, err
+			}
+		}
+		return service.coordinator.Commit(ctx, service.layout.GetDecisionGroup(name), staging, commit)
+	})
 }
 
 // ReleaseBudget implements LedgerService.

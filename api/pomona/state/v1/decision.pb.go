@@ -1502,6 +1502,9 @@ type OpenTransaction struct {
 	Sampled bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	// See RequirePolicies.
 	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	// Set from version 3. The transaction opens only if at least this many of
+	// shards have room in their queues of decisions.
+	MinShardCount uint32 `protobuf:"varint,37,opt,name=min_shard_count,json=minShardCount,proto3" json:"min_shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1612,13 @@ func (x *OpenTransaction) GetSampled() bool {
 func (x *OpenTransaction) GetPolicyVersion() uint64 {
 	if x != nil {
 		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *OpenTransaction) GetMinShardCount() uint32 {
+	if x != nil {
+		return x.MinShardCount
 	}
 	return 0
 }
@@ -4925,7 +4935,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xb6\x03\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xde\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -4939,7 +4949,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vpresumption\x18( \x01(\v2\x1c.pomona.state.v1.PresumptionR\vpresumption\x12:\n" +
 	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
 	"\asampled\x182 \x01(\bR\asampled\x12%\n" +
-	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"X\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x12&\n" +
+	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

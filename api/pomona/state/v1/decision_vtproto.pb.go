@@ -2033,6 +2033,13 @@ func (m *OpenTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MinShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShardCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.PolicyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyVersion))
 		i--
@@ -6312,6 +6319,9 @@ func (m *OpenTransaction) SizeVT() (n int) {
 	}
 	if m.PolicyVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PolicyVersion))
+	}
+	if m.MinShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShardCount))
 	}
 	if m.Presumption != nil {
 		l = m.Presumption.SizeVT()
@@ -11675,6 +11685,25 @@ func (m *OpenTransaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PolicyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinShardCount", wireType)
+			}
+			m.MinShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

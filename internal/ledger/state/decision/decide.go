@@ -105,6 +105,9 @@ func (group *Group) commitTransaction(command *statev1.Commit) *statev1.Decision
 	if rejection := group.checkRoundManifest(command.Round); rejection != nil {
 		return rejection
 	}
+	if rejection := group.checkCommitPolicies(command.CostUnits, reservation.CostUnits); rejection != nil {
+		return rejection
+	}
 	costUnits, rejection := getActualCosts(command.CostUnits, reservation.CostUnits)
 	if rejection != nil {
 		return rejection

@@ -57,7 +57,24 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 	if rejection := group.checkTransactionShare(command.Id.Hospital); rejection != nil {
 		return rejection
 	}
-	return validateShards(command.Shards)
+	if rejection := validateShards(command.Shards); rejection != nil {
+		return rejection
+	}
+	return group.checkQueueRoom(command)
+}
+
+// checkQueueRoom rejects an opening that would fix fewer shards than any retry needs for its reservation.
+func (group *Group) checkQueueRoom(command *statev1.OpenTransaction) *statev1.DecisionResult {
+	shardCount := uint32(len(command.Shards))
+	for _, shard := range command.Shards {
+		if !group.queues[shard].isFull() {
+			continue
+		}
+		if shardCount--; shardCount < command.MinShardCount {
+			return reject(apierror.Unavailable, "shard %d has yet to settle %d decisions of decision group %d", shard, MaxQueueLength, group.id)
+		}
+	}
+	return nil
 }
 
 func (group *Group) addDirectTransaction(

@@ -18,7 +18,7 @@ const (
 	outdatedPoliciesMessage = "the node has missed a change of a policy's ceiling"
 )
 
-// IsOutdatedPolicies reports whether err is the rejection of a command for its policy_version.
+// IsOutdatedPolicies reports whether err is the rejection of a command for its policy_version or a missing cost.
 func IsOutdatedPolicies(err error) bool {
 	return apierror.GetReason(err) == apierror.Stale && strings.Contains(err.Error(), outdatedPoliciesMessage)
 }
@@ -56,4 +56,13 @@ func (group *Group) checkPolicyVersion(command *statev1.DecisionCommand) *statev
 		return reject(apierror.Stale, "%s: policy_version is %d, expected at least %d", outdatedPoliciesMessage, version, required)
 	}
 	return nil
+}
+
+// checkCommitPolicies rejects a commit whose node has computed no cost for a reserved policy, because it has missed its creation.
+func (group *Group) checkCommitPolicies(requestedUnits, reservedUnits []uint64) *statev1.DecisionResult {
+	if len(requestedUnits) == 0 || len(requestedUnits) >= len(reservedUnits) || !group.hasThirdVersion() {
+		return nil
+	}
+	return reject(apierror.Stale, "%s: cost_units has %d elements, expected at least %d",
+		outdatedPoliciesMessage, len(requestedUnits), len(reservedUnits))
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -23,4 +24,17 @@ func TestRequirePoliciesRefusesCommandsWithEarlierCeilings(t *testing.T) {
 	}
 	open.PolicyVersion = 3
 	group.mustApply(open)
+}
+
+func TestCommitNeedsACostForEachReservedPolicy(t *testing.T) {
+	for version, expectedReason := range map[uint32]pomonav1.ErrorReason{2: 0, 3: apierror.Stale} {
+		group := newGroupWithSpec(t, version, nil)
+		commit := group.reserveAttempt(makeOpenAttempt(1, 1))
+		commit.CostUnits = []uint64{5}
+		if result := group.apply(commit); result.Error.GetReason() != expectedReason {
+			t.Errorf("at version %d the result is %v, expected reason %v", version, result, expectedReason)
+		}
+		commit.CostUnits = []uint64{5, 10}
+		group.mustApply(commit)
+	}
 }

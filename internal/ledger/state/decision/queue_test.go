@@ -6,6 +6,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -61,4 +62,23 @@ func TestShardIsBlockedWhileItConfirmsNothing(t *testing.T) {
 	checkBlockedAt(2*maxStallDurationMs, 0, 1)
 	group.mustApply(&statev1.ConfirmSettlement{Cursors: []*statev1.ShardCursor{{Shard: 0, Cursor: 1}}})
 	checkBlockedAt(2*maxStallDurationMs+1, 1)
+}
+
+func TestTransactionOpensOnlyOnceEnoughQueuesHaveRoom(t *testing.T) {
+	group := newGroupAtVersion(t, clusterversion.Third)
+	group.queues[0].decisions = make([]*statev1.ShardDecision, MaxQueueLength)
+	open, _ := makeOpenTransaction("both shards")
+	open.MinShardCount = 2
+	if result := group.openTransaction(open); result.Error.GetReason() != apierror.Unavailable {
+		t.Errorf("with a full queue the result is %v, expected it to be unavailable", result)
+	}
+	partial, _ := makeOpenTransaction("one shard")
+	partial.MinShardCount = 1
+	if result := group.openTransaction(partial); !slices.Equal(result.Reservation.GetShards(), []uint32{1}) {
+		t.Errorf("with min_shard_count 1 the result is %v, expected only shard 1", result)
+	}
+	group.queues[0].decisions = nil
+	if result := group.openTransaction(open); !slices.Equal(result.Reservation.GetShards(), open.Shards) {
+		t.Errorf("the retry's result is %v, expected shards %v", result, open.Shards)
+	}
 }

@@ -143,3 +143,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyNewStudiesNeedACohortOfThree(t *testing.T) {
+	definition := newMessage()
+	definition.MaxCohortSize = 3
+	definition = newSpec(t, definition).StudySpec
+	definition.MaxCohortSize = 2
+	if _, err := New(definition); err == nil || !strings.Contains(err.Error(), "max_cohort_size is 2") {
+		t.Errorf("New has error %v, expected it to refuse max_cohort_size 2", err)
+	}
+	encoded, err := proto.Marshal(definition)
+	if err == nil {
+		_, err = Parse(encoded)
+	}
+	if err != nil {
+		t.Errorf("the stored specification has error %v", err)
+	}
+}

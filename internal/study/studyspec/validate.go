@@ -105,6 +105,9 @@ func (spec *Spec) checkFeasible() error {
 	if startTime := spec.GetStartTime().AsTime(); startTime.Year() < MinStartYear {
 		return fmt.Errorf("start_time is %s, expected the year %d or later", startTime.Format(time.RFC3339), MinStartYear)
 	}
+	if cohortSize := spec.GetMaxCohortSize(); cohortSize < MinClientCount {
+		return fmt.Errorf("max_cohort_size is %d, expected at least %d: a round needs patients of that many hospitals", cohortSize, MinClientCount)
+	}
 	// No roster has more clients outside its largest hospital. Other errors may spare a smaller roster.
 	_, err := quantization.DeriveParameters(spec.GetEncodingSettings(), int(spec.GetClientCount()), 1)
 	if errors.Is(err, quantization.ErrTooFewSurvivors) {

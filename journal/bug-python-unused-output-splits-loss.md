@@ -8,6 +8,9 @@ concatenated along their first dimension.
 **Fix.** Each tensor is joined separately, along the dimension that grew in the existing synthetic calls. One that cannot be joined is replaced by an object that
 detects any use. Only a use makes the loss the mean of the rows' losses, with a warning.
 
+A second model tester found three gaps. A value that is equal in all rows and in two synthetic calls, such as a temperature, is now passed once. A single
+value of `row_counts` gets a second synthetic call. A tensor with several elements for each row in its row dimension is not joined, because their order is unknown.
+
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused.
 

@@ -4,6 +4,6 @@ Found by a model tester. With a full pipe as standard error and one failing pati
 
 **Cause.** `train_model` logged its counts before it sent the sum. So did the agent's new warning of a negative loss.
 
-**Fix.** Both log from another thread.
+**Fix.** Both log from another thread. An executor at first raised once the main thread had returned, so each warning has its own.
 
 **Test.** `test_blocked_log_does_not_delay_a_round` and `TestNegativeLossDoesNotWaitForTheLog`.

@@ -77,7 +77,7 @@ class LocalTrainer:
             self.trainer._key_generator = np.random.default_rng(0)
         (self.trainer.evaluate_round if self.is_evaluation else self.trainer.train_round)(current, self.dataset)
         if waits_for_log:
-            self.trainer._log_executor.submit(int).result()
+            self.trainer.wait_for_warnings()
         return results[0]
 
 

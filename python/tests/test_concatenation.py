@@ -31,9 +31,11 @@ def compute_weighted_loss(outputs, labels):
     return functional.cross_entropy(outputs["logits"], labels, CLASS_WEIGHTS)
 
 
-def check_gradient(build_outputs, loss_function):
+def check_gradient(build_outputs, loss_function, **options):
     model, (items, padded) = VisitModel(build_outputs), create_datasets()
-    actual = LocalTrainer(model, items, OWNERS, loss_function, clip_norm=1e3, example_item=padded[0]).run_round()
+    actual = LocalTrainer(
+        model, items, OWNERS, loss_function, clip_norm=1e3, example_item=padded[0], **options
+    ).run_round()
     expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, loss_function), 1e3)
     assert actual == pytest.approx(expected, abs=1e-4)
 
@@ -50,16 +52,21 @@ def add_attention(_, logits, inputs):
         (lambda _, x, __: {"logits": x.squeeze()}, compute_weighted_loss),
         (lambda _, x, __: x[None], lambda x, y: compute_weighted_loss({"logits": x[-1]}, y)),
         (lambda model, x, _: {"logits": x, "a": model.bias}, lambda x, y: compute_weighted_loss(x, y) + x["a"].sum()),
+        (
+            lambda model, x, _: (x, model.bias[:1].exp(), True),
+            lambda x, y: compute_weighted_loss({"logits": x[0] / x[1]}, y) * (x[2] is True),
+        ),
     ],
-    ids=["unused attention", "unused scalars", "squeeze", "rows in the second dimension", "parameter"],
+    ids=["unused attention", "unused scalars", "squeeze", "rows in the second dimension", "parameter", "constants"],
 )
-def test_loss_receives_all_rows_of_varying_length(build_outputs, loss_function, caplog):
+@pytest.mark.parametrize("row_counts", [None, [3]])
+def test_loss_receives_all_rows_of_varying_length(build_outputs, loss_function, row_counts, caplog):
     def compute_loss(outputs, labels):
         if isinstance(outputs, dict):
             outputs["logits"] = torch.atleast_2d(outputs["logits"])
         return loss_function(outputs, labels)
 
-    check_gradient(build_outputs, compute_loss)
+    check_gradient(build_outputs, compute_loss, row_counts=row_counts)
     assert not caplog.text
 
 
@@ -88,3 +95,8 @@ def test_evaluation_ignores_an_unused_ragged_output(caplog):
     assert rows["patient"].tolist() == [0, 0, 1, 1, 2]
     assert rows["loss"] == pytest.approx(expected[rows["patient"]], abs=1e-5)
     assert not caplog.text
+
+
+def test_outputs_in_an_unknown_order_are_not_joined():
+    check_gradient(lambda _, x, __: torch.cat([x, 2 * x]), lambda x, y: functional.cross_entropy(x, y.repeat(2)))
+    check_gradient(lambda _, x, __: list(x), lambda x, y: functional.cross_entropy(torch.stack(x), y))

@@ -667,3 +667,9 @@ def test_patient_with_a_nan_loss_counts_as_zero(vectorize, caplog):
     trainer = LocalTrainer(nn.Linear(1, 1), dataset, range(3), nn.MSELoss(), task="regression", vectorize=vectorize)
     assert sorted(trainer.run_round()["patient"]) == [0, 2]
     assert "1 patients count as zero" in caplog.text
+
+
+def test_gaussian_loss_with_unit_variance_is_accepted():
+    arguments = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.ones(4, 1)), range(4)
+    trainer = LocalTrainer(*arguments, lambda x, y: functional.gaussian_nll_loss(x, y, var=1.0), task="regression")
+    assert len(trainer.run_round()) == 4

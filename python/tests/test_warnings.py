@@ -2,6 +2,7 @@
 
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -37,3 +38,11 @@ def test_agent_of_version_2_may_refuse_unlabeled_patients():
     current = Round(study, {"round": 1, "attempt": 1, "is_evaluation": True, "seconds_left": 3600}, bytearray(4))
     current._add_unlabeled_patients(cohort.ledger_indexes)
     assert current._submit()
+
+
+def test_round_ends_although_no_thread_can_start(monkeypatch):
+    trainer = LocalTrainer(
+        nn.Linear(2, 1), TensorDataset(torch.eye(2), torch.tensor([[1], [torch.nan]])), range(2), nn.MSELoss()
+    )
+    monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError))
+    assert trainer.run_round().any()

@@ -28,35 +28,52 @@ def is_regular_tensor(value: object) -> bool:
 
 
 class RowJoiner:
-    """It finds each leaf's row dimension in the shapes of synthetic calls. Without those, it takes the first."""
+    """It compares two synthetic calls to find constants and row dimensions. Without those, it takes dimension 0."""
 
     def __init__(self) -> None:
-        # It must be False before the first real patient, whose shapes would otherwise affect later ones.
+        # It must be False before the first real patient, whose values would otherwise affect later ones.
         self.is_recording = True
-        self._shapes: dict[int, tuple[TreeSpec, list[Sequence[int]]]] = {}
+        self._calls: dict[int, tuple[TreeSpec, list[Any]]] = {}
 
-    def record_shapes(self, pair: Any, row_count: int) -> None:
+    def record_call(self, pair: Any, row_count: int) -> None:
         if self.is_recording:
             leaves, structure = tree_flatten(pair)
-            self._shapes[row_count] = structure, [leaf.shape if torch.is_tensor(leaf) else () for leaf in leaves]
+            self._calls[row_count] = structure, [_copy_value(leaf) for leaf in leaves]
+            self._calls = dict(sorted(self._calls.items())[-2:])
 
     def join_pairs(self, pairs: Sequence[Any]) -> tuple[Any, list[RaggedLeaf]] | None:
-        """Return one pair (outputs, targets) and its ragged leaves, or None if `pairs` differ in more than tensors."""
+        """Return one pair (outputs, targets) and its ragged leaves, or None. Each of `pairs` has one row."""
         columns, structures = zip(*map(tree_flatten, pairs), strict=True)
-        if any(structure != structures[0] for structure in structures):
-            return None
-        recorded = [shapes for _, (structure, shapes) in sorted(self._shapes.items()) if structure == structures[0]]
+        for group in structures, [structure for structure, _ in self._calls.values()]:
+            if any(structure != group[0] for structure in group):
+                return None
+        recorded = [values for structure, values in self._calls.values() if structure == structures[0]]
         joined: list[Any] = []
         for position, leaves in enumerate(zip(*columns, strict=True)):
-            if all(map(torch.is_tensor, leaves)):
-                joined.append(_join_tensors(leaves, [shapes[position] for shapes in recorded[-2:]]))
+            values = [call[position] for call in recorded]
+            if len(values) == 2 and _are_equal(values) and _are_equal(leaves):
+                joined.append(leaves[0])
+            elif all(map(torch.is_tensor, leaves)):
+                joined.append(_join_tensors(leaves, [getattr(value, "shape", ()) for value in values]))
             elif all(leaf is None for leaf in leaves):
                 joined.append(None)
-            elif all(isinstance(leaf, int | float) for leaf in leaves):
+            elif all(type(leaf) in (int, float) for leaf in leaves):
                 joined.append(_create_ragged_leaf())
             else:
                 return None
         return tree_unflatten(joined, structures[0]), [leaf for leaf in joined if isinstance(leaf, RaggedLeaf)]
+
+
+def _copy_value(leaf: Any) -> Any:
+    if isinstance(leaf, torch.Tensor):
+        return leaf.detach().clone()
+    return leaf if isinstance(leaf, int | float | str) else None
+
+
+def _are_equal(values: Sequence[Any]) -> bool:
+    if all(isinstance(value, torch.Tensor) and value.layout == torch.strided for value in values):
+        return all(value.equal(values[0]) for value in values)
+    return all(isinstance(value, int | float | str) and value == values[0] for value in values)
 
 
 def _create_ragged_leaf() -> torch.Tensor:
@@ -74,7 +91,8 @@ def _join_tensors(leaves: Sequence[torch.Tensor], recorded_shapes: Sequence[Sequ
     if not row_dimensions and all(leaf is leaves[0] for leaf in leaves):
         return leaves[0]
     if len(row_dimensions) == 1 and all(leaf.shape == leaves[0].shape for leaf in leaves):
-        if leaves[0].ndim == rank:
+        # If a row has several elements in that dimension, their order among the rows is unknown.
+        if leaves[0].ndim == rank and leaves[0].shape[row_dimensions[0]] == 1:
             return torch.cat(list(leaves), row_dimensions[0])
         if leaves[0].ndim == rank - 1:  # squeeze() has removed the row dimension.
             return torch.stack(list(leaves), row_dimensions[0])

@@ -163,7 +163,7 @@ def find_loss_convention(
 ) -> LossConvention:
     """Raise EvaluationError if the calls for the synthetic `patients` leave the meaning of a tensor ambiguous."""
     patients = list(patients)
-    has_row_losses = all(_has_row_losses(replica, rows) for rows in patients)
+    has_row_losses = {_has_row_losses(replica, rows) for rows in patients} == {True}
     if task == "regression":
         return LossConvention(has_row_losses=has_row_losses)
     attribute_value = _find_ignore_index(replica.loss_function)
@@ -251,7 +251,11 @@ class _SignedLossRecorder(TorchFunctionMode):
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
         result = function(*arguments, **keywords)
-        if function is gaussian_nll_loss or (function is poisson_nll_loss and not keywords.get("full")):
+        if function is gaussian_nll_loss:
+            variance = torch.as_tensor(arguments[2])
+            if not 1 <= variance.min() == variance.max():
+                self.signed_loss = result
+        elif function is poisson_nll_loss and not keywords.get("full"):
             self.signed_loss = result
         return result
 
@@ -265,8 +269,9 @@ def _has_row_losses(replica: Replica, rows: Rows) -> bool:
             losses = replica.loss_function(outputs, targets)
     if losses is recorder.signed_loss:
         raise EvaluationError(
-            "loss_function can be negative, and evaluation rounds count a negative loss as 0: pass full=True to a "
-            "Poisson loss, or add 7 to a Gaussian one, neither of which changes the gradient"
+            "loss_function can be negative, and evaluation rounds count a negative loss as 0: all hospitals must pass "
+            "full=True to a Poisson loss, or add a constant to a Gaussian one, in a study whose max_loss is higher by "
+            "that constant; -log(eps) / 2 suffices"
         )
     return losses.shape[:1] == (rows.row_count,)
 

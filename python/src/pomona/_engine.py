@@ -35,7 +35,7 @@ from pomona._randomness import (
     derive_seed,
     preserve_global_generators,
 )
-from pomona._replica import LossFunction, Replica
+from pomona._replica import LossFunction, Replica, RestorationError
 from pomona._rows import Layout, Rows, RowSource, collate_items, concatenate_rows
 from pomona._sequential import PatientResult, SequentialRunner
 from pomona._study import Patient, _logger
@@ -172,6 +172,14 @@ class Engine:
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         with refuse_outside_parameters(self._sequential):
             self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
+        if len(row_counts) == 1 and self._source.table is None:
+            # The joiner needs two row counts, but the model need not accept a second one.
+            try:
+                self._sequential.run_patient([self._synthetic.generate(row_counts[0] + 1)])
+            except RestorationError:
+                raise
+            except Exception:
+                _logger.debug("the model fails for %d synthetic rows", row_counts[0] + 1)
         self._sequential.joiner.is_recording = False
         if isinstance(total := self._synthetic_total, EvaluationTotal):
             patients = map(self._synthetic.generate, row_counts)

@@ -107,7 +107,7 @@ class SequentialRunner:
             copies = (part.copy_pair(self.device) for part in parts)
             pairs = [(self.replica.call_model(inputs), targets) for inputs, targets in copies]
             row_counts = [part.row_count for part in parts]
-            self.joiner.record_shapes(pairs[0], row_counts[0])
+            self.joiner.record_call(pairs[0], row_counts[0])
             joined_result = self._compute_joined_loss(pairs, sum(row_counts)) if len(pairs) > 1 else None
             loss, calls = joined_result or self._compute_mean_loss(pairs, row_counts)
         if self.replica.is_training:

@@ -4,10 +4,10 @@ import logging
 import math
 import operator
 import os
+import threading
 import time
 from collections.abc import Collection, Mapping, Sequence, Sized
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial, reduce
 from typing import Any, cast
@@ -47,6 +47,7 @@ __all__ = [
 
 _DEFAULT_MAX_BATCH_BYTES = 128 << 20
 _DEFAULT_MAX_BATCH_ROW_COUNT = 1024
+_MAX_LOG_THREAD_COUNT = 16
 _MIN_REPORTED_RESTORATION_SECONDS = 0.005
 
 
@@ -231,16 +232,24 @@ class _Trainer:
             self._shapes = {name: parameter.shape for name, parameter in split_tensors(model)[0].items()}
         self._engines: dict[bool, Engine] = {}
         self._key_generator = np.random.default_rng(torch.initial_seed())
-        # A record decides whether a round warns, so a blocked log must not delay the round.
-        self._log_executor = ThreadPoolExecutor(1)
+        self._log_threads: list[threading.Thread] = []
 
     def _queue_warning(self, message: str, *arguments: object) -> None:
-        self._log_executor.submit(_logger.warning, message, *arguments)
+        """A record decides whether a round warns, so this neither blocks nor raises."""
+        self._log_threads = [thread for thread in self._log_threads if thread.is_alive()]
+        if len(self._log_threads) < _MAX_LOG_THREAD_COUNT:
+            with suppress(RuntimeError):  # No thread can start.
+                (thread := threading.Thread(target=_logger.warning, args=(message, *arguments))).start()
+                self._log_threads.append(thread)
+
+    def wait_for_warnings(self) -> None:
+        for thread in self._log_threads:
+            thread.join()
 
     def close(self) -> None:
         for engine in self._engines.values():
             engine.pool.stop_processes()
-        self._log_executor.shutdown()
+        self.wait_for_warnings()
 
     def get_engine(self, dataset: Dataset[Any], is_evaluation: bool) -> Engine:
         if is_evaluation not in self._engines:

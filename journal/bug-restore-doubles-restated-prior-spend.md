@@ -7,9 +7,13 @@ Found by a model tester. A hospital stated 3 for a duplicate, and after the merg
 **Fix.** The response to an enrollment, and so its receipt, has the number of duplicates that the person had when the value was first stated. If that is the restored
 person's number, the value is replayed after the merge, as the total. The receipts' times are not used: a fast clock at a hospital would understate spend.
 
-**What remains.** The worse order still applies to a call that got no response, and to a value between two merges of one person in the gap. The count then does not
+A second model tester showed that the receipt of a version 2 caller, which has no count, still doubled the value. A receipt without a response now takes the count of an
+answered one with the same value, such as the node's.
+
+**What remains.** The worse order still applies to a value for which no call got a response, and to a value between two merges of one person in the gap. The count then does not
 say which tokens the value covered. Only the clocks of the merges' receipts order them, and a wrong order would hide another token's value.
 
 **Cost.** An enrollment with such a value has one more byte of response for each token.
 
-**Tests.** `TestRestoreKeepsTheOrderOfPriorSpendAndAMerge`. `TestRestoreKeepsATotalStatedBetweenTwoMerges` is expected to fail.
+**Tests.** `TestRestoreKeepsTheOrderOfPriorSpendAndAMerge` and `TestAnsweredReceiptOrdersAnEqualValueWithoutAResponse`.
+`TestRestoreKeepsATotalStatedBetweenTwoMerges` is expected to fail.

@@ -62,6 +62,25 @@ type shardEvidence struct {
 	withdrawn     map[patient.Digest]bool
 	declarations  []budget.Declaration
 	merged        []*mergedToken
+	// unansweredPositions are those of declarations whose receipts have no response: the call was interrupted, or its caller
+	// is of version 2. duplicateCounts has the lowest positive count of any response, by the declaration without its count.
+	unansweredPositions []int
+	duplicateCounts     map[budget.Declaration]uint32
+}
+
+func (shard *shardEvidence) addDuplicateCount(declared budget.Declaration, duplicateCount uint32) {
+	if shard.duplicateCounts == nil {
+		shard.duplicateCounts = map[budget.Declaration]uint32{}
+	}
+	shard.duplicateCounts[declared] = min(duplicateCount, cmp.Or(shard.duplicateCounts[declared], duplicateCount))
+}
+
+// resolveDuplicateCounts follows all receipts. A response has the count at a value's first declaration, so no call with
+// an equal value took effect at a lower one.
+func (shard *shardEvidence) resolveDuplicateCounts() {
+	for _, position := range shard.unansweredPositions {
+		shard.declarations[position].DuplicateCount = shard.duplicateCounts[shard.declarations[position]]
+	}
 }
 
 func (state *preparation) getShardEvidence(digest patient.Digest) *shardEvidence {
@@ -168,6 +187,7 @@ func (state *preparation) resolveEnrollments() {
 		policiesByPosition[position] = state.findPolicy(policy.Name)
 	}
 	for _, shard := range state.shards {
+		shard.resolveDuplicateCounts()
 		for digest, lost := range shard.enrollments {
 			if lost.resolvePolicies(policiesByPosition, state.charges.policies); len(lost.policies) == 0 {
 				delete(shard.enrollments, digest)

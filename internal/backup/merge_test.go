@@ -259,3 +259,46 @@ func TestRestoreKeepsATotalStatedBetweenTwoMerges(t *testing.T) {
 	}
 	t.Skip("expected failure: the restated prior spend counts twice")
 }
+
+func TestAnsweredReceiptOrdersAnEqualValueWithoutAResponse(t *testing.T) {
+	t.Parallel()
+	testCases := map[string]struct {
+		policy                         string
+		isSecondVersion, precedesMerge bool
+		expectedUnits                  uint64
+	}{
+		"unanswered":                    {"standard", false, false, 30},
+		"earlier release":               {"standard", true, false, 30},
+		"earlier release, gap's policy": {"later", true, false, 30},
+		"unanswered before the merge":   {"standard", false, true, 60},
+		"earlier release before it":     {"standard", true, true, 60},
+	}
+	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
+	mergeTokens := func(tokens []client.Token) (committedUnits uint64) {
+		return testutil.Must(cluster.operator.MergePatients(ctx, newMergeRequest(tokens[0], tokens[1]))).Budget.CommittedUnits
+	}
+	cluster.createBackup()
+	cluster.createPolicy("later")
+	for name, testCase := range testCases {
+		tokens := makeTokens(name, 2)
+		cluster.enrollTokens(testCase.policy, tokens, 0, 30)
+		request := &pomonav1.EnrollPatientsRequest{Policy: testCase.policy, Tokens: tokens[0][:], PriorSpendUnits: []uint64{30}}
+		if testCase.precedesMerge {
+			testutil.Must(cluster.hospital.LedgerServiceClient.EnrollPatients(ctx, request))
+		}
+		mergeTokens(tokens)
+		cluster.enrollTokens(testCase.policy, tokens[:1], 30)
+		stored := receipt.NewEnrollment(request, "hospital-0", nil)
+		if stored.DeploymentID = cluster.Deployment.GetManifest().DeploymentID.String(); testCase.isSecondVersion {
+			stored.Details = receipt.Details{}
+		}
+		testutil.RequireNoError(t, receipt.WriteReceipt(stored.MakePath(filepath.Join(cluster.Directory, "receipts"), "hospital-0"), stored))
+	}
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	for name, testCase := range testCases {
+		if units := mergeTokens(makeTokens(name, 2)); units != testCase.expectedUnits {
+			t.Errorf("%s: committed_units is %d, expected %d", name, units, testCase.expectedUnits)
+		}
+	}
+}

@@ -138,7 +138,8 @@ func (state *preparation) addReceipt(party string, stored receipt.Receipt) error
 
 // addDeclarations adds the receipt of an enrollment. One from the previous release has only the prior spend.
 func (state *preparation) addDeclarations(stored receipt.Receipt) error {
-	order := state.findPolicy(stored.Policy).GetOrder()
+	backupOrder := state.findPolicy(stored.Policy).GetOrder()
+	order, isAnswered := backupOrder, false
 	duplicateCounts := make([]uint32, len(stored.PriorSpendUnits))
 	if enrollment := stored.Details.Enrollment; enrollment != nil {
 		copy(duplicateCounts, enrollment.DuplicateCounts)
@@ -149,17 +150,28 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 		order = cmp.Or(policy.Order, order)
 		// The ledger rejects these calls, and the caller deletes the receipt unless it is interrupted.
 		isRejected := order == 0 || policy.Order > 0 && slices.Max(append(stored.PriorSpendUnits, 0)) > policy.CapacityUnits
-		if isRejected && len(enrollment.Indexes) == 0 {
+		if isAnswered = len(enrollment.Indexes) > 0; isRejected && !isAnswered {
 			return nil
 		}
 	}
 	for position, units := range stored.PriorSpendUnits {
 		shard := state.getShardEvidence(stored.GetDigest(position))
-		shard.declarations = append(shard.declarations, budget.Declaration{
+		declared := budget.Declaration{
 			Digest: stored.GetDigest(position), Hospital: stored.Hospital, Units: units, Order: order, IsShared: stored.IsShared,
 			// An upgraded node or caller writes the current format while version 2 still applies its calls.
-			IsSeparate: state.report.PrecedesNodeReceipts, DuplicateCount: duplicateCounts[position],
-		})
+			IsSeparate: state.report.PrecedesNodeReceipts,
+		}
+		if duplicateCount := duplicateCounts[position]; duplicateCount > 0 {
+			// The same call's receipt of version 2 has only the name of the policy, which the backup may lack.
+			named := declared
+			named.Order = backupOrder
+			shard.addDuplicateCount(named, duplicateCount)
+			shard.addDuplicateCount(declared, duplicateCount)
+			declared.DuplicateCount = duplicateCount
+		} else if !isAnswered {
+			shard.unansweredPositions = append(shard.unansweredPositions, len(shard.declarations))
+		}
+		shard.declarations = append(shard.declarations, declared)
 	}
 	return nil
 }

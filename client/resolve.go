@@ -31,7 +31,8 @@ func (ledger *Ledger) ResolveTokens(ctx context.Context, tokens []Token) ([]Pati
 }
 
 // ResolveAvailableTokens is [Ledger.ResolveTokens], but omits the tokens of each shard that does not answer within
-// 30 s, or by the deadline of ctx. It fails if no shard answers.
+// 30 s, or by the deadline of ctx. Like a round, it needs half of the tokens' shards. With fewer, it returns their
+// indexes and a retryable error.
 func (ledger *Ledger) ResolveAvailableTokens(ctx context.Context, tokens []Token) (map[Token]PatientIndex, error) {
 	if err := checkTokens(tokens); err != nil {
 		return nil, err
@@ -60,11 +61,14 @@ func (ledger *Ledger) ResolveAvailableTokens(ctx context.Context, tokens []Token
 		return nil, err
 	}
 	var total shardResolution
+	var availableCount, unavailableCount int
 	for _, result := range results {
+		if result.err != nil {
+			unavailableCount++
+		} else if len(result.tokens) > 0 {
+			availableCount++
+		}
 		total = shardResolution{append(total.tokens, result.tokens...), append(total.indexes, result.indexes...), cmp.Or(total.err, result.err)}
-	}
-	if len(total.tokens) == 0 && total.err != nil {
-		return nil, total.err
 	}
 	if ctx.Err() != nil {
 		ctx = context.WithoutCancel(ctx)
@@ -75,6 +79,9 @@ func (ledger *Ledger) ResolveAvailableTokens(ctx context.Context, tokens []Token
 	indexes := make(map[Token]PatientIndex, len(total.tokens))
 	for position, token := range total.tokens {
 		indexes[token] = total.indexes[position]
+	}
+	if availableCount < unavailableCount {
+		return indexes, total.err
 	}
 	return indexes, nil
 }

@@ -14,9 +14,11 @@ import (
 
 const testShardCount = 4
 
-// outageService has no shard 0. A token's first byte is its index, and one with a second byte is unknown.
+// outageService lacks shards 0 to lastDownShard. A token's first byte is its index, and one with a second byte is unknown.
 type outageService struct {
 	pomonav1connect.LedgerServiceClient
+
+	lastDownShard uint32
 }
 
 func isOnDownShard(token Token) bool { return token.GetDigest().GetShard(testShardCount) == 0 }
@@ -25,10 +27,10 @@ func (outageService) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*po
 	return &pomonav1.GetLayoutResponse{ShardCount: testShardCount}, nil
 }
 
-func (outageService) ResolvePatients(_ context.Context, request *pomonav1.ResolvePatientsRequest) (*pomonav1.ResolvePatientsResponse, error) {
+func (service outageService) ResolvePatients(_ context.Context, request *pomonav1.ResolvePatientsRequest) (*pomonav1.ResolvePatientsResponse, error) {
 	response := &pomonav1.ResolvePatientsResponse{}
 	for token := range slices.Chunk(request.Tokens, len(Token{})) {
-		if isOnDownShard(Token(token)) {
+		if Token(token).GetDigest().GetShard(testShardCount) <= service.lastDownShard {
 			return nil, apierror.New(apierror.Unavailable, "shards [0] did not answer")
 		}
 		if token[1] != 0 {
@@ -58,4 +60,10 @@ func TestResolveAvailableTokensOmitsOnlyADownShard(t *testing.T) {
 	}
 	_, err := ledger.ResolveAvailableTokens(t.Context(), append(tokens, slices.DeleteFunc(unknownTokens, isOnDownShard)[0]))
 	testutil.RequireErrorText(t, err, "position 40 ")
+	for lastDownShard, isMajorityDown := range map[uint32]bool{1: false, 2: true} {
+		ledger.LedgerServiceClient = outageService{lastDownShard: lastDownShard}
+		if indexes, err := ledger.ResolveAvailableTokens(t.Context(), tokens); IsRetryable(err) != isMajorityDown || len(indexes) == 0 {
+			t.Errorf("lastDownShard %d: %d indexes with error %v, expected some, and an error only without half", lastDownShard, len(indexes), err)
+		}
+	}
 }

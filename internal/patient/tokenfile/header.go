@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -64,10 +65,14 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 					return &header{delimiter: delimiter, fieldCount: 1, names: []string{tokenName}, priorSpendIndex: -1}, line, text, nil
 				}
 			}
+			start := findRowStart(titleLines, text, delimiter)
+			rowText := strings.Join(titleLines[start:], "") + text
+			if start < len(titleLines) {
+				fields = append(fields, splitLine(rowText, delimiter)...)
+			}
 			if names := normalizeNames(fields); slices.Contains(names, tokenName) &&
 				(len(names) > 1 || !strings.ContainsAny(text, delimiters)) {
-				start := findRowStart(titleLines, text, delimiter)
-				line, text = start+1, strings.Join(titleLines[start:], "")+text
+				line, text = start+1, rowText
 				var found *header
 				if text, err = readRowEnd(reader, text, delimiter, options); err == nil {
 					found, err = newHeader(splitLine(text, delimiter), delimiter, options)
@@ -75,7 +80,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 				}
-				return found, line, text, nil
+				return found, line, text, found.checkTitle(titleLines[:start], options)
 			}
 		}
 		if containsToken(text, options.Encoding) {
@@ -94,15 +99,36 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 		maxHeaderLine, options.TokenColumn)
 }
 
+// checkTitle refuses a line above the header that may be the header's first row, and name a column of spend.
+func (header *header) checkTitle(titleLines []string, options Options) error {
+	if options.CapacityUnits == nil || header.priorSpendIndex >= 0 {
+		return nil
+	}
+	ignored := normalizeNames(options.IgnoredColumns)
+	for position, text := range titleLines {
+		fields := splitLine(text, header.delimiter)
+		for index, field := range fields[:min(len(fields), header.fieldCount)] {
+			if len(fields) > 1 && index != header.tokenIndex && isSpendName(field) && !slices.Contains(ignored, normalizeName(field)) {
+				return fmt.Errorf("line %d: cell %d, above the header, suggests privacy spend: name that column %s in the header; "+
+					"if it means something else, remove the line %s", position+1, index+1, PriorSpendColumn, ignoreColumnRemedy)
+			}
+		}
+	}
+	return nil
+}
+
+// escapedQuotePattern matches a doubled quote, and one that MySQL has escaped inside a cell.
+var escapedQuotePattern = regexp.MustCompile(`""|\\"[^"\n` + delimiters + `]`)
+
 // findRowStart returns the index in titleLines at which the row that includes text starts, or len(titleLines). Earlier
 // lines belong to it if the first unpaired quote of text closes a cell that they open.
 func findRowStart(titleLines []string, text string, delimiter byte) int {
-	_, rest, hasQuote := strings.Cut(strings.ReplaceAll(text, `""`, ""), `"`)
+	_, rest, hasQuote := strings.Cut(escapedQuotePattern.ReplaceAllString(text, ""), `"`)
 	if rest = strings.TrimLeft(rest, " "); !hasQuote || strings.TrimSpace(rest) != "" && rest[0] != delimiter {
 		return len(titleLines)
 	}
 	for start := len(titleLines) - 1; start >= 0; start-- {
-		if strings.Contains(strings.ReplaceAll(titleLines[start], `""`, ""), `"`) {
+		if strings.Contains(escapedQuotePattern.ReplaceAllString(titleLines[start], ""), `"`) {
 			if start = findRowStart(titleLines[:start], titleLines[start], delimiter); parseRow(strings.Join(titleLines[start:], ""), delimiter).hasOpenQuote {
 				return start
 			}

@@ -22,3 +22,19 @@ func TestHeaderCellMayHaveLineBreaks(t *testing.T) {
 		}
 	}
 }
+
+func TestSpendNameAboveTheHeaderIsRefused(t *testing.T) {
+	checkRefusal(t, "Patient,Prior spend\nToken,(order 4)\n$A,1\n", "Prior spend", "above the header")
+	checkRefusal(t, "\"prior_spend\n\\\"a\\\" b\",token\n1,$A\n", "prior_spend a b", "would be ignored")
+	if _, err := readRows(expandTokens("Privacy budget export\nsite,token\nx,$A\n"), hexOptions); err != nil {
+		t.Errorf("a title of one cell: %v", err)
+	}
+}
+
+func TestTokenColumnMayHaveALineBreak(t *testing.T) {
+	options := hexOptions
+	options.TokenColumn = "Patient token"
+	if rows, err := readRows(expandTokens("\"Patient\ntoken\",prior_spend\n$A,1\n"), options); len(rows) != 1 || rows[0].PriorSpendUnits == 0 {
+		t.Errorf("rows are %+v with error %v, expected one with a prior spend", rows, err)
+	}
+}

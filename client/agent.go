@@ -28,7 +28,10 @@ var ErrTrainerFailing = agent.ErrTrainerFailing
 
 // Agent is one training client. It is safe for concurrent use, and can take part in any number of
 // studies at once. Run at most one Agent for each client certificate.
-type Agent struct{ agent *agent.Agent }
+type Agent struct {
+	agent         *agent.Agent
+	storeManifest func()
+}
 
 // NewAgent returns the agent of a certificate with the role "client". It makes no connection yet.
 func NewAgent(config Config) (*Agent, error) {
@@ -40,11 +43,14 @@ func NewAgent(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Agent{created}, nil
+	return &Agent{created, config.storeManifest}, nil
 }
 
 // Close closes the agent's connections. Cancel the contexts of its calls first.
-func (agent *Agent) Close() { agent.agent.Close() }
+func (agent *Agent) Close() {
+	agent.agent.Close()
+	agent.storeManifest()
+}
 
 // Approval is a hospital's consent to one study, after it has reviewed the specification.
 type Approval struct {

@@ -158,11 +158,9 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 
 // followIdentity keeps the manifest current, and a certificate that came from a file.
 func (config Config) followIdentity(ctx context.Context, dialer *transport.Dialer, isCurrent func(uint64) bool) {
-	if path := config.getManifestPath(); path != "" {
-		var storing sync.WaitGroup
-		defer storing.Wait()
-		storing.Go(func() { config.Deployment.storeManifests(ctx, path, cmp.Or(config.Logger, slog.Default())) })
-	}
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	storing.Go(func() { config.storeManifests(ctx) })
 	follower := rotation.Follower{
 		Manifests: config.Deployment.manifests, Files: config.Deployment.source, Logger: config.Logger, IsCurrent: isCurrent,
 	}

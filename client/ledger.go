@@ -44,6 +44,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	return &Ledger{service, newReceiptWriter(config, local), tokenAccount, func() {
 		tokenAccount.closeAccount()
 		stopFollowing()
+		config.storeManifest()
 		service.Close()
 	}}, nil
 }

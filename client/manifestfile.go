@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -40,25 +41,34 @@ func (deployment *Deployment) adoptStoredManifest(path string) error {
 	return nil
 }
 
-// storeManifests writes to path each manifest after the parsed one, until ctx ends.
-func (deployment *Deployment) storeManifests(ctx context.Context, path string, logger *slog.Logger) {
+// storeManifest saves the current manifest, if it is newer than the parsed one.
+func (config Config) storeManifest() {
+	path, manifest := config.getManifestPath(), config.Deployment.manifests.GetManifest()
+	if path == "" || manifest.Sequence <= config.Deployment.parsedSequence {
+		return
+	}
+	if err := writeManifest(path, manifest); err != nil {
+		cmp.Or(config.Logger, slog.Default()).Error("cannot save the manifest", "sequence", manifest.Sequence, "error", err)
+	}
+}
+
+func writeManifest(path string, manifest *identity.Manifest) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	_, err := config.PinManifest(path, manifest)
+	return err
+}
+
+// storeManifests calls storeManifest after each change, until ctx ends.
+func (config Config) storeManifests(ctx context.Context) {
 	for {
-		manifest, tenure := deployment.manifests.WatchManifest()
-		if manifest.Sequence > deployment.parsedSequence {
-			err := os.MkdirAll(filepath.Dir(path), 0o700)
-			if err == nil {
-				_, err = config.PinManifest(path, manifest)
-			}
-			if err != nil {
-				logger.Error("cannot save the manifest", "sequence", manifest.Sequence, "error", err)
-			}
-		}
+		_, tenure := config.Deployment.manifests.WatchManifest()
+		config.storeManifest()
 		select {
 		case <-tenure.Done():
 		case <-ctx.Done():
-			if tenure.Err() == nil {
-				return
-			}
+			return
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (store *store) removeTemporarySnapshots() error {
 	directory := filepath.Dir(store.path)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), "."+filepath.Base(store.path)) {
+		if suffix, found := strings.CutPrefix(entry.Name(), "."+filepath.Base(store.path)); found && strings.Trim(suffix, "0123456789") == "" {
 			if removeErr := os.Remove(filepath.Join(directory, entry.Name())); !errors.Is(removeErr, fs.ErrNotExist) {
 				err = cmp.Or(err, removeErr)
 			}

@@ -1,9 +1,11 @@
 package account
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -84,4 +86,30 @@ func TestFileLockExcludesSecondVersion(t *testing.T) {
 	}
 	holder.store.releaseFileLock()
 	testutil.RequireNoError(t, lockAsSecondVersion(other))
+}
+
+func TestWaitForWriterLockEndsWithoutPreemption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(t, newMockLedger(worstCaseUnits))
+		holder, waiter := openAccount(t, options).store, openAccount(t, options).store
+		testutil.RequireNoError(t, holder.acquireFileLock(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := waiter.acquireFileLock(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("error is %v, expected the context's", err)
+		}
+		waiter.isClosing.Store(true)
+		startTime := time.Now()
+		if err := waiter.acquireFileLock(t.Context()); !errors.Is(err, ErrLocked) || time.Since(startTime) > 0 {
+			t.Errorf("error during Close is %v after %v, expected ErrLocked at once", err, time.Since(startTime))
+		}
+		testutil.RequireNoError(t, holder.checkWriterLock())
+	})
+}
+
+func TestPreemptionKeepsOtherTemporaryFiles(t *testing.T) {
+	options := makeOptions(t, newMockLedger(worstCaseUnits))
+	store := openAccount(t, options).store
+	path := filepath.Join(filepath.Dir(options.Path), "."+filepath.Base(options.Path)+".agent+study.rounds123")
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), store.removeTemporarySnapshots(), os.Remove(path)))
 }

@@ -24,6 +24,8 @@ const (
 	nonceQuorumTimeout = 2 * time.Second
 	// nonceGracePeriod is how long after the fetch began it waits for the other trustees' nonces.
 	nonceGracePeriod = 250 * time.Millisecond
+	// signingFailureRetention is how long after a failed PrepareRound attempts wait for a quorum without that trustee.
+	signingFailureRetention = time.Minute
 	// trusteeCallTimeout allows for a trustee that must first verify a whole roster's keys. A paused
 	// or unreachable trustee fails much sooner, by the connection's pings.
 	trusteeCallTimeout = 30 * time.Second
@@ -46,6 +48,8 @@ type trusteeProcess struct {
 	address string
 	// isLate is set when the process misses the nonce grace period, and cleared by its next nonce.
 	isLate atomic.Bool
+	// signingFailureTime is when PrepareRound last failed. It is nil once a fetch has timed out without a replacement.
+	signingFailureTime atomic.Pointer[time.Time]
 }
 
 // trusteeReply is one trustee's answer to a parallel call.
@@ -122,7 +126,8 @@ func (clients *trusteeClients) startNonceFetch(ctx context.Context, study string
 // collectNonces returns at least a quorum of nonces, and the zero Nonce for each other trustee.
 //
 // With a bare quorum, one more failure would abort the attempt, so it briefly waits for the rest.
-// It does not wait for a trustee that was late before and has not answered since.
+// It does not wait for a trustee that was late before and has not answered since, unless
+// the quorum depends on one that failed to sign.
 func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, error) {
 	committee := fetch.clients.committee
 	nonces, nonceCount := make([]secagg.Nonce, committee.GetSize()), 0
@@ -131,10 +136,11 @@ func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, err
 		pending[trusteeIndex] = fetch.clients.selectProcess(trusteeIndex, fetch.study)
 	}
 	var failures []error
+	var failedSigners []*trusteeProcess
 	quorumDeadline := time.Now().Add(nonceQuorumTimeout)
 	for len(pending) > 0 {
 		deadline := quorumDeadline
-		if nonceCount >= committee.GetQuorum() {
+		if nonceCount-len(failedSigners) >= committee.GetQuorum() {
 			deadline = fetch.startTime
 			for _, process := range pending {
 				if !process.isLate.Load() {
@@ -146,11 +152,21 @@ func (fetch *nonceFetch) collectNonces(ctx context.Context) ([]secagg.Nonce, err
 		if !isReceived {
 			break
 		}
-		delete(pending, reply.trusteeIndex)
 		if nonces[reply.trusteeIndex] = reply.value; reply.err == nil {
 			nonceCount++
+			process := pending[reply.trusteeIndex]
+			if failureTime := process.signingFailureTime.Load(); failureTime != nil && fetch.startTime.Sub(*failureTime) < signingFailureRetention {
+				failedSigners = append(failedSigners, process)
+			}
 		}
+		delete(pending, reply.trusteeIndex)
 		failures = append(failures, reply.err)
+	}
+	if nonceCount-len(failedSigners) < committee.GetQuorum() {
+		// With a short period, no attempt that waits this long would reach PrepareRound.
+		for _, process := range failedSigners {
+			process.signingFailureTime.Store(nil)
+		}
 	}
 	for trusteeIndex, process := range pending {
 		process.isLate.Store(true)
@@ -209,6 +225,9 @@ func (clients *trusteeClients) collectSignatures(
 				// The ledger would refuse an oversized package, and the commit with it.
 				err = fmt.Errorf("sealed_package has %d bytes, expected %d",
 					len(response.GetSealedPackage()), closed.Record.GetPackageSize())
+			}
+			if err != nil && ctx.Err() == nil {
+				process.signingFailureTime.Store(new(time.Now()))
 			}
 			return response, err
 		},

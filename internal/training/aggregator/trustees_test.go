@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
 type trusteeFault int32
@@ -28,6 +31,8 @@ const (
 	faultFalseShareReports
 	faultWrongSignature
 	faultWrongShares
+	// faultSlowNonce answers GetNonce after twice nonceGracePeriod.
+	faultSlowNonce
 )
 
 // faultyTrustee alters the answers of a real trustee.
@@ -58,6 +63,11 @@ func (trustee *faultyTrustee) GetNonce(ctx context.Context, _ *pomonav1.GetNonce
 	if trustee.hasFault(faultSilent) {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if trustee.hasFault(faultSlowNonce) {
+		if err := transport.Sleep(ctx, 2*nonceGracePeriod); err != nil {
+			return nil, err
+		}
 	}
 	return trustee.nonce, nil
 }
@@ -179,6 +189,44 @@ func TestTrusteeFaults(t *testing.T) {
 	})
 	trustees[1].fault.Store(int32(noFault))
 	study.waitForSpend("shared", spentUnits+study.waitForRelease(joined))
+}
+
+func TestRetryWaitsForASlowTrusteeAfterAnotherFailedToSign(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var trustees [4]faultyTrustee
+	var clients *trusteeClients
+	stopAggregator := cluster.startAggregator(t, "only", func(started *aggregator) {
+		clients = started.trustees.current
+		for index, fault := range []trusteeFault{faultPrepareUnavailable, noFault, noFault, faultSilent} {
+			trustees[index].interceptCalls(t, clients.processes[index][0])
+			trustees[index].fault.Store(int32(fault))
+		}
+	})
+	study := cluster.createStudy(t, "slow", threeHospitals, smallParameterCount, nil)
+	announced, _ := study.runAttempt(nil)
+	study.waitForOutcome(announced.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
+	stopAggregator()
+
+	synctest.Test(t, func(t *testing.T) {
+		for index, step := range []struct {
+			fault            trusteeFault
+			expectedDuration time.Duration
+		}{{faultSlowNonce, 2 * nonceGracePeriod}, {faultSlowNonce, 2 * nonceGracePeriod}, {faultSilent, nonceQuorumTimeout}, {faultSilent, 0}} {
+			trustees[3].fault.Store(int32(step.fault))
+			fetch := clients.startNonceFetch(t.Context(), "slow")
+			_, err := fetch.collectNonces(t.Context())
+			if fetch.cancel(); err != nil || time.Since(fetch.startTime) != step.expectedDuration {
+				t.Errorf("fetch %d took %s with error %v, expected %s", index, time.Since(fetch.startTime), err, step.expectedDuration)
+			}
+		}
+		clients.processes[0][0].signingFailureTime.Store(new(time.Now().Add(-signingFailureRetention)))
+		fetch := clients.startNonceFetch(t.Context(), "slow")
+		defer fetch.cancel()
+		if _, err := fetch.collectNonces(t.Context()); err != nil || time.Since(fetch.startTime) != 0 {
+			t.Errorf("a fetch after signingFailureRetention took %s with error %v, expected 0s", time.Since(fetch.startTime), err)
+		}
+	})
 }
 
 // startUnrevealedRound returns once a round is charged. Each of options configures the aggregator.

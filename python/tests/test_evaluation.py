@@ -669,7 +669,18 @@ def test_patient_with_a_nan_loss_counts_as_zero(vectorize, caplog):
     assert "1 patients count as zero" in caplog.text
 
 
-def test_gaussian_loss_with_unit_variance_is_accepted():
+@pytest.mark.parametrize(
+    "build_keywords",
+    [
+        lambda _: {"var": 1.0},
+        lambda x: {"var": 1 + x.exp()},
+        lambda x: {"var": x.exp(), "eps": 1},
+        lambda _: {"var": 0.5, "full": True},
+    ],
+)
+def test_gaussian_loss_that_cannot_be_negative_is_accepted(build_keywords):
     arguments = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.ones(4, 1)), range(4)
-    trainer = LocalTrainer(*arguments, lambda x, y: functional.gaussian_nll_loss(x, y, var=1.0), task="regression")
+    trainer = LocalTrainer(
+        *arguments, lambda x, y: functional.gaussian_nll_loss(x, y, **build_keywords(x)), task="regression"
+    )
     assert len(trainer.run_round()) == 4

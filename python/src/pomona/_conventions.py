@@ -1,5 +1,6 @@
 """Finds how a loss function interprets the logits and the labels, from the PyTorch calls that receive them."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -252,8 +253,9 @@ class _SignedLossRecorder(TorchFunctionMode):
         keywords = restore_keywords(function, keywords)
         result = function(*arguments, **keywords)
         if function is gaussian_nll_loss:
-            variance = torch.as_tensor(arguments[2])
-            if not 1 <= variance.min() == variance.max():
+            # A loss whose synthetic variances keep it at least 0 may do so for all rows.
+            variance = max(float(torch.as_tensor(arguments[2]).min()), keywords.get("eps", 0))
+            if variance * (math.tau if keywords.get("full") else 1) < 1:
                 self.signed_loss = result
         elif function is poisson_nll_loss and not keywords.get("full"):
             self.signed_loss = result

@@ -1,11 +1,22 @@
 package ledger_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -70,13 +81,18 @@ func startFixtureWithMissedPolicy(t *testing.T, prepare func(*fixture, patient.T
 	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("later", capacityUnits)))
 	f.enrollWithPriorSpend("later", token, 0)
 	prepare(f, token)
+	f.restartWithPolicyCache(staleCache)
+	return f, token
+}
+
+// restartWithPolicyCache stops every node, replaces its policies.cache with staleCache, and starts all except the catalog's.
+func (f *fixture) restartWithPolicyCache(staleCache []byte) {
 	f.StopNodes(f.ListNodeIDs()...)
 	for _, node := range f.Configs {
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Server.DataDirectory, "policies.cache"), staleCache, 0o600))
+		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(node.Server.DataDirectory, "policies.cache"), staleCache, 0o600))
 	}
 	f.StartNodes(1, shardNodeID, decisionNodeID)
 	f.waitForLeadersExceptCatalog()
-	return f, token
 }
 
 func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
@@ -92,5 +108,43 @@ func TestCommitLowersTheCostAtANodeThatMissedThePolicy(t *testing.T) {
 	})
 	committed := testutil.Must(f.hospital.CommitBudget(f.ctx,
 		&pomonav1.CommitBudgetRequest{Key: "key", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 100}}))
+	checkEqual(t, "cost_units", committed.Transaction.CostUnits, []uint64{computeCostUnits(100), computeCostUnits(100)})
+}
+
+// servePolicyExchange listens as a stopped node and serves only ExchangePolicies, so no background poll obtains policies.
+func (f *fixture) servePolicyExchange(nodeID uint64, policies []*pomonav1.Policy) {
+	const procedure = peerv1connect.PeerServiceExchangePoliciesProcedure
+	exchangePolicies := func(context.Context, *peerv1.ExchangePoliciesRequest) (*peerv1.ExchangePoliciesResponse, error) {
+		return &peerv1.ExchangePoliciesResponse{Policies: policies}, nil
+	}
+	server := testutil.Must(transport.Listen(f.Configs[nodeID-1].Server.ListenAddress, transport.ServerOptions{
+		Identity:    f.Configs[nodeID-1].Identity,
+		Handler:     connect.NewUnaryHandlerSimple(procedure, exchangePolicies, transport.NewHandlerOptions()),
+		Permissions: transport.Permissions{router.GetPeerPathPrefix("") + procedure: {identity.RoleLedger}},
+	}))
+	f.t.Cleanup(server.Close)
+	go func() { _ = server.Serve(f.ctx) }()
+}
+
+func TestCommitFetchesAPolicyThatTheDecisionGroupLacks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	f.StopNodes(decisionNodeID)
+	staleCache := testutil.Must(os.ReadFile(filepath.Join(f.Configs[decisionNodeID-1].Server.DataDirectory, "policies.cache")))
+	// These clients call node 1, and do not retry.
+	operator := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "operator/admin", clusterversion.Third))
+	hospital := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "hospital/hospital-0/admin", clusterversion.Third))
+	checkError(t, getError(operator.CreatePolicy(f.ctx, newPolicyRequest("later", capacityUnits))), apierror.Unavailable, "decision")
+	f.StartNodes(decisionNodeID)
+	f.WaitForLeaders()
+	policies := testutil.Must(f.operator.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{})).Policies
+	testutil.Must(f.NewClient("hospital/hospital-0/admin", 1).ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[0]))))
+	f.restartWithPolicyCache(staleCache)
+
+	commit := &pomonav1.CommitBudgetRequest{Key: "key", Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 100}}
+	checkError(t, getError(hospital.CommitBudget(f.ctx, commit)), apierror.Unavailable, "has missed a change")
+	f.servePolicyExchange(catalogNodeID, policies)
+	committed, err := hospital.CommitBudget(f.ctx, commit)
+	testutil.RequireNoError(t, err)
 	checkEqual(t, "cost_units", committed.Transaction.CostUnits, []uint64{computeCostUnits(100), computeCostUnits(100)})
 }

@@ -136,6 +136,20 @@ func (cache *Cache) proposeChange(
 	return findByName(policies, name), nil
 }
 
+// FetchFromPeers asks every peer for its policies, until the cached list's [ComputeVersion] exceeds outdatedVersion.
+// It reports whether that has happened.
+func (cache *Cache) FetchFromPeers(ctx context.Context, outdatedVersion uint64) bool {
+	isNewer := func() bool { return ComputeVersion(cache.GetPolicies()) > outdatedVersion }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cache.router.CallEachPeer(func(peer *router.Peer) {
+		if cache.exchangeWithPeer(ctx, peer); isNewer() {
+			cancel()
+		}
+	})
+	return isNewer()
+}
+
 // exchangeWithPeer ignores a failure, because each node also watches the catalog.
 func (cache *Cache) exchangeWithPeer(ctx context.Context, peer *router.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)

@@ -72,9 +72,14 @@ func retryWithGroupPolicies[Response any](ctx context.Context, service *Service,
 	if err != nil {
 		return response, err
 	}
-	service.policies.MergePolicies(result.RequiredPolicies.GetPolicies())
-	if response, err = call(); decision.IsOutdatedPolicies(err) {
-		// The ceiling has changed again, or the node has also missed the rise of the cluster version.
+	version := policycache.ComputeVersion(service.policies.MergePolicies(result.RequiredPolicies.GetPolicies()))
+	response, err = call()
+	// The group lacks a reserved policy whose creation was interrupted, or preceded cluster version 3.
+	if decision.IsMissingCost(err) && service.policies.FetchFromPeers(ctx, version) {
+		response, err = call()
+	}
+	if decision.IsOutdatedPolicies(err) {
+		// The ceiling has changed again, no reachable peer has the policy, or the node has also missed the rise of the cluster version.
 		err = apierror.New(apierror.Unavailable, "the node has missed a change of a policy's ceiling: repeat the call")
 	}
 	return response, err

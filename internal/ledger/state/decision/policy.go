@@ -16,11 +16,17 @@ const (
 	requiredPoliciesKey = "#policies"
 
 	outdatedPoliciesMessage = "the node has missed a change of a policy's ceiling"
+	missingCostMessage      = outdatedPoliciesMessage + ": cost_units"
 )
 
 // IsOutdatedPolicies reports whether err is the rejection of a command for its policy_version or a missing cost.
 func IsOutdatedPolicies(err error) bool {
 	return apierror.GetReason(err) == apierror.Stale && strings.Contains(err.Error(), outdatedPoliciesMessage)
+}
+
+// IsMissingCost reports whether err is the rejection of a commit that has fewer cost_units than its reservation.
+func IsMissingCost(err error) bool {
+	return IsOutdatedPolicies(err) && strings.Contains(err.Error(), missingCostMessage)
 }
 
 func (group *Group) loadRequiredPolicies() error {
@@ -63,6 +69,5 @@ func (group *Group) checkCommitPolicies(requestedUnits, reservedUnits []uint64) 
 	if len(requestedUnits) == 0 || len(requestedUnits) >= len(reservedUnits) || !group.hasThirdVersion() {
 		return nil
 	}
-	return reject(apierror.Stale, "%s: cost_units has %d elements, expected at least %d",
-		outdatedPoliciesMessage, len(requestedUnits), len(reservedUnits))
+	return reject(apierror.Stale, "%s has %d elements, expected at least %d", missingCostMessage, len(requestedUnits), len(reservedUnits))
 }

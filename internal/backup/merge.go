@@ -23,7 +23,10 @@ type mergedToken struct {
 	suspension *statev1.UpdateMerge
 	kept       *mergedToken
 	// backupState is the token's state in its shard's backup, or nil.
-	backupState *statev1.MergeState
+	backupState   *statev1.MergeState
+	backupBalance *statev1.Balance
+	// hasNewValue is set for a kept token if a receipt has a new prior spend for the person.
+	hasNewValue bool
 	// duplicates is set for a kept token, in the catalog's order.
 	duplicates []*mergedToken
 	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
@@ -167,6 +170,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	}
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
+		token.kept.hasNewValue = token.kept.hasNewValue || token.isNewValue(declared)
 		if token.isPersonTotal(declared) {
 			declared.Digest = token.kept.getDigest()
 			token.kept.totals = append(token.kept.totals, declared)
@@ -206,6 +210,9 @@ func (state *preparation) inspectMergedTokens(
 		}
 		for _, token := range evidence.merged {
 			token.backupState = shard.ReadMergeState(token.getDigest())
+			if err := token.readBalance(shard); err != nil {
+				return err
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -234,6 +241,9 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 	for _, token := range state.shards[number].merged {
 		if isFinished := shard.ReplayMerge(token.suspension, state.caller); !isFinished && token.kept == token {
 			unfinishedCount++
+		}
+		if token.hasNewValue {
+			token.convertMerge(shard)
 		}
 		for _, declared := range token.totals {
 			shard.ReplayDeclaration(declared)

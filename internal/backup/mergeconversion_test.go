@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// writeSecondVersionMerge returns the backup of one shard, in which north has declared 15 for each of two merged tokens. The
+// duplicate also has a charge of 2, and the merge an overlap of 1.
+func writeSecondVersionMerge(t *testing.T, policy *pomonav1.Policy, kept, duplicate patient.Digest) snapshot {
+	source := repository.Repository{
+		Store: testutil.Must(objectstore.Open(t.TempDir())), Key: testutil.Must(repository.ParseKey(testutil.Must(repository.GenerateKey()))),
+	}
+	space := source.OpenKeySpace(t.Context(), &statev1.GroupBackup{})
+	versioned.WriteVersion(space, clusterversion.Third-1)
+	shard := testutil.Must(budget.Open(0, space))
+	applyCommand := func(command *statev1.ShardCommand) { shard.Apply(statestore.Marshal(command)) }
+	applyCommand(&statev1.ShardCommand{Operation: &statev1.ShardCommand_Enroll{Enroll: &statev1.Enroll{
+		Hospital: "north", Policy: policy, TokenDigests: slices.Concat(kept[:], duplicate[:]), PriorSpendUnits: []uint64{15, 15}, MergesPriorSpend: true,
+	}}})
+	testutil.RequireNoError(t, shard.CoverGap(budget.Gap{FirstPolicy: policy, EndSlot: 2, Record: &statev1.GapRecord{}, Charges: []budget.AttributedCharge{
+		{Patients: patient.PackSet(patient.NewSet(patient.MakeIndex(0, 1))), CostUnits: []uint64{2}},
+	}}))
+	for _, update := range []*statev1.UpdateMerge{
+		{TokenDigest: duplicate[:], State: &statev1.MergeState{TokenCount: 2, KeptDigest: kept[:]}},
+		{TokenDigest: kept[:], State: &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: 15 + 2, OverlapUnits: 1}},
+	} {
+		applyCommand(&statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: update}})
+	}
+	shard.Flush()
+	index := &statev1.BackupIndex{Id: "backup"}
+	testutil.RequireNoError(t, source.NewWriter(index, nil).WriteGroup(t.Context(), uint32(sharding.MakeShardID(0)), space.CopyPairs))
+	return snapshot{source, index}
+}
+
+func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
+	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
+	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
+	for name, testCase := range map[string]struct {
+		declarations       []budget.Declaration
+		expectedPriorUnits uint64
+	}{
+		"earlier receipt":     {[]budget.Declaration{{Digest: kept, Hospital: "north", Units: 15, Order: 8}}, 30},
+		"restated":            {[]budget.Declaration{{Digest: kept, Hospital: "north", Units: 30, Order: 8, DuplicateCount: 1}}, 30},
+		"raised, no response": {[]budget.Declaration{{Digest: duplicate, Hospital: "north", Units: 35, Order: 8}}, 35},
+		"shared": {[]budget.Declaration{
+			{Digest: duplicate, Hospital: "north", Units: 19, Order: 8, DuplicateCount: 1},
+			{Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
+		}, 30 + 19},
+	} {
+		state := &preparation{backup: backup, shards: []*shardEvidence{{declarations: testCase.declarations}}}
+		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
+		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
+		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		for _, declared := range state.shards[0].declarations {
+			shard.RestoreDeclaration(declared)
+		}
+		state.replayMerges(0, shard)
+		token := state.shards[0].merged[0]
+		testutil.RequireNoError(t, token.readBalance(shard))
+		if units, expectedUnits := policy.CapacityUnits-token.backupBalance.RemainingUnits, testCase.expectedPriorUnits+2+1; units != expectedUnits {
+			t.Errorf("%s: the person has spent %d units, expected %d", name, units, expectedUnits)
+		}
+	}
+}

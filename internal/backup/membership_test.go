@@ -239,6 +239,11 @@ func TestRepeatedPrepareProbesTheOriginalNodes(t *testing.T) {
 		testutil.RequireNoError(t, listener.Close())
 		testutil.RequireErrorText(t, err, node.Address+" accepted a connection")
 	}
+	unappliedID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	listener := testutil.Must(net.Listen("tcp", node.Address))
+	defer listener.Close()
+	_, err := cluster.prepareRestore(unappliedID, "--unrecorded-share=0")
+	testutil.RequireErrorText(t, err, node.Address+" accepted a connection")
 }
 
 // changeAddress replaces the address of node in each of configPaths, and returns the new one.

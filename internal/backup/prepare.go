@@ -211,10 +211,10 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		if state.appliedNodeIDs, firstNodes, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
 			return err
 		}
+		if err := state.checkReplacedNodesStopped(ctx, configuration); err != nil {
+			return err
+		}
 		if len(firstNodes) > 0 {
-			if err := state.checkReplacedNodesStopped(ctx, configuration); err != nil {
-				return err
-			}
 			// The source has the nodes of the cluster that it replaced, of which only the removed ones are kept.
 			for _, node := range state.prepared.LostNodes {
 				if node.State == placement.Removed && placement.FindNode(firstNodes, node.Id) == nil {

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -42,6 +43,7 @@ func TestRestoreKeepsMerges(t *testing.T) {
 
 	cluster.killProcesses(cluster.LedgerNodes...)
 	cluster.eraseDisks(cluster.LedgerNodes...)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-1")))
 	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
 	if report.UnfinishedMergeCount != 2 {
 		t.Errorf("unfinished_merge_count is %d, expected 2", report.UnfinishedMergeCount)

@@ -97,3 +97,22 @@ func TestRestoreKeepsAWithdrawalWhoseCallersReceiptIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreKeepsAWithdrawalWhoseNodesCopyIsLost(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 3)
+	cluster.enrollTokens("standard", tokens[:2])
+	cluster.createBackup()
+	cluster.withdrawConsent(tokens[0])
+	testutil.Must(cluster.hospital.WithdrawPatients(t.Context(), &pomonav1.WithdrawPatientsRequest{Tokens: tokens[1][:]}))
+	testutil.Must(cluster.operator.WithdrawPatients(t.Context(), &pomonav1.WithdrawPatientsRequest{Tokens: tokens[2][:]}))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-1")))
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	cluster.enrollTokens("standard", tokens)
+	for position, token := range tokens {
+		if !cluster.getBudget(token).ConsentWithdrawn {
+			t.Errorf("token %d is not withdrawn", position)
+		}
+	}
+}

@@ -194,3 +194,17 @@ func TestOpenOmitsALaterTrusteeWithoutKeys(t *testing.T) {
 		t.Errorf("the cluster has %d trustee processes, expected 3", trusteeCount)
 	}
 }
+
+func TestOpenAsksForTheFilesOfAReplacedAuthority(t *testing.T) {
+	options := Options{Directory: t.TempDir(), Topology: smallTopology}
+	cluster := startCluster(t, options)
+	testutil.RequireNoError(t, cluster.Close())
+	authority := testutil.Must(identity.NewAuthority(cluster.Deployment.GetManifest().DeploymentID, "hospital-0"))
+	testutil.Must(config.PinManifest(cluster.getPath(provision.ManifestFileName),
+		identitytest.SignSuccessor(t, cluster.Deployment, func(draft *identity.Draft) { draft.Hospitals[0] = *authority.ToEntry().Hospital })))
+	_, err := Open(options)
+	testutil.RequireErrorText(t, err, "copy the new ca.crt and ca.key")
+	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("keys/hospital-0-ca.crt"), authority.EncodeCertificatePEM(), privateFileMode))
+	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("keys/hospital-0-ca.key"), authority.EncodePrivateKeyPEM(), privateFileMode))
+	openCluster(t, options)
+}

@@ -11,6 +11,7 @@ package provision
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -87,7 +88,7 @@ func LoadDeployment(directory string) (*identity.Deployment, error) {
 			return identity.ParseAuthority(manifest, certificatePEM, privateKeyPEM)
 		})
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: if a manifest has replaced the CA, copy the new ca.crt and ca.key to %s and %s", err, certificatePath, privateKeyPath)
 		}
 	}
 	for _, trustee := range manifest.Trustees {

@@ -201,3 +201,22 @@ func TestEmptyNodeVerifiesNoPeersManifest(t *testing.T) {
 		})
 	}
 }
+
+// This test shows an open bug, and is expected to fail: a node cannot tell a catalog that is down from one that has published without it.
+func TestNodeWithoutTheCatalogConfirmsNoEarlierManifest(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, separatedTopology)
+	follower := rotation.Follower{Manifests: identity.NewManifestStore(cluster.Deployment.GetManifest())}
+	cluster.StopNodes(shardNodeID)
+	resetManifest(t, cluster, shardNodeID)
+	testutil.RequireNoError(t,
+		publishManifest(t, cluster, identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada")), catalogNodeID))
+	cluster.StopNodes(1, decisionNodeID, catalogNodeID)
+	cluster.StartNodes(shardNodeID)
+	client := cluster.NewClient("operator/admin", shardNodeID)
+	testutil.WaitUntil(t, "the node confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), client) == nil })
+	if sequence := follower.Manifests.GetManifest().Sequence; sequence != 1 {
+		t.Fatalf("manifest %d was confirmed: if the bug is fixed, make this the expected result and delete the known issue", sequence)
+	}
+	t.Skip("expected failure: the node leads a shard, and so confirms manifest 1")
+}

@@ -6,7 +6,7 @@ Found by a model tester. It failed on the new trustee's key file, as did a repea
 
 **Fix.** Both commands omit a later trustee whose keys the directory lacks. Its owner runs it.
 
-A second model tester replaced a hospital's CA. `dev up` issues every certificate, so it needs the new key. It still refuses, and now says where to copy the
-CA's files. Omitting the hospital failed: its trustee has no address in the manifest, so the aggregator did not start.
+A second model tester replaced a hospital's CA. `dev up` issues every certificate, so it needs the new key. Its refusal now says where to copy that, and it takes the CA's
+certificate from the manifest. Omitting the hospital failed: its trustee has no address in the manifest, so the aggregator did not start.
 
-**Tests.** `TestOpenOmitsALaterTrusteeWithoutKeys`, `TestOpenAsksForTheFilesOfAReplacedAuthority` and `TestRepeatedInitOmitsALaterTrusteeWithoutKeys`.
+**Tests.** `TestOpenOmitsALaterTrusteeWithoutKeys`, `TestOpenAsksForTheKeyOfAReplacedAuthority` and `TestRepeatedInitOmitsALaterTrusteeWithoutKeys`.

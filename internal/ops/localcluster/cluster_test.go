@@ -195,7 +195,7 @@ func TestOpenOmitsALaterTrusteeWithoutKeys(t *testing.T) {
 	}
 }
 
-func TestOpenAsksForTheFilesOfAReplacedAuthority(t *testing.T) {
+func TestOpenAsksForTheKeyOfAReplacedAuthority(t *testing.T) {
 	options := Options{Directory: t.TempDir(), Topology: smallTopology}
 	cluster := startCluster(t, options)
 	testutil.RequireNoError(t, cluster.Close())
@@ -203,8 +203,7 @@ func TestOpenAsksForTheFilesOfAReplacedAuthority(t *testing.T) {
 	testutil.Must(config.PinManifest(cluster.getPath(provision.ManifestFileName),
 		identitytest.SignSuccessor(t, cluster.Deployment, func(draft *identity.Draft) { draft.Hospitals[0] = *authority.ToEntry().Hospital })))
 	_, err := Open(options)
-	testutil.RequireErrorText(t, err, "copy the new ca.crt and ca.key")
-	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("keys/hospital-0-ca.crt"), authority.EncodeCertificatePEM(), privateFileMode))
+	testutil.RequireErrorText(t, err, "copy the new ca.key")
 	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("keys/hospital-0-ca.key"), authority.EncodePrivateKeyPEM(), privateFileMode))
 	openCluster(t, options)
 }

@@ -77,18 +77,15 @@ func LoadDeployment(directory string) (*identity.Deployment, error) {
 		firstManifest = link
 	}
 	for _, hospital := range append([]identity.Hospital{{}}, manifest.Hospitals...) {
-		certificatePath, privateKeyPath := getAuthorityPaths(directory, hospital.Name)
+		_, privateKeyPath := getAuthorityPaths(directory, hospital.Name)
 		privateKeyPEM, err := os.ReadFile(privateKeyPath)
 		if _, isInitial := firstManifest.FindHospital(hospital.Name); errors.Is(err, fs.ErrNotExist) && hospital.Name != "" && !isInitial {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		deployment.Authorities[hospital.Name], err = parseFile(certificatePath, func(certificatePEM []byte) (*identity.Authority, error) {
-			return identity.ParseAuthority(manifest, certificatePEM, privateKeyPEM)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%w: if a manifest has replaced the CA, copy the new ca.crt and ca.key to %s and %s", err, certificatePath, privateKeyPath)
+		if deployment.Authorities[hospital.Name], err = identity.FindAuthority(manifest, privateKeyPEM); err != nil {
+			return nil, fmt.Errorf("%s: %w: if a manifest has replaced the CA, copy the new ca.key to this file", privateKeyPath, err)
 		}
 	}
 	for _, trustee := range manifest.Trustees {

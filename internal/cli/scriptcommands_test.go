@@ -95,8 +95,7 @@ func issueClientConfig(script *testscript.TestScript, hospital string) client.Co
 	script.Check(err)
 	manifest, err := identity.ParseManifest([]byte(script.ReadFile("cluster/manifest.json")))
 	script.Check(err)
-	prefix := "cluster/keys/" + hospital + "-ca"
-	authority, err := identity.ParseAuthority(manifest, []byte(script.ReadFile(prefix+".crt")), []byte(script.ReadFile(prefix+".key")))
+	authority, err := identity.FindAuthority(manifest, []byte(script.ReadFile("cluster/keys/"+hospital+"-ca.key")))
 	script.Check(err)
 	credential, err := authority.IssueCredential(identity.Principal{Role: identity.RoleClient, Name: "client", Hospital: hospital},
 		identity.IssueOptions{})

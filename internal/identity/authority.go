@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
@@ -60,20 +59,6 @@ func NewAuthority(deploymentID DeploymentID, hospital string) (*Authority, error
 		return nil, fmt.Errorf("parse %s: %w", commonName, err)
 	}
 	return &Authority{keyPair{certificateDER: der, privateKey: key}, certificate, deploymentID, hospital}, nil
-}
-
-// ParseAuthority parses the files of an authority that manifest lists.
-func ParseAuthority(manifest *Manifest, certificatePEM, privateKeyPEM []byte) (*Authority, error) {
-	pair, err := parseKeyPair(certificatePEM, privateKeyPEM)
-	if err != nil {
-		return nil, err
-	}
-	for hospital, certificate := range manifest.authorities {
-		if bytes.Equal(certificate.Raw, pair.certificateDER) {
-			return &Authority{pair, certificate, manifest.DeploymentID, hospital}, nil
-		}
-	}
-	return nil, fmt.Errorf("CA certificate is not in manifest %d of deployment %s", manifest.Sequence, manifest.DeploymentID)
 }
 
 // FindAuthority returns the authority of manifest that has this private key.

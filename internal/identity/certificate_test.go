@@ -93,10 +93,10 @@ func TestServerCertificatePassesStandardVerification(t *testing.T) {
 func TestKeyFilesRoundTrip(t *testing.T) {
 	deployment := newTestDeployment(t)
 	manifest, original := deployment.GetManifest(), deployment.Authorities["hospital-2"]
-	authority, err := ParseAuthority(manifest, original.EncodeCertificatePEM(), original.EncodePrivateKeyPEM())
+	authority, err := FindAuthority(manifest, original.EncodePrivateKeyPEM())
 	testutil.RequireErrorText(t, err, "")
-	_, err = ParseAuthority(newTestDeployment(t).GetManifest(), original.EncodeCertificatePEM(), original.EncodePrivateKeyPEM())
-	testutil.RequireErrorText(t, err, "is not in manifest")
+	_, err = FindAuthority(newTestDeployment(t).GetManifest(), original.EncodePrivateKeyPEM())
+	testutil.RequireErrorText(t, err, "no authority in manifest")
 
 	principal := Principal{RoleClient, "agent", "hospital-2"}
 	issued, err := authority.IssueCredential(principal, IssueOptions{})
@@ -181,7 +181,7 @@ func FuzzParseCredential(f *testing.F) {
 			credential.GetPrincipal() != local.GetPrincipal() {
 			t.Errorf("principal is %s, expected %s, the only one issued", credential.GetPrincipal(), local.GetPrincipal())
 		}
-		if _, err := ParseAuthority(local.GetManifest(), certificatePEM, privateKeyPEM); err == nil {
+		if _, err := FindAuthority(local.GetManifest(), privateKeyPEM); err == nil {
 			t.Error("an authority parsed, expected an error without a CA's private key")
 		}
 	})

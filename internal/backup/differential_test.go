@@ -236,6 +236,13 @@ func (history *history) chargeTokens() {
 	history.unrecordedShare += 100.001 * 2 / 4500
 }
 
+// enrollNewToken enrolls a token that no lost ledger had, which must get an index that none assigned.
+func (history *history) enrollNewToken() {
+	tokens := makeTokens(fmt.Sprint("new-", history.keyCount), 1)
+	history.enrollTokens("standard", tokens)
+	history.resolveTokens(tokens)
+}
+
 func (history *history) createPolicies(count int) {
 	for _, policy := range differentialPolicies[1:count] {
 		testutil.Must(history.operator.CreatePolicy(history.t.Context(), &pomonav1.CreatePolicyRequest{
@@ -308,6 +315,7 @@ func (history *history) runGap() {
 	usableCount := history.compareBudgets("after the restore", lostBudgets)
 	calls := slices.Concat(history.imports, history.merges)
 	for _, position := range history.random.Perm(len(calls)) {
+		history.enrollNewToken()
 		history.requireExpectedError(calls[position]())
 		usableCount = history.compareBudgets(fmt.Sprint("after repeating call ", position), lostBudgets)
 	}

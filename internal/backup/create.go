@@ -135,10 +135,10 @@ func (creation *Creation) writeBackup(
 		creation.Index = &statev1.BackupIndex{
 			Id: id, DeploymentId: configuration.Identity.GetManifest().DeploymentID.String(),
 			ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
-			Manifest: configuration.Identity.GetManifest().EncodeGzip(),
+			Manifest: configuration.Identity.GetManifest().EncodeGzip(), LostNodes: ledger.ListKnownNodes(configuration),
 		}
 		copier := groupCopier{
-			writer: target.NewWriter(creation.Index, parent), nodes: ledger.ListKnownNodes(configuration),
+			writer: target.NewWriter(creation.Index, parent), nodes: creation.Index.LostNodes,
 			client: keyspaceexport.Client{
 				Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID, ReportNodeTime: clock.recordNodeTime,
 			},

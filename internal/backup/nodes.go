@@ -65,6 +65,36 @@ func (state *preparation) checkReplacedNodesStopped(ctx context.Context, configu
 	return nil
 }
 
+// checkRecordedAddresses probes the addresses that the backup dialed, and those of the clusters that any applied restore
+// replaced or started. Only an authenticated node is an error, because another service may have taken a former address.
+func (state *preparation) checkRecordedAddresses(ctx context.Context, configuration *config.Config) error {
+	source, nodes := state.backup.source, slices.Clone(state.backup.index.LostNodes)
+	witnessesByID, err := source.ListApplied(ctx)
+	if err != nil {
+		return err
+	}
+	for restoreID := range witnessesByID {
+		// The index may have been pruned.
+		index, err := source.ReadIndex(ctx, restoreID)
+		if err != nil && !repository.IsDamage(err) {
+			return err
+		}
+		_, firstNodes, err := listAppliedNodes(ctx, source, restoreID)
+		if err != nil {
+			return err
+		}
+		nodes = slices.Concat(nodes, index.GetLostNodes(), firstNodes)
+	}
+	var addresses []string
+	for _, node := range nodes {
+		if node.State != placement.Removed && !slices.Contains(addresses, node.Address) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	_, err = probeAddresses(ctx, configuration, addresses)
+	return err
+}
+
 // applyNodeUpdate returns nodes with the additions and removals of request, which it may already have.
 func applyNodeUpdate(nodes []*pomonav1.LedgerNode, request *pomonav1.UpdateNodesRequest) []*pomonav1.LedgerNode {
 	var replacedZone string

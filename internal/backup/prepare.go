@@ -201,8 +201,7 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		policies, lostNodes := opened.PrepareRestore()
 		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
 		index := state.backup.index
-		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 {
-			// The source is a prepared restore.
+		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 && index.SourceId != "" {
 			state.prepared.LostNodes = index.LostNodes
 		}
 		state.report.PrecedesNodeReceipts = isSecondVersionRestore(index) ||
@@ -212,6 +211,9 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 			return err
 		}
 		if err := state.checkReplacedNodesStopped(ctx, configuration); err != nil {
+			return err
+		}
+		if err := state.checkRecordedAddresses(ctx, configuration); err != nil {
 			return err
 		}
 		if len(firstNodes) > 0 {
@@ -248,6 +250,20 @@ func (state *preparation) checkNodesStopped(ctx context.Context, configuration *
 			addresses = append(addresses, node.Address)
 		}
 	}
+	pausedAddresses, err := probeAddresses(ctx, configuration, addresses)
+	if err != nil {
+		return err
+	}
+	// One node of several is no majority of a replicated group.
+	if len(pausedAddresses) > 1 || len(pausedAddresses) == 1 && (memberCount == 1 || state.hasSoleVoter) {
+		return fmt.Errorf("%s accepted a connection but did not answer, as a paused or slow ledger node does: "+
+			"end each process, or disconnect its machine, before a restore", strings.Join(pausedAddresses, ", "))
+	}
+	return nil
+}
+
+// probeAddresses fails if a ledger node answers at one of addresses. It returns those whose handshake timed out.
+func probeAddresses(ctx context.Context, configuration *config.Config, addresses []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes errgroup.Group
@@ -265,16 +281,8 @@ func (state *preparation) checkNodesStopped(ctx context.Context, configuration *
 			return nil
 		})
 	}
-	if err := probes.Wait(); err != nil {
-		return err
-	}
-	// One node of several is no majority of a replicated group.
-	if pausedAddresses = slices.DeleteFunc(pausedAddresses, func(address string) bool { return address == "" }); len(pausedAddresses) > 1 ||
-		len(pausedAddresses) == 1 && (memberCount == 1 || state.hasSoleVoter) {
-		return fmt.Errorf("%s accepted a connection but did not answer, as a paused or slow ledger node does: "+
-			"end each process, or disconnect its machine, before a restore", strings.Join(pausedAddresses, ", "))
-	}
-	return nil
+	err := probes.Wait()
+	return slices.DeleteFunc(pausedAddresses, func(address string) bool { return address == "" }), err
 }
 
 func (state *preparation) loadPatientRecords(

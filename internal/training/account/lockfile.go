@@ -75,7 +75,7 @@ func (store *store) releaseFileLock() {
 // unlockFile cannot fail while file is open.
 func unlockFile(file *os.File) { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }
 
-// syncMark is the lock file's content, in little-endian order and followed by its CRC-32C. It distinguishes the loss
+// syncMark is at the start of lockFile, in little-endian order and followed by its CRC-32C. It distinguishes the loss
 // of synced frames from a torn write. It is written after each sync and never synced itself, so it is a lower bound.
 type syncMark struct {
 	SnapshotHeader [frameHeaderBytes]byte

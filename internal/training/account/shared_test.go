@@ -107,7 +107,9 @@ func TestTornTailBeyondSyncMarkIsDiscarded(t *testing.T) {
 	options, content, lastOffset := writeTwoUploads(t)
 	for length := lastOffset; length < len(content); length++ {
 		testutil.RequireNoError(t, os.WriteFile(options.Path, content[:lastOffset], 0o600))
-		testutil.RequireNoError(t, os.Truncate(options.Path+".lock", 0))
+		lockContent := testutil.Must(os.ReadFile(options.Path + ".lock"))
+		clear(lockContent[:writerInodeOffset])
+		testutil.RequireNoError(t, os.WriteFile(options.Path+".lock", lockContent, 0o600))
 		account := openAccount(t, options)
 		testutil.RequireNoError(t, account.store.syncFile())
 		if mark, _ := readSyncMark(account.store.lockFile); mark.SyncedBytes != int64(lastOffset) {

@@ -1,8 +1,10 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,12 +25,17 @@ import (
 //
 // A holder calls checkWriterLock after it opens the account, creates a temporary snapshot, or appends a frame. If the
 // check passes, that action preceded step 1, so steps 2 and 3 cover it.
+//
+// If another program deletes or replaces the file, that is step 1 without the count. So steps 2 and 3 are also due
+// unless lockFile has the file's inode number, which is written after step 3.
 const (
 	writerLockSuffix = ".writer"
 	// preemptionTimeout doubles with each incomplete preemption, up to maxTimeoutDoublings times, so that step 3 ends
 	// even on a slow disk.
 	preemptionTimeout   = 10 * time.Second
 	maxTimeoutDoublings = 8
+	// writerInodeOffset is the offset of that inode number in lockFile, beyond the syncMark.
+	writerInodeOffset = 64
 )
 
 // errPreempted fails a transaction, whose record the account may or may not have.
@@ -97,7 +104,10 @@ func (store *store) replaceWriterLock() error {
 
 // completePreemption performs steps 2 and 3 if they are due. It requires the file lock.
 func (store *store) completePreemption() error {
-	if info, err := store.writerLock.Stat(); err != nil || info.Size() == 0 {
+	inode := binary.LittleEndian.AppendUint64(nil, readInode(store.writerLock))
+	storedInode := make([]byte, len(inode))
+	_, _ = store.lockFile.ReadAt(storedInode, writerInodeOffset) // After an error, storedInode differs from inode.
+	if info, err := store.writerLock.Stat(); err != nil || info.Size() == 0 && bytes.Equal(inode, storedInode) {
 		return err
 	}
 	for _, runStep := range []func() error{store.removeTemporarySnapshots, store.readOrCreateFile, store.writeSnapshot} {
@@ -105,6 +115,9 @@ func (store *store) completePreemption() error {
 			store.closeFile()
 			return err
 		}
+	}
+	if _, err := store.lockFile.WriteAt(inode, writerInodeOffset); err != nil {
+		return err
 	}
 	return store.writerLock.Truncate(0)
 }

@@ -25,6 +25,24 @@ func lockAsSecondVersion(account *Account) error {
 }
 
 func TestSuspendedLockHolderIsPreemptedAndErasesNothing(t *testing.T) {
+	checkSuspendedHolder(t, func(string) error { return nil })
+}
+
+func TestHolderOfAnUnlinkedLockFileErasesNothing(t *testing.T) {
+	for name, changeLockFiles := range map[string]func(string) error{
+		"deleted":      func(path string) error { return os.Remove(path + writerLockSuffix) },
+		"both deleted": func(path string) error { return errors.Join(os.Remove(path+writerLockSuffix), os.Remove(path+".lock")) },
+		"replaced by a copy": func(path string) error {
+			content := testutil.Must(os.ReadFile(path + writerLockSuffix))
+			return errors.Join(os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path+writerLockSuffix))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkSuspendedHolder(t, changeLockFiles) })
+	}
+}
+
+// checkSuspendedHolder calls changeLockFiles while a holder is suspended, before another agent's transaction.
+func checkSuspendedHolder(t *testing.T, changeLockFiles func(accountPath string) error) {
 	record := &statev1.AccountRecord{DuplicateIndexes: []uint32{8}, KeptIndexes: []uint32{9}}
 	// Each case is the rest of the holder's transaction, which calls runWaiter where it is suspended.
 	for name, finishTransaction := range map[string]func(holder *store, runWaiter func()) error{
@@ -42,6 +60,7 @@ func TestSuspendedLockHolderIsPreemptedAndErasesNothing(t *testing.T) {
 			err := holder.store.runTransaction(func(*state) (*statev1.AccountRecord, error) {
 				defer holder.store.closeFile()
 				return nil, finishTransaction(holder.store, func() {
+					testutil.RequireNoError(t, changeLockFiles(options.Path))
 					testutil.RequireNoError(t, joinAttempt(t, waiter, makeAttempt("second", 1, 1, nil), 2).WaitUntilDurable())
 				})
 			})

@@ -59,7 +59,7 @@ func (update *Update) AddEvaluation(patient PatientIndex, rows []EvaluationRow) 
 }
 
 // AddEvaluations is [Update.AddGradients] for an evaluation round. evaluatePatient returns one row for each of the
-// patient's records.
+// patient's labeled records. A patient without any affects no metric, and is a failure only in a rehearsal.
 func (update *Update) AddEvaluations(
 	ctx context.Context, evaluatePatient func(ctx context.Context, patient PatientIndex) ([]EvaluationRow, error),
 ) error {

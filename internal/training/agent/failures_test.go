@@ -16,6 +16,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -330,5 +331,20 @@ func TestGuardPreventsUpload(t *testing.T) {
 		if !errors.Is(err, expectedErr) || len(fixture.uploads) > 0 {
 			t.Errorf("guard %v: error %v after %d uploads, expected %v and none", guard, err, len(fixture.uploads), expectedErr)
 		}
+	}
+}
+
+func TestPatientWithoutRowsFailsOnlyARehearsal(t *testing.T) {
+	fixture, patients := newFixture(t, 1), listEvenPatients(3)
+	evaluator := func(ctx context.Context, _ *model.Model, update *Update) error {
+		return update.AddEvaluations(ctx, func(context.Context, patient.Index) ([]evaluation.Row, error) { return nil, nil })
+	}
+	study := fixture.openStudy()
+	testutil.RequireErrorText(t, study.RehearseEvaluation(t.Context(), len(patients), evaluator), "added 0 finite results")
+	update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), patients))
+	update.attempt.isEvaluation = true
+	mustSucceed(t, update.Evaluate(t.Context(), nil, evaluator))
+	if count := update.countFiniteGradients(); count != len(patients) {
+		t.Errorf("%d patients count as failed, expected 0", len(patients)-count)
 	}
 }

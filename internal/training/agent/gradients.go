@@ -53,8 +53,22 @@ func (update *Update) AddEvaluations(
 	if err := update.attempt.checkRoundKind(true); err != nil {
 		return err
 	}
-	hasRows := func(rows []evaluation.Row) bool { return len(rows) > 0 }
-	return addEachPatient(ctx, update, evaluatePatient, hasRows, update.AddEvaluation)
+	var emptyCount atomic.Int64
+	isValid := func(rows []evaluation.Row) bool {
+		// The update of a rehearsal has no session, and its synthetic patients must have rows.
+		if len(rows) > 0 || update.session == nil {
+			return len(rows) > 0
+		}
+		emptyCount.Add(1)
+		return true
+	}
+	err := addEachPatient(ctx, update, evaluatePatient, isValid, update.AddEvaluation)
+	if emptyCount.Load() > 0 {
+		// A blocked log must not delay the upload.
+		go update.attempt.getLogger().Warn("patients have no evaluated row; this count must not leave the hospital",
+			"empty_count", emptyCount.Load())
+	}
+	return err
 }
 
 func addEachPatient[Result any](

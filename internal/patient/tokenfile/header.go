@@ -105,16 +105,36 @@ func (header *header) checkTitle(titleLines []string, options Options) error {
 		return nil
 	}
 	ignored := normalizeNames(options.IgnoredColumns)
-	for position, text := range titleLines {
-		fields := splitLine(text, header.delimiter)
+	isIgnored := func(name string) bool { return slices.Contains(ignored, normalizeName(name)) }
+	var lineCount int
+	for position := 0; position < len(titleLines); position += lineCount {
+		lineCount = countRowLines(titleLines[position:], header.delimiter)
+		fields := splitLine(strings.Join(titleLines[position:position+lineCount], ""), header.delimiter)
 		for index, field := range fields[:min(len(fields), header.fieldCount)] {
-			if len(fields) > 1 && index != header.tokenIndex && isSpendName(field) && !slices.Contains(ignored, normalizeName(field)) {
+			names := []string{field}
+			if field != "" && index < len(header.names) {
+				if isIgnored(header.names[index]) {
+					continue
+				}
+				names = append(names, field+" "+header.names[index])
+			}
+			if len(fields) > 1 && index != header.tokenIndex && slices.ContainsFunc(names, isSpendName) && !slices.ContainsFunc(names, isIgnored) {
 				return fmt.Errorf("line %d: cell %d, above the header, suggests privacy spend: name that column %s in the header; "+
 					"if it means something else, remove the line %s", position+1, index+1, PriorSpendColumn, ignoreColumnRemedy)
 			}
 		}
 	}
 	return nil
+}
+
+// countRowLines returns the number of lines in the first row of lines, or 1 if its quote is never closed.
+func countRowLines(lines []string, delimiter byte) int {
+	for count := 1; count <= len(lines); count++ {
+		if !parseRow(strings.Join(lines[:count], ""), delimiter).hasOpenQuote {
+			return count
+		}
+	}
+	return 1
 }
 
 // escapedQuotePattern matches a doubled quote, and one that MySQL has escaped inside a cell.

@@ -24,6 +24,9 @@ func TestHeaderCellMayHaveLineBreaks(t *testing.T) {
 }
 
 func TestSpendNameAboveTheHeaderIsRefused(t *testing.T) {
+	checkRefusal(t, "\"Prior spend\n2025\",Patient\n(order 4),Token\n1,$A\n", "Prior spend 2025", "above the header")
+	checkRefusal(t, "Patient,\"Privacy\nspend\"\nToken,(order 4)\n$A,1\n", "Privacy spend", "above the header")
+	checkRefusal(t, "Patient,Privacy\nToken,loss\n$A,1\n", "loss", "above the header")
 	checkRefusal(t, "Patient,Prior spend\nToken,(order 4)\n$A,1\n", "Prior spend", "above the header")
 	checkRefusal(t, "\"prior_spend\n\\\"a\\\" b\",token\n1,$A\n", "prior_spend a b", "would be ignored")
 	if _, err := readRows(expandTokens("Privacy budget export\nsite,token\nx,$A\n"), hexOptions); err != nil {

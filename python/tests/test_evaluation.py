@@ -638,6 +638,7 @@ def test_ignore_index_of_a_class_or_a_wrapped_loss_applies(create_loss):
     [
         nn.PoissonNLLLoss(),
         lambda x, y: functional.gaussian_nll_loss(x, y, x.exp()),
+        lambda x, y: functional.gaussian_nll_loss(x, y, functional.softplus(x + 3), full=True),
         pytest.param(
             lambda x, y: x.exp() - x * y,
             marks=pytest.mark.xfail(reason="a formula's range is unknown", raises=pytest.fail.Exception, strict=True),
@@ -673,7 +674,8 @@ def test_patient_with_a_nan_loss_counts_as_zero(vectorize, caplog):
     "build_keywords",
     [
         lambda _: {"var": 1.0},
-        lambda x: {"var": 1 + x.exp()},
+        lambda x: {"var": 1 + x.exp(), "eps": 1},
+        lambda x: {"var": 2 * torch.ones_like(x)},
         lambda x: {"var": x.exp(), "eps": 1},
         lambda _: {"var": 0.5, "full": True},
     ],

@@ -47,6 +47,7 @@ _LOGIT_CONSUMERS = (*_PROBABILITY_FUNCTIONS, "log_sigmoid", "log_softmax", "logs
 _PROBABILITY_CONSUMERS = frozenset({"binary_cross_entropy", "neg", "rsub"})
 _LOGARITHM_FUNCTIONS = ("log", "log10", "log1p", "log2", "special_xlog1py", "special_xlogy", "xlogy")
 _CLAMPING_FUNCTIONS = ("clamp", "clamp_min", "clip")
+_FILLING_FUNCTIONS = ("full_like", "new_full", "new_ones", "new_zeros", "ones_like", "zeros_like")
 _CLASS_LOSSES = ("cross_entropy", "nll_loss")
 _LOSSES = (*_CLASS_LOSSES, "binary_cross_entropy", "binary_cross_entropy_with_logits", "soft_margin_loss")
 
@@ -247,18 +248,34 @@ def find_loss_convention(
 class _SignedLossRecorder(TorchFunctionMode):
     """Records the result of a loss of PyTorch that can be negative."""
 
-    signed_loss: torch.Tensor | None = None
+    def __init__(self, constants: Iterable[torch.Tensor]) -> None:
+        super().__init__()
+        self.signed_loss: torch.Tensor | None = None
+        # The tensors whose values depend on no row and no trainable parameter, by id.
+        self._constants = {id(tensor): tensor for tensor in constants}
+
+    def _is_constant(self, value: Any) -> bool:
+        return all(id(leaf) in self._constants for leaf in tree_leaves(value) if torch.is_tensor(leaf))
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
         result = function(*arguments, **keywords)
         if function is gaussian_nll_loss:
-            # A loss whose synthetic variances keep it at least 0 may do so for all rows.
-            variance = max(float(torch.as_tensor(arguments[2]).min()), keywords.get("eps", 0))
+            # Only eps bounds a variance that other rows or weights can change.
+            variance = keywords.get("eps", 0)
+            if self._is_constant(arguments[2]):
+                variance = max(float(torch.as_tensor(arguments[2]).min()), variance)
             if variance * (math.tau if keywords.get("full") else 1) < 1:
                 self.signed_loss = result
         elif function is poisson_nll_loss and not keywords.get("full"):
             self.signed_loss = result
+        if isinstance(result, torch.Tensor):
+            if getattr(function, "__name__", "") in _FILLING_FUNCTIONS or self._is_constant((arguments, keywords)):
+                self._constants[id(result)] = result
+            else:
+                self._constants.pop(id(result), None)
+        elif function is torch.Tensor.__setitem__:
+            self._constants.pop(id(arguments[0]), None)
         return result
 
 
@@ -267,13 +284,14 @@ def _has_row_losses(replica: Replica, rows: Rows) -> bool:
     inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
     with replica.isolate_call(0):
         outputs = replica.call_model(inputs)
-        with _SignedLossRecorder() as recorder:
+        parameter_ids = set(map(id, replica.parameters.values()))
+        with _SignedLossRecorder(item for item in replica.tensors if id(item) not in parameter_ids) as recorder:
             losses = replica.loss_function(outputs, targets)
     if losses is recorder.signed_loss:
         raise EvaluationError(
             "loss_function can be negative, and evaluation rounds count a negative loss as 0: all hospitals must pass "
             "full=True to a Poisson loss, or add a constant to a Gaussian one, in a study whose max_loss is higher by "
-            "that constant; -log(eps) / 2 suffices"
+            "that constant; -log(eps) / 2 suffices; if the variance has a lower bound, pass that as eps"
         )
     return losses.shape[:1] == (rows.row_count,)
 

@@ -11,7 +11,11 @@ detects any use. Only a use makes the loss the mean of the rows' losses, with a 
 A second model tester found three gaps. A value that is equal in all rows and in two synthetic calls, such as a temperature, is now passed once. A single
 value of `row_counts` gets a second synthetic call. A tensor with several elements for each row in its row dimension is not joined, because their order is unknown.
 
+A third found four errors in those changes. With `row_counts=[1]`, a shape of the second call now counts only if it doubles the first's. A list that grows with the
+rows splits the loss only if it is used. A reshaped view of a tensor with one entry for each row is joined. A count that is 0 for synthetic rows is no constant.
+
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
-mask, which only the caller knows. No item may be read before joining, so it cannot be refused.
+mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,
+or if the loss is a mean over rows.
 
 **Tests.** `test_concatenation.py`, in which `test_sum_over_a_ragged_output_covers_all_rows` is expected to fail.

@@ -7,6 +7,7 @@ from torch import nn
 from torch.nn import functional
 
 from local_round import LocalTrainer, compute_losses, sum_clipped_gradients
+from pomona._concatenation import RaggedLeaf, RowJoiner
 
 OWNERS = [0, 0, 0, 1, 1, 2]
 CLASS_WEIGHTS = torch.tensor([1.0, 9.0])
@@ -56,8 +57,13 @@ def add_attention(_, logits, inputs):
             lambda model, x, _: (x, model.bias[:1].exp(), True),
             lambda x, y: compute_weighted_loss({"logits": x[0] / x[1]}, y) * (x[2] is True),
         ),
+        (lambda _, x, inputs: {"a": list(inputs), "logits": x}, compute_weighted_loss),
+        (lambda _, x, __: x.view(-1, 1), lambda x, y: compute_weighted_loss({"logits": x.view(-1, 2)}, y)),
     ],
-    ids=["unused attention", "unused scalars", "squeeze", "rows in the second dimension", "parameter", "constants"],
+    ids=[
+        *("unused attention", "unused scalars", "squeeze", "rows in the second dimension", "parameter", "constants"),
+        *("unused list of rows", "flattened rows"),
+    ],
 )
 @pytest.mark.parametrize("row_counts", [None, [3]])
 def test_loss_receives_all_rows_of_varying_length(build_outputs, loss_function, row_counts, caplog):
@@ -88,6 +94,11 @@ def test_sum_over_a_ragged_output_covers_all_rows():
     check_gradient(add_attention, lambda outputs, _: outputs["attention"].sum())
 
 
+@pytest.mark.xfail(reason="only the caller knows how a scalar combines the rows", raises=AssertionError, strict=True)
+def test_scalar_output_covers_all_rows():
+    check_gradient(lambda _, x, __: (x, len(x)), lambda x, y: functional.cross_entropy(x[0], y) / x[1])
+
+
 def test_evaluation_ignores_an_unused_ragged_output(caplog):
     model, (items, padded) = VisitModel(add_attention), create_datasets((0, -100, 1, 0, 1, 0))
     rows = LocalTrainer(model, items, OWNERS, compute_weighted_loss, task="binary", example_item=padded[0]).run_round()
@@ -100,3 +111,28 @@ def test_evaluation_ignores_an_unused_ragged_output(caplog):
 def test_outputs_in_an_unknown_order_are_not_joined():
     check_gradient(lambda _, x, __: torch.cat([x, 2 * x]), lambda x, y: functional.cross_entropy(x, y.repeat(2)))
     check_gradient(lambda _, x, __: list(x), lambda x, y: functional.cross_entropy(torch.stack(x), y))
+
+
+@pytest.mark.parametrize("select_row", [lambda x: x.squeeze(0), lambda x: x[0]])
+def test_outputs_of_a_single_row_model_are_concatenated(select_row):
+    def compute_logits(model, _, inputs):
+        return functional.linear(select_row(inputs).sum(0, keepdim=True), model.weight, model.bias)
+
+    def compute_loss(logits, labels):
+        return compute_weighted_loss({"logits": logits}, labels)
+
+    model, (items, padded) = VisitModel(compute_logits), create_datasets()
+    options = {"clip_norm": 1e3, "example_item": padded[0], "row_counts": [1]}
+    actual = LocalTrainer(model, items, OWNERS, compute_loss, **options).run_round()
+    model.build_outputs = lambda _, logits, __: logits
+    expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, compute_loss), 1e3)
+    assert actual == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("convert_count", [int, float, torch.tensor])
+def test_count_that_is_zero_for_synthetic_rows_is_not_a_constant(convert_count):
+    joiner = RowJoiner()
+    for row_count in (2, 3):
+        joiner.record_call((convert_count(0), torch.zeros(row_count)), row_count)
+    (count, _), _ = joiner.join_pairs([(convert_count(1), torch.zeros(1)) for _ in range(2)])
+    assert isinstance(count, RaggedLeaf)

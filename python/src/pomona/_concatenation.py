@@ -1,7 +1,7 @@
 """Joins the outputs of rows that ran separately, so that the loss function receives all of a patient's rows at once."""
 
 from collections.abc import Sequence
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import torch
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
@@ -27,41 +27,100 @@ def is_regular_tensor(value: object) -> bool:
     return isinstance(value, torch.Tensor) and not isinstance(value, RaggedLeaf)
 
 
+class _RecordedNode(NamedTuple):
+    """A container or a leaf of a synthetic call's pair (outputs, targets)."""
+
+    structure: TreeSpec
+    children: list["_RecordedNode"]
+    value: Any
+    # Whether the value is a reshaped view of a tensor whose dimension 0 is the row, and has that tensor's order.
+    is_row_major: bool
+
+
 class RowJoiner:
     """It compares two synthetic calls to find constants and row dimensions. Without those, it takes dimension 0."""
 
     def __init__(self) -> None:
         # It must be False before the first real patient, whose values would otherwise affect later ones.
         self.is_recording = True
-        self._calls: dict[int, tuple[TreeSpec, list[Any]]] = {}
+        # Whether row_counts is [1]. The model may then misread the synthetic call with two rows.
+        self.has_single_rows = False
+        self._calls: dict[int, _RecordedNode] = {}
 
     def record_call(self, pair: Any, row_count: int) -> None:
         if self.is_recording:
-            leaves, structure = tree_flatten(pair)
-            self._calls[row_count] = structure, [_copy_value(leaf) for leaf in leaves]
+            self._calls[row_count] = _record_node(pair, row_count)
             self._calls = dict(sorted(self._calls.items())[-2:])
 
     def join_pairs(self, pairs: Sequence[Any]) -> tuple[Any, list[RaggedLeaf]] | None:
         """Return one pair (outputs, targets) and its ragged leaves, or None. Each of `pairs` has one row."""
-        columns, structures = zip(*map(tree_flatten, pairs), strict=True)
-        for group in structures, [structure for structure, _ in self._calls.values()]:
-            if any(structure != group[0] for structure in group):
-                return None
-        recorded = [values for structure, values in self._calls.values() if structure == structures[0]]
-        joined: list[Any] = []
-        for position, leaves in enumerate(zip(*columns, strict=True)):
-            values = [call[position] for call in recorded]
-            if len(values) == 2 and _are_equal(values) and _are_equal(leaves):
-                joined.append(leaves[0])
-            elif all(map(torch.is_tensor, leaves)):
-                joined.append(_join_tensors(leaves, [getattr(value, "shape", ()) for value in values]))
-            elif all(leaf is None for leaf in leaves):
-                joined.append(None)
-            elif all(type(leaf) in (int, float) for leaf in leaves):
-                joined.append(_create_ragged_leaf())
-            else:
-                return None
-        return tree_unflatten(joined, structures[0]), [leaf for leaf in joined if isinstance(leaf, RaggedLeaf)]
+        if (pair := self._join_nodes(pairs, list(self._calls.values()))) is NotImplemented:
+            return None
+        return pair, [leaf for leaf in tree_flatten(pair)[0] if isinstance(leaf, RaggedLeaf)]
+
+    def _join_nodes(self, nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+        """Return NotImplemented if the loss function must receive each row alone."""
+        columns, structures = zip(*map(_split_node, nodes), strict=True)
+        if any(structure != structures[0] for structure in structures):
+            return NotImplemented
+        if any(node.structure != recorded[0].structure for node in recorded):
+            return _create_ragged_leaf() if type(nodes[0]) in (list, tuple) else NotImplemented
+        recorded = [node for node in recorded if node.structure == structures[0]]
+        if structures[0].is_leaf():
+            return self._join_leaves(nodes, recorded)
+        children = [
+            self._join_nodes(items, [node.children[position] for node in recorded])
+            for position, items in enumerate(zip(*columns, strict=True))
+        ]
+        if any(child is NotImplemented for child in children):
+            return NotImplemented
+        return tree_unflatten(children, structures[0])
+
+    def _join_leaves(self, leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+        values = [node.value for node in recorded]
+        if _is_constant(leaves, values):
+            return leaves[0]
+        if all(map(torch.is_tensor, leaves)):
+            shapes = [tuple(getattr(value, "shape", ())) for value in values]
+            if self.has_single_rows and len(shapes) == 2 and not _is_doubled(*shapes):
+                return _join_tensors(leaves, [], False)
+            return _join_tensors(leaves, shapes, sum(node.is_row_major for node in recorded) == 2)
+        if all(leaf is None for leaf in leaves):
+            return None
+        return _create_ragged_leaf() if all(type(leaf) in (int, float) for leaf in leaves) else NotImplemented
+
+
+def _split_node(node: Any) -> tuple[list[Any], TreeSpec]:
+    """Flatten only the outermost container."""
+    return tree_flatten(node, lambda item: item is not node)
+
+
+def _record_node(node: Any, row_count: int) -> _RecordedNode:
+    items, structure = _split_node(node)
+    children = [] if structure.is_leaf() else [_record_node(item, row_count) for item in items]
+    is_row_major = False
+    base = node._base if isinstance(node, torch.Tensor) else None
+    if base is not None and node.layout == base.layout == torch.strided and not base.is_nested:
+        is_complete = base.shape[:1] == (row_count,) and base.numel() == node.numel()
+        is_row_major = is_complete and base.is_contiguous() and node.is_contiguous()
+    return _RecordedNode(structure, children, _copy_value(node), is_row_major)
+
+
+def _is_doubled(smaller: tuple[int, ...], larger: tuple[int, ...]) -> bool:
+    """Return whether these can be the shapes of one row and of two."""
+    shapes = [(*smaller[:index], 2 * size, *smaller[index + 1 :]) for index, size in enumerate(smaller)]
+    return larger in (*shapes, (2, *smaller))
+
+
+def _is_constant(leaves: Sequence[Any], recorded_values: Sequence[Any]) -> bool:
+    if len(recorded_values) < 2 or not _are_equal(recorded_values) or not _are_equal(leaves):
+        return False
+    value = recorded_values[0]
+    if isinstance(value, str | bool) or _are_equal([value, leaves[0]]):
+        return True
+    # A function of the weights differs from its synthetic value. So does a sum over rows, if that value is 0.
+    value = torch.as_tensor(value)
+    return bool(value.is_floating_point() and value.any())
 
 
 def _copy_value(leaf: Any) -> Any:
@@ -80,7 +139,9 @@ def _create_ragged_leaf() -> torch.Tensor:
     return torch.Tensor._make_wrapper_subclass(RaggedLeaf, ())
 
 
-def _join_tensors(leaves: Sequence[torch.Tensor], recorded_shapes: Sequence[Sequence[int]]) -> torch.Tensor:
+def _join_tensors(
+    leaves: Sequence[torch.Tensor], recorded_shapes: Sequence[Sequence[int]], is_row_major: bool
+) -> torch.Tensor:
     """`recorded_shapes` are the leaf's shapes at up to two row counts, in ascending order."""
     rank, row_dimensions = leaves[0].ndim, [0] if leaves[0].ndim else []
     if len(recorded_shapes) == 2:
@@ -91,8 +152,9 @@ def _join_tensors(leaves: Sequence[torch.Tensor], recorded_shapes: Sequence[Sequ
     if not row_dimensions and all(leaf is leaves[0] for leaf in leaves):
         return leaves[0]
     if len(row_dimensions) == 1 and all(leaf.shape == leaves[0].shape for leaf in leaves):
-        # If a row has several elements in that dimension, their order among the rows is unknown.
-        if leaves[0].ndim == rank and leaves[0].shape[row_dimensions[0]] == 1:
+        # Otherwise the order among the rows is unknown if a row has several elements in that dimension.
+        has_known_order = is_row_major and row_dimensions == [0]
+        if leaves[0].ndim == rank and (has_known_order or leaves[0].shape[row_dimensions[0]] == 1):
             return torch.cat(list(leaves), row_dimensions[0])
         if leaves[0].ndim == rank - 1:  # squeeze() has removed the row dimension.
             return torch.stack(list(leaves), row_dimensions[0])

@@ -1408,7 +1408,9 @@ type ListBudgetsResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PolicyIds      []byte                 `protobuf:"bytes,1,opt,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
 	RemainingUnits []uint64               `protobuf:"fixed64,2,rep,packed,name=remaining_units,json=remainingUnits,proto3" json:"remaining_units,omitempty"`
-	// Includes holds that are decided but not yet settled on this shard.
+	// Includes holds that are decided but not yet settled on this shard. Omits the
+	// unspent allowance of a kept token whose merge is pending, which
+	// remaining_units omits too.
 	HeldUnits []uint64 `protobuf:"varint,3,rep,packed,name=held_units,json=heldUnits,proto3" json:"held_units,omitempty"`
 	// Of the whole shard.
 	PatientCount uint32 `protobuf:"varint,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`

@@ -136,6 +136,7 @@ type BackupIndex struct {
 	// The newest manifest file that the writer knew, in gzip, or empty.
 	Manifest []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// For a prepared restore: the nodes of the lost ledger, removed ones included.
+	// For a backup: the nodes at the addresses that it dialed.
 	LostNodes     []*v1.LedgerNode `protobuf:"bytes,36,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

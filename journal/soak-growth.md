@@ -36,6 +36,27 @@ Each ran once, alone on an 8-core virtual machine. The changes in a row were mea
 Resident memory now moves by about 4% either way with the shards' checkpoints, so the margin to 3% is small.
 Disk writes of `faults_groups.json` went from 7.9 to 8.1 GB, in one run each.
 
+## Version 3
+
+On a 32-core machine with other work, 8f6fe661 **failed the disk criterion**: 1,073, 2,192 and 2,402 MiB by thirds. We then ran 791f59cc beside
+7ade453, once each, and read every file's size each 10 s. **Both failed it**, and met all other criteria. 7ade453 has the code of db60594, which had passed on a machine of its own.
+
+| Mean MiB on three nodes, middle and last third | 7ade453 | 791f59cc |
+| --- | --- | --- |
+| `*.raftlog` | 1,472, 1,584 | 1,511, 1,608 |
+| `values.dat` | 634, 641 | 628, 646 |
+| Pebble's tables and blob files | 71, 121 | 72, 118 |
+| Pebble's logs | 29, 26 | 21, 27 |
+| The benchmark's total | 2,204, 2,371 | 2,237, 2,400 |
+| Its limit for the last third | 2,318 | 2,351 |
+
+The excess is the Raft log's warm-up. A quiet group's window is 64 of the node's segments of 8 MiB (`trimDiskLog`). The files grew linearly for 410 to 450 s,
+and then stayed at 66 or 67 a node, but the criterion allows 300 s of warm-up. `values.dat` was constant by then too. After that only Pebble's tables and blob files
+grew, at the same rate in both builds, and close to the 47 MiB a third that the criterion allows for permanent outcomes.
+
+The run that passed had 1.41 GB in its first third, against 1.06 here, and nearly the same total at the end, so its log probably filled sooner.
+Each write is padded to 4 KiB, and a busy node batches more entries in one. We did not test that explanation. The workload, the limits and the window are unchanged.
+
 ## Not chosen
 
 - **A small fixed cache.** A large ledger's bloom filters would not fit, and each lookup of a transaction's key would read one from a file.

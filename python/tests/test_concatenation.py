@@ -136,3 +136,25 @@ def test_count_that_is_zero_for_synthetic_rows_is_not_a_constant(convert_count):
         joiner.record_call((convert_count(0), torch.zeros(row_count)), row_count)
     (count, _), _ = joiner.join_pairs([(convert_count(1), torch.zeros(1)) for _ in range(2)])
     assert isinstance(count, RaggedLeaf)
+
+
+def test_type_check_of_a_list_keeps_its_term():
+    def compute_loss(outputs, labels):
+        logits, penalties = outputs
+        penalty = torch.stack(penalties).mean() if type(penalties) is list else 0
+        return functional.cross_entropy(logits, labels) + penalty
+
+    check_gradient(lambda _, x, __: (x, list(x.square())), compute_loss)
+
+
+def test_mean_over_rows_is_not_concatenated_for_a_row_count_of_one():
+    check_gradient(lambda _, x, __: (x, x.mean(0, keepdim=True)), lambda x, _: x[1].sum(), row_counts=[1])
+
+
+def test_unused_list_of_time_steps_is_ignored():
+    check_gradient(lambda _, x, inputs: {"logits": x, "states": inputs.unbind(1)}, compute_weighted_loss)
+
+
+@pytest.mark.xfail(reason="the use of a NumPy array cannot be detected", raises=AssertionError, strict=True)
+def test_unused_array_is_ignored():
+    check_gradient(lambda _, x, inputs: {"logits": x, "states": inputs.numpy()}, compute_weighted_loss)

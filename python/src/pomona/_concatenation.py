@@ -1,10 +1,10 @@
 """Joins the outputs of rows that ran separately, so that the loss function receives all of a patient's rows at once."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, NoReturn
 
 import torch
-from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
+from torch.utils._pytree import TreeSpec, tree_flatten, tree_map, tree_unflatten
 
 
 class RaggedLeaf(torch.Tensor):
@@ -61,10 +61,9 @@ class RowJoiner:
     def _join_nodes(self, nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
         """Return NotImplemented if the loss function must receive each row alone."""
         columns, structures = zip(*map(_split_node, nodes), strict=True)
-        if any(structure != structures[0] for structure in structures):
-            return NotImplemented
-        if any(node.structure != recorded[0].structure for node in recorded):
-            return _create_ragged_leaf() if type(nodes[0]) in (list, tuple) else NotImplemented
+        for group in structures, [node.structure for node in recorded]:
+            if any(structure != group[0] for structure in group):
+                return self._create_ragged_sequence(nodes, recorded)
         recorded = [node for node in recorded if node.structure == structures[0]]
         if structures[0].is_leaf():
             return self._join_leaves(nodes, recorded)
@@ -76,13 +75,34 @@ class RowJoiner:
             return NotImplemented
         return tree_unflatten(children, structures[0])
 
+    def _create_ragged_sequence(self, nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+        """Return a sequence of ragged leaves with the type and length that padded rows give, or NotImplemented."""
+        if set(map(type, nodes)) not in ({list}, {tuple}) or not all(map(torch.is_tensor, tree_flatten(nodes)[0])):
+            return NotImplemented
+        lengths = [len(node.children) for node in recorded]
+        if lengths == list(self._calls) and all(len(node) == 1 for node in nodes):
+            sequence = type(nodes[0])(node[0] for node in nodes)
+        elif len(lengths) == 2 and lengths[0] == lengths[1] > 0:
+            sequence = max(nodes, key=len)
+        else:
+            return NotImplemented
+        return tree_map(lambda _: _create_ragged_leaf(), sequence)
+
+    def _has_misread_rows(self) -> bool:
+        """Return whether the output shapes show that the model did not treat two synthetic rows as a batch."""
+        if not self.has_single_rows or len(self._calls) < 2:
+            return False
+        shapes = list(_iterate_shape_pairs(*(call.children[0] for call in self._calls.values())))
+        others = [pair for pair in shapes if not _is_doubled(*pair)]
+        return others == shapes or any(len(smaller) != len(larger) for smaller, larger in others)
+
     def _join_leaves(self, leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
         values = [node.value for node in recorded]
         if _is_constant(leaves, values):
             return leaves[0]
         if all(map(torch.is_tensor, leaves)):
             shapes = [tuple(getattr(value, "shape", ())) for value in values]
-            if self.has_single_rows and len(shapes) == 2 and not _is_doubled(*shapes):
+            if len(shapes) == 2 and not _is_doubled(*shapes) and self._has_misread_rows():
                 return _join_tensors(leaves, [], False)
             return _join_tensors(leaves, shapes, sum(node.is_row_major for node in recorded) == 2)
         if all(leaf is None for leaf in leaves):
@@ -104,6 +124,14 @@ def _record_node(node: Any, row_count: int) -> _RecordedNode:
         is_complete = base.shape[:1] == (row_count,) and base.numel() == node.numel()
         is_row_major = is_complete and base.is_contiguous() and node.is_contiguous()
     return _RecordedNode(structure, children, _copy_value(node), is_row_major)
+
+
+def _iterate_shape_pairs(smaller: _RecordedNode, larger: _RecordedNode) -> Iterator[tuple[torch.Size, torch.Size]]:
+    if torch.is_tensor(smaller.value) and torch.is_tensor(larger.value):
+        yield smaller.value.shape, larger.value.shape
+    elif smaller.structure == larger.structure:
+        for children in zip(smaller.children, larger.children, strict=True):
+            yield from _iterate_shape_pairs(*children)
 
 
 def _is_doubled(smaller: tuple[int, ...], larger: tuple[int, ...]) -> bool:

@@ -8,7 +8,7 @@ hospital's total for the person.
 **Fix.** With a backup that precedes version 3, each value is replayed as that of its token alone. The first fix did so only for receipts in the format of
 version 2. A second model tester showed that upgraded nodes and callers write the new format while version 2 still applies their calls.
 
-**Cost.** No receipt shows which version applied a call, because each shard enters version 3 by itself. So if a hospital states a new total for a merged
-person after the upgrade and before the next backup, the restore adds it to the other tokens' values, and overstates the spend.
+**Cost.** Only [a response](bug-restore-understates-second-version-merge.md) shows that version 3 applied a call. So if a hospital's new total for a merged
+person has none in any receipt, the restore adds it to the other tokens' values, and may overstate the spend.
 
 **Test.** `TestReplayAddsASeparateValueToAMergeOfSecondVersion` and `TestEveryValueAfterABackupOfSecondVersionIsSeparate`.

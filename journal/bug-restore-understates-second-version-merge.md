@@ -8,3 +8,12 @@ A plain restatement counted twice until its import was repeated.
 **Fix.** `prepare` converts the merge from the backup's duplicates, if a receipt has a new value for the person.
 
 **Test.** `TestReplayedValueConvertsAMergeOfSecondVersion`.
+
+A second model tester got the same totals from a backup that preceded the upgrade.
+
+**Cause.** Every value was then replayed as that of its token alone. That selected a value which version 3 had not, and the equal shared value was dropped.
+
+**Fix.** Only version 3 returns a duplicate count, so a value that has one is replayed by its rule. An interrupted call's value stays separate, and an equal
+shared total then counts in full, which bounds the results of both versions.
+
+**Tests.** `TestValueWithADuplicateCountIsNotSeparate`, and three more cases of the test above.

@@ -66,6 +66,8 @@ type shardEvidence struct {
 	// is of version 2. duplicateCounts has the lowest positive count of any response, by the declaration without its count.
 	unansweredPositions []int
 	duplicateCounts     map[budget.Declaration]uint32
+	// interruptedDeclarations are the separate ones whose calls were interrupted, so that either version may have applied them.
+	interruptedDeclarations map[budget.Declaration]bool
 }
 
 func (shard *shardEvidence) addDuplicateCount(declared budget.Declaration, duplicateCount uint32) {
@@ -73,6 +75,13 @@ func (shard *shardEvidence) addDuplicateCount(declared budget.Declaration, dupli
 		shard.duplicateCounts = map[budget.Declaration]uint32{}
 	}
 	shard.duplicateCounts[declared] = min(duplicateCount, cmp.Or(shard.duplicateCounts[declared], duplicateCount))
+}
+
+func (shard *shardEvidence) addInterruptedDeclaration(declared budget.Declaration) {
+	if shard.interruptedDeclarations == nil {
+		shard.interruptedDeclarations = map[budget.Declaration]bool{}
+	}
+	shard.interruptedDeclarations[declared] = true
 }
 
 // resolveDuplicateCounts follows all receipts. A response has the count at a value's first declaration, so no call with
@@ -191,6 +200,19 @@ func (state *preparation) resolveEnrollments() {
 		for digest, lost := range shard.enrollments {
 			if lost.resolvePolicies(policiesByPosition, state.charges.policies); len(lost.policies) == 0 {
 				delete(shard.enrollments, digest)
+			}
+		}
+	}
+	state.resolveSeparateValues()
+}
+
+// resolveSeparateValues clears IsSeparate of each unanswered declaration for whose value a response has a duplicate count.
+// Version 3 returns none for a value that version 2 applied, unless it is at another order than the patient's.
+func (state *preparation) resolveSeparateValues() {
+	for _, shard := range state.shards {
+		for _, position := range shard.unansweredPositions {
+			if declared := &shard.declarations[position]; declared.DuplicateCount > 0 && declared.Order == state.findOrder(declared.Digest) {
+				declared.IsSeparate = false
 			}
 		}
 	}

@@ -173,6 +173,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 		token.kept.hasNewValue = token.kept.hasNewValue || token.isNewValue(declared)
 		if token.isPersonTotal(declared) {
 			declared.Digest = token.kept.getDigest()
+			declared.IsShared = declared.IsShared && !state.hasEqualInterruptedValue(token.kept, declared)
 			token.kept.totals = append(token.kept.totals, declared)
 			continue
 		}

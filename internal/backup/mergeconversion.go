@@ -30,6 +30,20 @@ func (token *mergedToken) isNewValue(declared budget.Declaration) bool {
 	})
 }
 
+// hasEqualInterruptedValue reports whether the person has another hospital's separate value of shared.Units from an
+// interrupted call. If version 3 took that value for a total below the hospital's earlier ones, it counted shared in full.
+func (state *preparation) hasEqualInterruptedValue(kept *mergedToken, shared budget.Declaration) bool {
+	for _, token := range append([]*mergedToken{kept}, kept.duplicates...) {
+		for _, other := range token.separateDeclarations {
+			if other.Units == shared.Units && other.Hospital != shared.Hospital && token.isNewValue(other) &&
+				state.getShardEvidence(other.Digest).interruptedDeclarations[other] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // convertMerge does nothing unless token is kept, and the backup has every step of a merge of version 2.
 func (token *mergedToken) convertMerge(shard *budget.Shard) {
 	if token.backupBalance == nil || !token.isFinishedInBackup() || len(token.backupState.Duplicates) > 0 {

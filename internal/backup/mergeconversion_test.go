@@ -49,6 +49,7 @@ func writeSecondVersionMerge(t *testing.T, policy *pomonav1.Policy, kept, duplic
 func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
 	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
+	interrupted := budget.Declaration{Digest: kept, Hospital: "north", Units: 19, Order: 8, IsSeparate: true}
 	for name, testCase := range map[string]struct {
 		declarations       []budget.Declaration
 		expectedPriorUnits uint64
@@ -56,12 +57,25 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 		"earlier receipt":     {[]budget.Declaration{{Digest: kept, Hospital: "north", Units: 15, Order: 8}}, 30},
 		"restated":            {[]budget.Declaration{{Digest: kept, Hospital: "north", Units: 30, Order: 8, DuplicateCount: 1}}, 30},
 		"raised, no response": {[]budget.Declaration{{Digest: duplicate, Hospital: "north", Units: 35, Order: 8}}, 35},
+		"raised by version 2, then restated": {[]budget.Declaration{
+			{Digest: duplicate, Hospital: "north", Units: 19, Order: 8, IsSeparate: true},
+			{Digest: kept, Hospital: "north", Units: 30, Order: 8, DuplicateCount: 1},
+		}, 15 + 19},
+		"shared, equal to a value of version 2": {[]budget.Declaration{
+			{Digest: duplicate, Hospital: "north", Units: 19, Order: 8, IsSeparate: true},
+			{Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
+		}, 15 + 19},
+		// The lost ledger had 15 + 19 if version 2 applied the interrupted call, and otherwise 30 + 19.
+		"shared, equal to an interrupted value": {[]budget.Declaration{
+			interrupted, {Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
+		}, 15 + 19 + 19},
 		"shared": {[]budget.Declaration{
 			{Digest: duplicate, Hospital: "north", Units: 19, Order: 8, DuplicateCount: 1},
 			{Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
 		}, 30 + 19},
 	} {
 		state := &preparation{backup: backup, shards: []*shardEvidence{{declarations: testCase.declarations}}}
+		state.shards[0].addInterruptedDeclaration(interrupted)
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))

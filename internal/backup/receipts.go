@@ -167,9 +167,13 @@ func (state *preparation) addDeclarations(stored receipt.Receipt) error {
 			named.Order = backupOrder
 			shard.addDuplicateCount(named, duplicateCount)
 			shard.addDuplicateCount(declared, duplicateCount)
-			declared.DuplicateCount = duplicateCount
+			// Only version 3 returns a count.
+			declared.DuplicateCount, declared.IsSeparate = duplicateCount, false
 		} else if !isAnswered {
 			shard.unansweredPositions = append(shard.unansweredPositions, len(shard.declarations))
+			if declared.IsSeparate && stored.Details.Enrollment != nil {
+				shard.addInterruptedDeclaration(declared)
+			}
 		}
 		shard.declarations = append(shard.declarations, declared)
 	}

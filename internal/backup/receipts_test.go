@@ -93,3 +93,34 @@ func TestEveryValueAfterABackupOfSecondVersionIsSeparate(t *testing.T) {
 		}
 	}
 }
+
+func TestValueWithADuplicateCountIsNotSeparate(t *testing.T) {
+	for _, order := range []uint32{2, 8} {
+		state := &preparation{
+			report: Report{PrecedesNodeReceipts: true},
+			shards: []*shardEvidence{{
+				backup:      testutil.Must(budget.Open(0, statestore.MemoryStore{})).GetDirectory(),
+				enrollments: map[patient.Digest]*lostEnrollment{}, digestsBySlot: map[uint32]patient.Digest{},
+			}},
+		}
+		state.charges.policies = []*pomonav1.Policy{{Name: "first", Order: 2, CapacityUnits: 9}, {Id: 1, Name: "second", Order: order, CapacityUnits: 9}}
+		request := &pomonav1.EnrollPatientsRequest{Policy: "first", Tokens: bytes.Repeat([]byte{1}, patient.TokenSize)}
+		enrollment := receipt.NewEnrollment(request, "north", state.charges.policies)
+		enrollment.Details.Enrollment.AddResponse(request, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{0}})
+		request.Policy, request.PriorSpendUnits = "second", []uint64{4}
+		unanswered, answered := receipt.NewEnrollment(request, "north", state.charges.policies), receipt.NewEnrollment(request, "north", state.charges.policies)
+		answered.Details.Enrollment.AddResponse(request, &pomonav1.EnrollPatientsResponse{
+			PatientIndexes: []uint32{0}, DuplicateCounts: []uint32{1}, ConflictPositions: []uint32{0},
+		})
+		for _, stored := range []receipt.Receipt{enrollment, unanswered, answered} {
+			testutil.RequireNoError(t, state.addReceipt("north", stored))
+		}
+		if shard := state.shards[0]; !shard.interruptedDeclarations[shard.declarations[0]] {
+			t.Errorf("interruptedDeclarations is %v, expected the unanswered one", shard.interruptedDeclarations)
+		}
+		state.resolveEnrollments()
+		if declarations := state.shards[0].declarations; declarations[0].IsSeparate != (order != 2) || declarations[1].IsSeparate {
+			t.Errorf("declarations are %+v, expected IsSeparate only without a response and at another order than 2", declarations)
+		}
+	}
+}

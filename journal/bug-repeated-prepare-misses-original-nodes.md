@@ -14,7 +14,8 @@ Two more cases let `prepare` succeed beside a running ledger: the restored ledge
 configuration files, and so not in the catalog.
 
 **Fix.** A backup records the addresses that it dialed. `prepare` probes those, and the nodes that any applied restore replaced or started. Only an
-authenticated node counts there, since another service may have taken a former address. That costs up to 3 s.
+authenticated node counts there, since another service may have taken a former address. That costs up to 3 s. A second model tester showed that it
+must also follow a prepared restore back to its backup.
 
 **Tests.** `TestPrepareProbesTheOriginalNodesAfterANewerBackup` and `TestPrepareProbesAnAddressThatOnlyTheNodesConfigure`.
 

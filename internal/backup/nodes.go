@@ -50,7 +50,8 @@ func (state *preparation) replayNodeUpdates(ctx context.Context, configuration *
 // checkReplacedNodesStopped probes each cluster that a restore has replaced since the last backup. Its nodes may have
 // been only unreachable when that restore was prepared.
 func (state *preparation) checkReplacedNodesStopped(ctx context.Context, configuration *config.Config) error {
-	for index := state.backup.index; index.SourceId != ""; {
+	index := state.backup.index
+	for index.SourceId != "" {
 		err := state.checkNodesStopped(ctx, configuration, index.LostNodes)
 		if err != nil {
 			return err
@@ -62,13 +63,13 @@ func (state *preparation) checkReplacedNodesStopped(ctx context.Context, configu
 			return err
 		}
 	}
-	return nil
+	return state.checkRecordedAddresses(ctx, configuration, index.GetLostNodes())
 }
 
-// checkRecordedAddresses probes the addresses that the backup dialed, and those of the clusters that any applied restore
+// checkRecordedAddresses probes nodes, which the last backup dialed, and the clusters that any applied restore
 // replaced or started. Only an authenticated node is an error, because another service may have taken a former address.
-func (state *preparation) checkRecordedAddresses(ctx context.Context, configuration *config.Config) error {
-	source, nodes := state.backup.source, slices.Clone(state.backup.index.LostNodes)
+func (state *preparation) checkRecordedAddresses(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
+	source := state.backup.source
 	witnessesByID, err := source.ListApplied(ctx)
 	if err != nil {
 		return err

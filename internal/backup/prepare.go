@@ -213,9 +213,6 @@ func (state *preparation) prepareCatalog(ctx context.Context, configuration *con
 		if err := state.checkReplacedNodesStopped(ctx, configuration); err != nil {
 			return err
 		}
-		if err := state.checkRecordedAddresses(ctx, configuration); err != nil {
-			return err
-		}
 		if len(firstNodes) > 0 {
 			// The source has the nodes of the cluster that it replaced, of which only the removed ones are kept.
 			for _, node := range state.prepared.LostNodes {

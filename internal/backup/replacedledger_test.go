@@ -88,4 +88,14 @@ func TestPrepareProbesAnAddressThatOnlyTheNodesConfigure(t *testing.T) {
 	cluster.waitForBackup()
 	_, err := cluster.prepareRestore("--unrecorded-share=0")
 	testutil.RequireErrorText(t, err, "a ledger node is running at "+address)
+
+	cluster.killProcesses(node)
+	restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
+	cluster.startProcesses(node)
+	testutil.WaitUntil(t, "the node serves", func() bool {
+		_, err := cluster.openNodeCaller("admin", address).ListPolicies(t.Context(), &pomonav1.ListPoliciesRequest{})
+		return err == nil
+	})
+	_, err = cluster.prepareRestore(restoreID, "--unrecorded-share=0")
+	testutil.RequireErrorText(t, err, "a ledger node is running at "+address)
 }

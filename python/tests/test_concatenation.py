@@ -114,12 +114,15 @@ def test_outputs_in_an_unknown_order_are_not_joined():
 
 
 @pytest.mark.parametrize("select_row", [lambda x: x.squeeze(0), lambda x: x[0]])
-def test_outputs_of_a_single_row_model_are_concatenated(select_row):
+@pytest.mark.parametrize(
+    "weights", [None, pytest.param(CLASS_WEIGHTS, marks=pytest.mark.xfail(raises=AssertionError, strict=True))]
+)
+def test_single_row_model_covers_all_rows(select_row, weights):
     def compute_logits(model, _, inputs):
         return functional.linear(select_row(inputs).sum(0, keepdim=True), model.weight, model.bias)
 
     def compute_loss(logits, labels):
-        return compute_weighted_loss({"logits": logits}, labels)
+        return functional.cross_entropy(logits, labels, weights)
 
     model, (items, padded) = VisitModel(compute_logits), create_datasets()
     options = {"clip_norm": 1e3, "example_item": padded[0], "row_counts": [1]}
@@ -130,10 +133,11 @@ def test_outputs_of_a_single_row_model_are_concatenated(select_row):
 
 
 @pytest.mark.parametrize("convert_count", [int, float, torch.tensor])
-def test_count_that_is_zero_for_synthetic_rows_is_not_a_constant(convert_count):
+@pytest.mark.parametrize("synthetic_count", [0, 1])
+def test_count_that_is_equal_for_synthetic_rows_is_not_a_constant(convert_count, synthetic_count):
     joiner = RowJoiner()
     for row_count in (2, 3):
-        joiner.record_call((convert_count(0), torch.zeros(row_count)), row_count)
+        joiner.record_call((convert_count(synthetic_count), torch.zeros(row_count)), row_count)
     (count, _), _ = joiner.join_pairs([(convert_count(1), torch.zeros(1)) for _ in range(2)])
     assert isinstance(count, RaggedLeaf)
 
@@ -158,3 +162,16 @@ def test_unused_list_of_time_steps_is_ignored():
 @pytest.mark.xfail(reason="the use of a NumPy array cannot be detected", raises=AssertionError, strict=True)
 def test_unused_array_is_ignored():
     check_gradient(lambda _, x, inputs: {"logits": x, "states": inputs.numpy()}, compute_weighted_loss)
+
+
+@pytest.mark.xfail(reason="the synthetic calls give equal fractions", raises=AssertionError, strict=True)
+def test_count_with_an_offset_is_not_a_constant():
+    def build_outputs(_, logits, inputs):
+        return logits, (inputs != inputs.clamp(0, 1)).flatten(1).any(1).sum() + 1e-6
+
+    check_gradient(build_outputs, lambda x, y: functional.cross_entropy(x[0], y, reduction="sum") / x[1])
+
+
+@pytest.mark.xfail(reason="a type check is not detected as a use", raises=AssertionError, strict=True)
+def test_type_check_of_a_number_keeps_its_term():
+    check_gradient(lambda _, x, __: (x, len(x)), lambda x, _: x[0].mean() * (1 + isinstance(x[1], int)))

@@ -1,6 +1,6 @@
 """Joins the outputs of rows that ran separately, so that the loss function receives all of a patient's rows at once."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple, NoReturn
 
 import torch
@@ -43,8 +43,6 @@ class RowJoiner:
     def __init__(self) -> None:
         # It must be False before the first real patient, whose values would otherwise affect later ones.
         self.is_recording = True
-        # Whether row_counts is [1]. The model may then misread the synthetic call with two rows.
-        self.has_single_rows = False
         self._calls: dict[int, _RecordedNode] = {}
 
     def record_call(self, pair: Any, row_count: int) -> None:
@@ -88,22 +86,15 @@ class RowJoiner:
             return NotImplemented
         return tree_map(lambda _: _create_ragged_leaf(), sequence)
 
-    def _has_misread_rows(self) -> bool:
-        """Return whether the output shapes show that the model did not treat two synthetic rows as a batch."""
-        if not self.has_single_rows or len(self._calls) < 2:
-            return False
-        shapes = list(_iterate_shape_pairs(*(call.children[0] for call in self._calls.values())))
-        others = [pair for pair in shapes if not _is_doubled(*pair)]
-        return others == shapes or any(len(smaller) != len(larger) for smaller, larger in others)
-
     def _join_leaves(self, leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
         values = [node.value for node in recorded]
         if _is_constant(leaves, values):
             return leaves[0]
         if all(map(torch.is_tensor, leaves)):
             shapes = [tuple(getattr(value, "shape", ())) for value in values]
-            if len(shapes) == 2 and not _is_doubled(*shapes) and self._has_misread_rows():
-                return _join_tensors(leaves, [], False)
+            # Only squeeze() of a single row explains a difference in rank.
+            if len(set(map(len, shapes))) == 2 and shapes[1] != (max(self._calls), *shapes[0]):
+                return _create_ragged_leaf()
             return _join_tensors(leaves, shapes, sum(node.is_row_major for node in recorded) == 2)
         if all(leaf is None for leaf in leaves):
             return None
@@ -126,29 +117,13 @@ def _record_node(node: Any, row_count: int) -> _RecordedNode:
     return _RecordedNode(structure, children, _copy_value(node), is_row_major)
 
 
-def _iterate_shape_pairs(smaller: _RecordedNode, larger: _RecordedNode) -> Iterator[tuple[torch.Size, torch.Size]]:
-    if torch.is_tensor(smaller.value) and torch.is_tensor(larger.value):
-        yield smaller.value.shape, larger.value.shape
-    elif smaller.structure == larger.structure:
-        for children in zip(smaller.children, larger.children, strict=True):
-            yield from _iterate_shape_pairs(*children)
-
-
-def _is_doubled(smaller: tuple[int, ...], larger: tuple[int, ...]) -> bool:
-    """Return whether these can be the shapes of one row and of two."""
-    shapes = [(*smaller[:index], 2 * size, *smaller[index + 1 :]) for index, size in enumerate(smaller)]
-    return larger in (*shapes, (2, *smaller))
-
-
 def _is_constant(leaves: Sequence[Any], recorded_values: Sequence[Any]) -> bool:
     if len(recorded_values) < 2 or not _are_equal(recorded_values) or not _are_equal(leaves):
         return False
-    value = recorded_values[0]
-    if isinstance(value, str | bool) or _are_equal([value, leaves[0]]):
+    if isinstance(recorded_values[0], str | bool) or isinstance(leaves[0], str):
         return True
-    # A function of the weights differs from its synthetic value. So does a sum over rows, if that value is 0.
-    value = torch.as_tensor(value)
-    return bool(value.is_floating_point() and value.any())
+    # A whole number may be a count over the rows, which is the same for all of them together only if it is 0.
+    return bool(torch.as_tensor(recorded_values[0]).float().frac().any() or not torch.as_tensor(leaves[0]).any())
 
 
 def _copy_value(leaf: Any) -> Any:

@@ -181,7 +181,6 @@ class Engine:
             except Exception:
                 _logger.debug("the model fails for %d synthetic rows", row_counts[0] + 1)
         self._sequential.joiner.is_recording = False
-        self._sequential.joiner.has_single_rows = row_counts == [1]
         if isinstance(total := self._synthetic_total, EvaluationTotal):
             patients = map(self._synthetic.generate, row_counts)
             convention = find_loss_convention(total.task, replica, patients, options.returns_probabilities)

@@ -18,13 +18,14 @@ import (
 )
 
 // runReducedDemo fails the test if the demo leaves a file.
-func runReducedDemo(ctx context.Context, t *testing.T, output writerFunc) (*Report, error) {
+func runReducedDemo(ctx context.Context, t *testing.T, patientCount int, output writerFunc) (*Report, error) {
 	binaryPath, directory := clustertest.BuildBinary(t), t.TempDir()
 	t.Setenv("TMPDIR", directory)
 	name, value, _ := strings.Cut(clustertest.RaceEnvironment, "=")
 	t.Setenv(name, value)
-	report, err := Run(ctx,
-		Options{BinaryPath: binaryPath, PatientCount: 100, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second}, output)
+	report, err := Run(ctx, Options{
+		BinaryPath: binaryPath, PatientCount: patientCount, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second,
+	}, output)
 	if entries, readErr := os.ReadDir(directory); readErr != nil || len(entries) != 0 {
 		t.Errorf("temporary directory holds %v with error %v, expected nothing", entries, readErr)
 	}
@@ -40,7 +41,7 @@ func (write writerFunc) Write(data []byte) (int, error) {
 
 func TestDemoTrainsAndAudits(t *testing.T) {
 	var output strings.Builder
-	report, err := runReducedDemo(t.Context(), t, func(text string) { output.WriteString(text) })
+	report, err := runReducedDemo(t.Context(), t, 100, func(text string) { output.WriteString(text) })
 	if err != nil {
 		t.Fatalf("%v\n%s", err, &output)
 	}
@@ -60,10 +61,18 @@ func TestDemoTrainsAndAudits(t *testing.T) {
 	}
 }
 
+// The demo's model needs 56 patients for a sum that is not nearly pure noise.
+func TestDemoContinuesAfterANoisyRound(t *testing.T) {
+	report, err := runReducedDemo(t.Context(), t, 50, func(string) {})
+	if err != nil || len(report.Rounds) != 2 {
+		t.Errorf("report is %+v with error %v, expected 2 rounds", report, err)
+	}
+}
+
 func TestCanceledDemoLeavesNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := runReducedDemo(ctx, t, func(text string) {
+	_, err := runReducedDemo(ctx, t, 100, func(text string) {
 		if strings.Contains(text, "held-out accuracy") {
 			cancel()
 		}

@@ -195,15 +195,17 @@ func (cluster *testCluster) testSlowRelay(t *testing.T) {
 	study.checkRoutes(true)
 }
 
+// The last client keeps the attempt open. Otherwise the killed relay's sum could end it before a direct upload arrives.
 func (cluster *testCluster) testKillWhileForwarding(t *testing.T) {
 	study := cluster.createStudy(t, 2*testTimeout, cluster.Relays[0])
 	study.runClients(study.clients, (*testClient).sealUpdate)
 	releaseTraffic := cluster.holdRelayTraffic()
 	study.runClients(study.clients[:relayedCount], (*testClient).submitUpload)
-	waitForUploads := study.startClients(study.clients, (*testClient).sendUpload)
+	waitForUploads := study.startClients(study.clients[:clientCount-1], (*testClient).sendUpload)
 	cluster.killRelay(t, cluster.Relays[0])
 	releaseTraffic()
 	waitForUploads()
+	study.runClients(study.clients[clientCount-1:], (*testClient).sendUpload)
 	study.checkRelease(study.clients)
 	study.checkRoutes(true)
 }

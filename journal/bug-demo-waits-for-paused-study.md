@@ -5,6 +5,7 @@ Found by CI, where `TestDemoTrainsAndAudits` once timed out in round 2. A model 
 **Cause.** Three of eight clients drew a simulated dropout, which left 54 patients, below the 55.5 that the model needs. The round was nearly pure noise, so the
 study paused, and the demo never resumes it. A demo of fewer than 56 patients failed in the same way.
 
-**Fix.** The demo's study allows noisy rounds. Its patients are synthetic, and its table shows each model's accuracy.
+**Fix.** The demo's study allows noisy rounds. Its patients are synthetic, and its table shows each model's accuracy. A pause for
+any other reason ends the demo at once with that reason, instead of a timeout.
 
-**Test.** `TestDemoContinuesAfterANoisyRound`.
+**Tests.** `TestDemoContinuesAfterANoisyRound` and `TestWaitForReleaseReportsAPausedStudy`.

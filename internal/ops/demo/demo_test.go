@@ -10,11 +10,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // runReducedDemo fails the test if the demo leaves a file.
@@ -67,6 +70,29 @@ func TestDemoContinuesAfterANoisyRound(t *testing.T) {
 	if err != nil || len(report.Rounds) != 2 {
 		t.Errorf("report is %+v with error %v, expected 2 rounds", report, err)
 	}
+}
+
+// pausedStudyLedger has one paused study, without attempts.
+type pausedStudyLedger struct {
+	pomonav1connect.LedgerServiceClient
+}
+
+func (pausedStudyLedger) ListAttempts(context.Context, *pomonav1.ListAttemptsRequest) (*pomonav1.ListAttemptsResponse, error) {
+	return &pomonav1.ListAttemptsResponse{}, nil
+}
+
+func (pausedStudyLedger) GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
+	return &pomonav1.GetStudyResponse{
+		Study: &pomonav1.Study{State: pomonav1.StudyState_STUDY_STATE_PAUSED, StateReason: "another round would exceed max_allowance_share"},
+	}, nil
+}
+
+func TestWaitForReleaseReportsAPausedStudy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		demo := &demo{operator: &client.Ledger{LedgerServiceClient: pausedStudyLedger{}}}
+		_, err := demo.waitForRelease(t.Context(), "diagnosis", 2)
+		testutil.RequireErrorText(t, err, "is paused: another round would exceed max_allowance_share")
+	})
 }
 
 func TestCanceledDemoLeavesNothing(t *testing.T) {

@@ -96,8 +96,11 @@ func (demo *demo) waitForRelease(ctx context.Context, study string, round uint64
 		err := pollUntil(ctx, demo.UploadTimeout+maxAttemptOverhead, func(ctx context.Context) (bool, error) {
 			response, err := demo.operator.ListAttempts(ctx,
 				&pomonav1.ListAttemptsRequest{Study: study, FirstRound: round, FirstAttempt: attempt, Limit: 1})
-			if len(response.GetAttempts()) == 0 {
+			if err != nil {
 				return false, err
+			}
+			if len(response.GetAttempts()) == 0 {
+				return false, demo.checkStudyNotPaused(ctx, study)
 			}
 			outcome = response.GetAttempts()[0]
 			return outcome.GetState() > pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED, nil
@@ -114,6 +117,15 @@ func (demo *demo) waitForRelease(ctx context.Context, study string, round uint64
 	}
 	return nil, fmt.Errorf("round %d had no model after %d attempts: on a slow or busy machine, raise --upload-timeout from %v",
 		round, maxAttemptCount, demo.UploadTimeout)
+}
+
+// checkStudyNotPaused returns an error with the state_reason of a paused study, which starts no attempt.
+func (demo *demo) checkStudyNotPaused(ctx context.Context, name string) error {
+	response, err := demo.operator.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
+	if study := response.GetStudy(); study.GetState() == pomonav1.StudyState_STUDY_STATE_PAUSED {
+		return fmt.Errorf("study %q is paused: %s", name, study.GetStateReason())
+	}
+	return err
 }
 
 // chargeAccounts adds a round's cost for each patient whom a surviving client was given.

@@ -1,5 +1,9 @@
 """Rows that run separately must give the loss of the same rows in one padded call."""
 
+import random
+from collections import OrderedDict, namedtuple
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
@@ -7,7 +11,8 @@ from torch import nn
 from torch.nn import functional
 
 from local_round import LocalTrainer, compute_losses, sum_clipped_gradients
-from pomona._concatenation import RaggedLeaf, RowJoiner
+from pomona._concatenation import RowJoiner
+from pomona._placeholders import Placeholder
 
 OWNERS = [0, 0, 0, 1, 1, 2]
 CLASS_WEIGHTS = torch.tensor([1.0, 9.0])
@@ -114,9 +119,7 @@ def test_outputs_in_an_unknown_order_are_not_joined():
 
 
 @pytest.mark.parametrize("select_row", [lambda x: x.squeeze(0), lambda x: x[0]])
-@pytest.mark.parametrize(
-    "weights", [None, pytest.param(CLASS_WEIGHTS, marks=pytest.mark.xfail(raises=AssertionError, strict=True))]
-)
+@pytest.mark.parametrize("weights", [None, CLASS_WEIGHTS])
 def test_single_row_model_covers_all_rows(select_row, weights):
     def compute_logits(model, _, inputs):
         return functional.linear(select_row(inputs).sum(0, keepdim=True), model.weight, model.bias)
@@ -138,8 +141,8 @@ def test_count_that_is_equal_for_synthetic_rows_is_not_a_constant(convert_count,
     joiner = RowJoiner()
     for row_count in (2, 3):
         joiner.record_call((convert_count(synthetic_count), torch.zeros(row_count)), row_count)
-    (count, _), _ = joiner.join_pairs([(convert_count(1), torch.zeros(1)) for _ in range(2)])
-    assert isinstance(count, RaggedLeaf)
+    count, _ = joiner.join_pairs([(convert_count(1), torch.zeros(1)) for _ in range(2)])
+    assert isinstance(count, Placeholder)
 
 
 def test_type_check_of_a_list_keeps_its_term():
@@ -159,12 +162,10 @@ def test_unused_list_of_time_steps_is_ignored():
     check_gradient(lambda _, x, inputs: {"logits": x, "states": inputs.unbind(1)}, compute_weighted_loss)
 
 
-@pytest.mark.xfail(reason="the use of a NumPy array cannot be detected", raises=AssertionError, strict=True)
 def test_unused_array_is_ignored():
     check_gradient(lambda _, x, inputs: {"logits": x, "states": inputs.numpy()}, compute_weighted_loss)
 
 
-@pytest.mark.xfail(reason="the synthetic calls give equal fractions", raises=AssertionError, strict=True)
 def test_count_with_an_offset_is_not_a_constant():
     def build_outputs(_, logits, inputs):
         return logits, (inputs != inputs.clamp(0, 1)).flatten(1).any(1).sum() + 1e-6
@@ -172,6 +173,110 @@ def test_count_with_an_offset_is_not_a_constant():
     check_gradient(build_outputs, lambda x, y: functional.cross_entropy(x[0], y, reduction="sum") / x[1])
 
 
-@pytest.mark.xfail(reason="a type check is not detected as a use", raises=AssertionError, strict=True)
 def test_type_check_of_a_number_keeps_its_term():
     check_gradient(lambda _, x, __: (x, len(x)), lambda x, _: x[0].mean() * (1 + isinstance(x[1], int)))
+
+
+@pytest.mark.xfail(reason="Python offers no way to detect type() or is", raises=AssertionError, strict=True)
+def test_exact_type_check_of_a_number_keeps_its_term():
+    check_gradient(lambda _, x, __: (x, len(x)), lambda x, _: x[0].mean() * (1 + (type(x[1]) is int)))
+
+
+def count_outlier_rows(inputs):
+    """The count is 0 for synthetic rows, and 1 for nearly every real row."""
+    return (inputs != inputs.clamp(0, 1)).flatten(1).any(1).sum()
+
+
+def sum_values(value):
+    """Return a number that depends on the type, the order and the values of everything in `value`."""
+    if isinstance(value, SimpleNamespace):
+        value = vars(value)
+    if isinstance(value, dict):
+        value = list(value.values())
+    if isinstance(value, list | tuple):
+        return sum(index * sum_values(item) for index, item in enumerate(value, 1))
+    if isinstance(value, str | None):
+        return len(value or "")
+    values = torch.as_tensor(value).to_dense().flatten()
+    return (values * torch.arange(1, len(values) + 1)).sum() / 10
+
+
+# Each function receives the model, the logits and the inputs.
+JOINABLE_OUTPUTS = {
+    "rows": lambda _, x, __: x.tanh(),
+    "squeezed rows": lambda _, x, __: x[:, :1].squeeze(),
+    "rows in dimension 1": lambda _, x, __: torch.stack([x, x.square()]),
+    "flattened rows": lambda _, x, __: x.view(-1),
+    "list of rows": lambda _, x, __: list(x),
+    "list of numbers": lambda _, x, __: x.argmax(1).tolist(),
+    "expanded parameter": lambda model, x, _: model.bias.expand_as(x),
+    "parameter": lambda model, *_: model.bias,
+    "temperature": lambda model, *_: model.bias[:1].exp(),
+    "whole temperature": lambda model, x, _: model.bias.clamp(min=2).to(x),
+    "weight penalty": lambda model, *_: sum(item.square().sum() for item in model.parameters()),
+    "stored tensor": lambda *_: CLASS_WEIGHTS,
+    "literals": lambda *_: (None, True, "text", 0, 0.5, 2.0, torch.tensor(0.0)),
+}
+OTHER_OUTPUTS = {
+    "ragged tensor": lambda _, x, inputs: inputs.sum(2) * x[:, :1],
+    "time steps": lambda _, x, inputs: (inputs * x[:, :1, None]).unbind(1),
+    "mean of rows": lambda _, x, __: x.mean(0, keepdim=True),
+    "pairs of rows": lambda _, x, __: x @ x.t(),
+    "concatenated heads": lambda _, x, __: torch.cat([x, 2 * x]),
+    "flattened columns": lambda _, x, __: x.t().contiguous().view(-1),
+    "sparse tensor": lambda _, x, inputs: inputs.to_sparse(),
+    "array": lambda _, x, inputs: inputs.numpy(),
+    "object": lambda _, x, __: SimpleNamespace(logits=x),
+    "key for each row": lambda _, x, __: dict(enumerate(x)),
+    "key for each length": lambda _, x, inputs: {inputs.shape[1]: x},
+    "optional tensor": lambda _, x, inputs: x if inputs.shape[1] > 3 else None,
+    "list of outliers": lambda _, x, inputs: list(x[(inputs < 0).flatten(1).any(1), None]),
+    "row count": lambda _, x, __: len(x),
+    "has several rows": lambda _, x, __: len(x) > 1,
+    "integer that is 0 for one row": lambda _, x, __: int(len(x) > 1),
+    "count": lambda _, x, inputs: count_outlier_rows(inputs),
+    "clamped count": lambda _, x, inputs: count_outlier_rows(inputs).clamp(min=1),
+    "clamped integer": lambda _, x, inputs: max(int(count_outlier_rows(inputs)), 1),
+    "count with an offset": lambda _, x, inputs: count_outlier_rows(inputs).item() + 0.5,
+    "count in a new tensor": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).item() + 0.5),
+    "count added in place": lambda _, x, inputs: torch.full((), 0.5).add_(count_outlier_rows(inputs)),
+}
+OutputTuple = namedtuple("OutputTuple", ["logits", "selected", "unused"])
+CONTAINERS = [tuple, list, OutputTuple._make, lambda x: dict(enumerate(x)), lambda x: OrderedDict(enumerate(x))]
+LOSSES = [
+    nn.CrossEntropyLoss(CLASS_WEIGHTS),
+    nn.CrossEntropyLoss(reduction="sum"),
+    lambda logits, labels: (logits[:, 0].logcumsumexp(0) * (labels + 1)).mean(),
+]
+
+
+@pytest.mark.parametrize("name", JOINABLE_OUTPUTS | OTHER_OUTPUTS)
+@pytest.mark.parametrize("is_used", [False, True])
+@pytest.mark.parametrize("row_counts", [None, [1], [3]])
+def test_gradient_equals_that_of_padded_rows_or_the_mean_with_a_warning(name, is_used, row_counts, caplog):
+    generator, builders = random.Random(f"{name} {is_used} {row_counts}"), JOINABLE_OUTPUTS | OTHER_OUTPUTS
+    torch.manual_seed(generator.getrandbits(32))
+    create_container, compute_main_loss = generator.choice(CONTAINERS), generator.choice(LOSSES)
+    unused_names = generator.sample(list(builders), 3)
+
+    def build_outputs(*arguments):
+        unused = {key: builders[key](*arguments) for key in unused_names}
+        return create_container([arguments[1], builders[name](*arguments), unused])
+
+    def compute_loss(outputs, labels):
+        return compute_main_loss(outputs[0], labels) * (1 + (sum_values(outputs[1]) if is_used else 0))
+
+    model, (items, padded) = VisitModel(build_outputs), create_datasets()
+    options = {"clip_norm": 1e6, "example_item": padded[0], "row_counts": row_counts, "vectorize": False}
+    trainer = LocalTrainer(model, items, OWNERS, compute_loss, **options)
+    for patient, rows in enumerate([slice(0, 3), slice(3, 5)]):
+        caplog.clear()
+        actual = trainer.run_round([patient])
+        if "one at a time" in caplog.text:
+            assert is_used
+            assert name in OTHER_OUTPUTS
+            losses = compute_losses(model, items[rows], range(len(items[rows])), compute_loss)
+        else:
+            losses = compute_losses(model, padded[rows], OWNERS[rows], compute_loss)
+        expected = sum_clipped_gradients(model, [torch.stack(list(losses)).mean()], 1e6)
+        assert actual == pytest.approx(expected, rel=1e-4, abs=1e-4)

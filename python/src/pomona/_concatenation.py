@@ -1,164 +1,124 @@
-"""Joins the outputs of rows that ran separately, so that the loss function receives all of a patient's rows at once."""
+"""Joins the outputs of rows that ran separately, so that the loss function receives all of a patient's rows at once.
+
+A value is concatenated on its row dimension, or passed once if it is a constant. Any other becomes a placeholder.
+"""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple, NoReturn
+from contextlib import suppress
+from typing import Any
 
 import torch
-from torch.utils._pytree import TreeSpec, tree_flatten, tree_map, tree_unflatten
+from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
+
+from pomona._constants import ConstantTracker
+from pomona._placeholders import create_placeholder
 
 
-class RaggedLeaf(torch.Tensor):
-    """Stands for values that form no tensor. Any use sets `is_used` and raises TypeError."""
-
-    is_used = False
-
-    @classmethod
-    def __torch_function__(cls, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> NoReturn:
-        for leaf in tree_flatten((arguments, keywords))[0]:
-            if isinstance(leaf, cls):
-                leaf.is_used = True
-        raise TypeError("the rows' values differ in shape")
-
-    # TorchScript bypasses __torch_function__.
-    __torch_dispatch__ = __torch_function__  # type: ignore[assignment]
-
-
-def is_regular_tensor(value: object) -> bool:
-    return isinstance(value, torch.Tensor) and not isinstance(value, RaggedLeaf)
-
-
-class _RecordedNode(NamedTuple):
+class _RecordedNode:
     """A container or a leaf of a synthetic call's pair (outputs, targets)."""
 
-    structure: TreeSpec
-    children: list["_RecordedNode"]
-    value: Any
-    # Whether the value is a reshaped view of a tensor whose dimension 0 is the row, and has that tensor's order.
-    is_row_major: bool
+    def __init__(self, node: Any, row_count: int, tracker: ConstantTracker | None) -> None:
+        children, self.structure = _split_node(node)
+        self.children = {key: _RecordedNode(child, row_count, tracker) for key, child in children.items()}
+        self.row_count = row_count
+        self.value: Any = node if isinstance(node, int | float | str) else None
+        # A row-major tensor is a reshaped view of one whose dimension 0 is the row, and has that tensor's order.
+        self.is_row_major = self.derives_from_constants = False
+        if isinstance(node, torch.Tensor):
+            self.value, base = node.detach().clone(), node._base
+            self.derives_from_constants = tracker is not None and tracker.is_constant(node)
+            if base is not None and node.layout == base.layout == torch.strided and not base.is_nested:
+                is_complete = base.shape[:1] == (row_count,) and base.numel() == node.numel()
+                self.is_row_major = is_complete and base.is_contiguous() and node.is_contiguous()
 
 
 class RowJoiner:
-    """It compares two synthetic calls to find constants and row dimensions. Without those, it takes dimension 0."""
-
     def __init__(self) -> None:
         # It must be False before the first real patient, whose values would otherwise affect later ones.
         self.is_recording = True
-        self._calls: dict[int, _RecordedNode] = {}
+        # Up to two synthetic calls, by ascending row count.
+        self.calls: dict[int, _RecordedNode] = {}
 
-    def record_call(self, pair: Any, row_count: int) -> None:
+    def record_call(self, pair: Any, row_count: int, tracker: ConstantTracker | None = None) -> None:
         if self.is_recording:
-            self._calls[row_count] = _record_node(pair, row_count)
-            self._calls = dict(sorted(self._calls.items())[-2:])
+            self.calls[row_count] = _RecordedNode(pair, row_count, tracker)
+            self.calls = dict(sorted(self.calls.items())[-2:])
 
-    def join_pairs(self, pairs: Sequence[Any]) -> tuple[Any, list[RaggedLeaf]] | None:
-        """Return one pair (outputs, targets) and its ragged leaves, or None. Each of `pairs` has one row."""
-        if (pair := self._join_nodes(pairs, list(self._calls.values()))) is NotImplemented:
-            return None
-        return pair, [leaf for leaf in tree_flatten(pair)[0] if isinstance(leaf, RaggedLeaf)]
-
-    def _join_nodes(self, nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
-        """Return NotImplemented if the loss function must receive each row alone."""
-        columns, structures = zip(*map(_split_node, nodes), strict=True)
-        for group in structures, [node.structure for node in recorded]:
-            if any(structure != group[0] for structure in group):
-                return self._create_ragged_sequence(nodes, recorded)
-        recorded = [node for node in recorded if node.structure == structures[0]]
-        if structures[0].is_leaf():
-            return self._join_leaves(nodes, recorded)
-        children = [
-            self._join_nodes(items, [node.children[position] for node in recorded])
-            for position, items in enumerate(zip(*columns, strict=True))
-        ]
-        if any(child is NotImplemented for child in children):
-            return NotImplemented
-        return tree_unflatten(children, structures[0])
-
-    def _create_ragged_sequence(self, nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
-        """Return a sequence of ragged leaves with the type and length that padded rows give, or NotImplemented."""
-        if set(map(type, nodes)) not in ({list}, {tuple}) or not all(map(torch.is_tensor, tree_flatten(nodes)[0])):
-            return NotImplemented
-        lengths = [len(node.children) for node in recorded]
-        if lengths == list(self._calls) and all(len(node) == 1 for node in nodes):
-            sequence = type(nodes[0])(node[0] for node in nodes)
-        elif len(lengths) == 2 and lengths[0] == lengths[1] > 0:
-            sequence = max(nodes, key=len)
-        else:
-            return NotImplemented
-        return tree_map(lambda _: _create_ragged_leaf(), sequence)
-
-    def _join_leaves(self, leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
-        values = [node.value for node in recorded]
-        if _is_constant(leaves, values):
-            return leaves[0]
-        if all(map(torch.is_tensor, leaves)):
-            shapes = [tuple(getattr(value, "shape", ())) for value in values]
-            # Only squeeze() of a single row explains a difference in rank.
-            if len(set(map(len, shapes))) == 2 and shapes[1] != (max(self._calls), *shapes[0]):
-                return _create_ragged_leaf()
-            return _join_tensors(leaves, shapes, sum(node.is_row_major for node in recorded) == 2)
-        if all(leaf is None for leaf in leaves):
-            return None
-        return _create_ragged_leaf() if all(type(leaf) in (int, float) for leaf in leaves) else NotImplemented
+    def join_pairs(self, pairs: Sequence[Any]) -> Any:
+        """Return one pair (outputs, targets). Each of `pairs` has one row."""
+        return _join_nodes(pairs, list(self.calls.values()))
 
 
-def _split_node(node: Any) -> tuple[list[Any], TreeSpec]:
-    """Flatten only the outermost container."""
-    return tree_flatten(node, lambda item: item is not node)
+def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
+    """Return the children of the outermost container, by key or index, and its structure."""
+    children, structure = tree_flatten(node, lambda item: item is not node)
+    if structure.is_leaf():
+        return {}, structure
+    return dict(node) if structure.type is dict else dict(enumerate(children)), structure
 
 
-def _record_node(node: Any, row_count: int) -> _RecordedNode:
-    items, structure = _split_node(node)
-    children = [] if structure.is_leaf() else [_record_node(item, row_count) for item in items]
-    is_row_major = False
-    base = node._base if isinstance(node, torch.Tensor) else None
-    if base is not None and node.layout == base.layout == torch.strided and not base.is_nested:
-        is_complete = base.shape[:1] == (row_count,) and base.numel() == node.numel()
-        is_row_major = is_complete and base.is_contiguous() and node.is_contiguous()
-    return _RecordedNode(structure, children, _copy_value(node), is_row_major)
+def _join_nodes(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+    rows, structures = zip(*map(_split_node, nodes), strict=True)
+    if all(structure.is_leaf() for structure in structures):
+        with suppress(RuntimeError):  # PyTorch cannot compare or concatenate some sparse and nested tensors.
+            return _join_leaves(nodes, recorded)
+        return create_placeholder(nodes)
+    longest, structure = max(zip(rows, structures, strict=True), key=lambda item: len(item[0]))
+    is_sequence = structure.type in (list, tuple)
+    for other in (*structures, *(node.structure for node in recorded)):
+        if other != structure and not (other.type is structure.type and (is_sequence or other.type is dict)):
+            return create_placeholder(nodes)
+    if any(node.structure != recorded[0].structure for node in recorded):
+        has_row_entries = all(len(node.children) == node.row_count for node in recorded) and set(map(len, rows)) == {1}
+        return structure.type(row[0] for row in rows) if is_sequence and has_row_entries else create_placeholder(nodes)
+    known_keys = (recorded[0].children if is_sequence and recorded else longest).keys()
+    if any(row.keys() - known_keys for row in rows):
+        return create_placeholder(nodes)
+    children = []
+    for key in longest:
+        column = [row[key] for row in rows if key in row]
+        recorded_column = [node.children[key] for node in recorded if key in node.children]
+        is_complete = len(column) == len(rows)
+        children.append(_join_nodes(column, recorded_column) if is_complete else create_placeholder(column))
+    return tree_unflatten(children, structure)
 
 
-def _is_constant(leaves: Sequence[Any], recorded_values: Sequence[Any]) -> bool:
-    if len(recorded_values) < 2 or not _are_equal(recorded_values) or not _are_equal(leaves):
-        return False
-    if isinstance(recorded_values[0], str | bool) or isinstance(leaves[0], str):
-        return True
-    # A whole number may be a count over the rows, which is the same for all of them together only if it is 0.
-    return bool(torch.as_tensor(recorded_values[0]).float().frac().any() or not torch.as_tensor(leaves[0]).any())
-
-
-def _copy_value(leaf: Any) -> Any:
-    if isinstance(leaf, torch.Tensor):
-        return leaf.detach().clone()
-    return leaf if isinstance(leaf, int | float | str) else None
+def _join_leaves(leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+    first, values = leaves[0], [node.value for node in recorded]
+    if isinstance(first, int | float | str):
+        # An equal number other than 0 may be a count. Python shares the objects of small integers, but not of floats.
+        is_stored = type(first) is not int and all(leaf is first for leaf in leaves)
+        if _are_equal([*leaves, *values]) and (is_stored or first == 0 or isinstance(first, str)):
+            return first
+    elif all(leaf is first for leaf in leaves) and (not torch.is_tensor(first) or _are_equal(values)):
+        return first
+    elif all(map(torch.is_tensor, (*leaves, *values))) and all(leaf.shape == first.shape for leaf in leaves):
+        if (dimension := _find_row_dimension(first.shape, recorded)) is not None:
+            is_squeezed = values and first.ndim < values[-1].ndim
+            return torch.stack(list(leaves), dimension) if is_squeezed else torch.cat(list(leaves), dimension)
+        is_constant = any(node.derives_from_constants for node in recorded) or not any(map(torch.any, (first, *values)))
+        if is_constant and _are_equal(leaves) and _are_equal(values) and len(values) == 2:
+            return first
+    return create_placeholder(leaves)
 
 
 def _are_equal(values: Sequence[Any]) -> bool:
-    if all(isinstance(value, torch.Tensor) and value.layout == torch.strided for value in values):
-        return all(value.equal(values[0]) for value in values)
+    if all(map(torch.is_tensor, values)):
+        return all(value.to_dense().equal(values[0].to_dense()) for value in values)
     return all(isinstance(value, int | float | str) and value == values[0] for value in values)
 
 
-def _create_ragged_leaf() -> torch.Tensor:
-    return torch.Tensor._make_wrapper_subclass(RaggedLeaf, ())
-
-
-def _join_tensors(
-    leaves: Sequence[torch.Tensor], recorded_shapes: Sequence[Sequence[int]], is_row_major: bool
-) -> torch.Tensor:
-    """`recorded_shapes` are the leaf's shapes at up to two row counts, in ascending order."""
-    rank, row_dimensions = leaves[0].ndim, [0] if leaves[0].ndim else []
-    if len(recorded_shapes) == 2:
-        smaller, larger = recorded_shapes
-        rank, row_dimensions = len(larger), [0]
-        if len(smaller) == rank:
-            row_dimensions = [dimension for dimension in range(rank) if smaller[dimension] != larger[dimension]]
-    if not row_dimensions and all(leaf is leaves[0] for leaf in leaves):
-        return leaves[0]
-    if len(row_dimensions) == 1 and all(leaf.shape == leaves[0].shape for leaf in leaves):
-        # Otherwise the order among the rows is unknown if a row has several elements in that dimension.
-        has_known_order = is_row_major and row_dimensions == [0]
-        if leaves[0].ndim == rank and (has_known_order or leaves[0].shape[row_dimensions[0]] == 1):
-            return torch.cat(list(leaves), row_dimensions[0])
-        if leaves[0].ndim == rank - 1:  # squeeze() has removed the row dimension.
-            return torch.stack(list(leaves), row_dimensions[0])
-    return _create_ragged_leaf()
+def _find_row_dimension(shape: torch.Size, recorded: Sequence[_RecordedNode]) -> int | None:
+    """`shape` is that of one row's tensor. Return None if the dimension or the rows' order in it is unknown."""
+    if len(recorded) < 2:
+        is_refuted = any(node.derives_from_constants or node.value.shape[:1] != (node.row_count,) for node in recorded)
+        return 0 if shape[:1] == (1,) and not is_refuted else None
+    smaller, larger = (node.value.shape for node in recorded)
+    # squeeze() may have removed the dimension of a single row.
+    if len(smaller) != len(larger) or len(larger) - len(shape) not in (0, 1):
+        return None
+    dimensions = [index for index in range(len(larger)) if smaller[index] != larger[index]]
+    if len(dimensions) != 1:
+        return None
+    is_row_major = dimensions == [0] and all(node.is_row_major for node in recorded)
+    return dimensions[0] if len(shape) < len(larger) or shape[dimensions[0]] == 1 or is_row_major else None

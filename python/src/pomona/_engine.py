@@ -18,6 +18,7 @@ from torch.utils._pytree import tree_unflatten
 from torch.utils.data import Dataset
 
 from pomona._allowlist import VectorizationError
+from pomona._constants import ConstantTracker
 from pomona._conventions import find_loss_convention
 from pomona._key_order import has_key_order, reads_key_order, reorder_keys
 from pomona._planning import MAX_BATCHED_ROW_COUNT, BatchPlan, BatchPlanner
@@ -172,14 +173,8 @@ class Engine:
         row_counts = sorted(set(options.row_counts or DEFAULT_ROW_COUNTS))
         with refuse_outside_parameters(self._sequential):
             self._synthetic = find_synthetic_rows(self._run_synthetic_patient, layout, options.example_item, row_counts)
-        if len(row_counts) == 1 and self._source.table is None:
-            # The joiner needs two row counts, but the model need not accept a second one.
-            try:
-                self._sequential.run_patient([self._synthetic.generate(row_counts[0] + 1)])
-            except RestorationError:
-                raise
-            except Exception:
-                _logger.debug("the model fails for %d synthetic rows", row_counts[0] + 1)
+        if self._source.table is None:
+            self._record_joiner_calls(row_counts)
         self._sequential.joiner.is_recording = False
         if isinstance(total := self._synthetic_total, EvaluationTotal):
             patients = map(self._synthetic.generate, row_counts)
@@ -200,6 +195,25 @@ class Engine:
             typical_row_count=rows.row_count,
             typical_seconds=seconds,
         )
+
+    def _record_joiner_calls(self, row_counts: Sequence[int]) -> None:
+        """Show the joiner the constants and two row counts above 1. The model need not accept these calls."""
+        joiner, missing_count = self._sequential.joiner, 2 - sum(count > 1 for count in row_counts)
+        for row_count in range(row_counts[-1] + 1, row_counts[-1] + 1 + missing_count):
+            if not self._try_synthetic_call(row_count) and row_count == 2:
+                joiner.calls.pop(row_count, None)  # The model takes only one row.
+                break
+        self._try_synthetic_call(max(joiner.calls), ConstantTracker(self._sequential.replica.tensors))
+
+    def _try_synthetic_call(self, row_count: int, tracker: ConstantTracker | None = None) -> bool:
+        try:
+            self._sequential.run_patient([self._synthetic.generate(row_count)], mode=tracker)
+        except RestorationError:
+            raise
+        except Exception:
+            _logger.debug("the model or loss_function fails for %d synthetic rows", row_count)
+            return False
+        return True
 
     def _get_declared_layout(self) -> Layout:
         """Return the layout of the synthetic rows. Reading an item instead would let it decide whether to join."""

@@ -7,6 +7,8 @@ from typing import Any, NamedTuple
 import torch
 from torch.utils._pytree import tree_leaves
 
+from pomona._placeholders import Placeholder
+
 # The most by which a row's class probabilities may differ from 1 in sum.
 _PROBABILITY_TOLERANCE = 0.01
 
@@ -98,7 +100,7 @@ class PredictionReader:
         """An object of another class than PyTorch's containers cannot be rebuilt with fewer rows."""
         leaves = tree_leaves(outputs)
         if self._task == "regression":  # Its loss function may use any of the outputs.
-            return all(isinstance(leaf, torch.Tensor | int | float | str | None) for leaf in leaves)
+            return all(isinstance(leaf, torch.Tensor | Placeholder | int | float | str | None) for leaf in leaves)
         logits = select_tensor(outputs, "outputs", "logits")
         return any(leaf is logits for leaf in leaves)
 

@@ -8,10 +8,12 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.overrides import TorchFunctionMode, redispatch_function
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
-from pomona._concatenation import RowJoiner, is_regular_tensor
+from pomona._concatenation import RowJoiner
+from pomona._constants import ConstantTracker
 from pomona._keywords import restore_keywords
+from pomona._placeholders import Placeholder, is_regular_tensor
 from pomona._predictions import PredictionReader
 from pomona._replica import Replica
 from pomona._rows import Rows
@@ -85,7 +87,7 @@ class SequentialRunner:
         parts: Sequence[Rows],
         seed: int = 0,
         timeout_seconds: float = math.inf,
-        mode: TorchFunctionMode | None = None,
+        mode: TorchFunctionMode | ConstantTracker | None = None,
     ) -> PatientResult:
         """Compute one patient's result. `mode` is active during the forward pass."""
         replica = self.replica
@@ -100,14 +102,14 @@ class SequentialRunner:
             return PatientResult(loss.detach(), calls, gradients, is_loss_split)
 
     def _run_passes(
-        self, parts: Sequence[Rows], mode: TorchFunctionMode | None
+        self, parts: Sequence[Rows], mode: TorchFunctionMode | ConstantTracker | None
     ) -> tuple[torch.Tensor, list[LossCall], bool]:
-        """The loss is that of the parts' joined outputs or, if it needs a ragged leaf, the mean of their losses."""
+        """The loss is that of the parts' joined outputs or, if it needs a placeholder, the mean of their losses."""
         with mode or nullcontext():
             copies = (part.copy_pair(self.device) for part in parts)
             pairs = [(self.replica.call_model(inputs), targets) for inputs, targets in copies]
             row_counts = [part.row_count for part in parts]
-            self.joiner.record_call(pairs[0], row_counts[0])
+            self.joiner.record_call(pairs[0], row_counts[0], mode if isinstance(mode, ConstantTracker) else None)
             joined_result = self._compute_joined_loss(pairs, sum(row_counts)) if len(pairs) > 1 else None
             loss, calls = joined_result or self._compute_mean_loss(pairs, row_counts)
         if self.replica.is_training:
@@ -119,12 +121,13 @@ class SequentialRunner:
 
     def _compute_joined_loss(self, pairs: Sequence[Any], row_count: int) -> tuple[torch.Tensor, list[LossCall]] | None:
         """Return None unless one call of the loss function can cover `pairs`."""
-        if (joined := self.joiner.join_pairs(pairs)) is None:
+        pair = self.joiner.join_pairs(pairs)
+        if isinstance(pair[0], Placeholder):
             return None
-        pair, ragged_leaves = joined
-        with suppress(Exception) if ragged_leaves else nullcontext():
+        placeholders = [leaf for leaf in tree_leaves(pair) if isinstance(leaf, Placeholder)]
+        with suppress(Exception) if placeholders else nullcontext():
             result = self._compute_mean_loss([pair], [row_count])
-            if not any(leaf.is_used for leaf in ragged_leaves):
+            if not any(leaf.is_used for leaf in placeholders):
                 return result
         return None
 

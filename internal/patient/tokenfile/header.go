@@ -38,6 +38,8 @@ type header struct {
 	// An enrollment checks the columns that may state spend in another form, that identify a person's record, and
 	// that name the linkage rule which derived the token.
 	otherSpendIndexes, recordIndexes, ruleIndexes []int
+	// titledSpendIndexes are the columns for which only the text above the header suggests spend.
+	titledSpendIndexes []int
 	// hasRowWithoutSurplus and secondTokenLine are the state of checkJoinedRows.
 	hasRowWithoutSurplus bool
 	secondTokenLine      int
@@ -80,7 +82,8 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 				}
-				return found, line, text, found.checkTitle(titleLines[:start], options)
+				found.titledSpendIndexes = found.findTitledSpendColumns(titleLines[:start], options)
+				return found, line, text, nil
 			}
 		}
 		if containsToken(text, options.Encoding) {
@@ -97,44 +100,6 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 	}
 	return nil, 0, "", fmt.Errorf("no header in the first %d lines has a column named %q: add a header, or name the column with --column",
 		maxHeaderLine, options.TokenColumn)
-}
-
-// checkTitle refuses a line above the header that may be the header's first row, and name a column of spend.
-func (header *header) checkTitle(titleLines []string, options Options) error {
-	if options.CapacityUnits == nil || header.priorSpendIndex >= 0 {
-		return nil
-	}
-	ignored := normalizeNames(options.IgnoredColumns)
-	isIgnored := func(name string) bool { return slices.Contains(ignored, normalizeName(name)) }
-	var lineCount int
-	for position := 0; position < len(titleLines); position += lineCount {
-		lineCount = countRowLines(titleLines[position:], header.delimiter)
-		fields := splitLine(strings.Join(titleLines[position:position+lineCount], ""), header.delimiter)
-		for index, field := range fields[:min(len(fields), header.fieldCount)] {
-			names := []string{field}
-			if field != "" && index < len(header.names) {
-				if isIgnored(header.names[index]) {
-					continue
-				}
-				names = append(names, field+" "+header.names[index])
-			}
-			if len(fields) > 1 && index != header.tokenIndex && slices.ContainsFunc(names, isSpendName) && !slices.ContainsFunc(names, isIgnored) {
-				return fmt.Errorf("line %d: cell %d, above the header, suggests privacy spend: name that column %s in the header; "+
-					"if it means something else, remove the line %s", position+1, index+1, PriorSpendColumn, ignoreColumnRemedy)
-			}
-		}
-	}
-	return nil
-}
-
-// countRowLines returns the number of lines in the first row of lines, or 1 if its quote is never closed.
-func countRowLines(lines []string, delimiter byte) int {
-	for count := 1; count <= len(lines); count++ {
-		if !parseRow(strings.Join(lines[:count], ""), delimiter).hasOpenQuote {
-			return count
-		}
-	}
-	return 1
 }
 
 // escapedQuotePattern matches a doubled quote, and one that MySQL has escaped inside a cell.

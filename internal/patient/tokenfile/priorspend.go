@@ -83,5 +83,11 @@ func (header *header) checkOtherSpends(fields []string) error {
 				PriorSpendColumn, header.describeColumn(index), ignoreColumnRemedy)
 		}
 	}
+	for _, index := range header.titledSpendIndexes {
+		if nonzeroNumberPattern.MatchString(getField(fields, index)) {
+			return fmt.Errorf("%s has a number, and the text above the header suggests privacy spend: name that column %s in the header; "+
+				"if it means something else, remove that text %s", header.describeColumn(index), PriorSpendColumn, ignoreColumnRemedy)
+		}
+	}
 	return nil
 }

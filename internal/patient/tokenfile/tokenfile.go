@@ -143,9 +143,9 @@ func (header *header) parseRow(raw rawRow, options Options) (row Row, err error)
 			return Row{}, err
 		}
 		row.PriorSpendUnits, err = parsePriorSpend(getField(raw.fields, header.priorSpendIndex), *options.CapacityUnits)
-		if err == nil && row.PriorSpendUnits == 0 {
-			err = header.checkOtherSpends(raw.fields)
-		}
+	}
+	if err == nil && row.PriorSpendUnits == 0 {
+		err = header.checkOtherSpends(raw.fields)
 	}
 	return row, err
 }

@@ -1,0 +1,73 @@
+package tokenfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A title cannot be distinguished from the upper row of a header. So the text above a column counts as part of its name,
+// and an enrollment refuses a number in an unread column whose name then suggests spend.
+
+// maxNameRowCount bounds the rows over which the two words of a name such as "privacy loss" may be spread.
+const maxNameRowCount = 4
+
+var (
+	// studyNamePattern matches a "DP" that describes the study and not a quantity.
+	studyNamePattern = regexp.MustCompile(`(?i)\bDP[ _-](study|trial|cohort|training|export|patient|token)`)
+	// nonzeroNumberPattern finds a number within a cell's text, but not within a date, a time or an identifier.
+	nonzeroNumberPattern = regexp.MustCompile(`(^|[^\w/:.,-])[0.,]*[1-9][\d.,]*([eE][+-]?\d+)?($|[^\w/:.,-])`)
+)
+
+// findTitledSpendColumns returns the indexes of the unread columns for which titleLines suggest spend.
+func (header *header) findTitledSpendColumns(titleLines []string, options Options) (indexes []int) {
+	if options.CapacityUnits == nil {
+		return nil
+	}
+	ignored := normalizeNames(options.IgnoredColumns)
+	nameParts := make([][]string, len(header.names))
+	for len(titleLines) > 0 {
+		lineCount := countRowLines(titleLines, header.delimiter)
+		fields := splitLine(strings.Join(titleLines[:lineCount], ""), header.delimiter)
+		titleLines = titleLines[lineCount:]
+		part, isSingleCell := "", isBlankRow(fields[1:])
+		for index := range nameParts {
+			// An export writes a merged cell in its first column, and leaves the others blank.
+			if field := getField(fields, index); strings.TrimSpace(field) != "" {
+				part = field
+			}
+			isTitle := isSingleCell && (header.priorSpendIndex >= 0 || slices.Contains(header.recordIndexes, index))
+			if part != "" && !isTitle && !slices.Contains(ignored, normalizeName(part)) {
+				nameParts[index] = append(nameParts[index], studyNamePattern.ReplaceAllString(part, "privacy"))
+			}
+		}
+	}
+	for index, name := range header.names {
+		if index != header.tokenIndex && index != header.priorSpendIndex && !slices.Contains(ignored, name) &&
+			containsSpendName(append(nameParts[index], name)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// containsSpendName reports whether an element of parts before the last suggests spend, alone or with a later one.
+func containsSpendName(parts []string) bool {
+	for index, upper := range parts[:len(parts)-1] {
+		completesName := func(lower string) bool { return isSpendName(upper + " " + lower) }
+		if isSpendName(upper) || slices.ContainsFunc(parts[index+1:min(index+maxNameRowCount, len(parts))], completesName) {
+			return true
+		}
+	}
+	return false
+}
+
+// countRowLines returns the number of lines in the first row of lines, or 1 if its quote is never closed.
+func countRowLines(lines []string, delimiter byte) int {
+	for count := 1; count <= len(lines); count++ {
+		if !parseRow(strings.Join(lines[:count], ""), delimiter).hasOpenQuote {
+			return count
+		}
+	}
+	return 1
+}

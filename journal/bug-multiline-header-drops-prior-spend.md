@@ -4,10 +4,14 @@ Found by a model tester. The import exited with 0, and the patient had no spend.
 
 **Cause.** The header was one physical line, so the start of a quoted cell was skipped as a title.
 
-**Fix.** The header includes every line of its quoted cells. After a second tester's finds, so may the token column's name, and an import without `prior_spend`
-refuses a row above the header that names spend, also in a cell of several lines or together with the name below it.
+**Fix.** The header, including the token column's name, has every line of its quoted cells.
 
-**Test.** `TestHeaderCellMayHaveLineBreaks`, `TestTokenColumnMayHaveALineBreak` and `TestSpendNameAboveTheHeaderIsRefused`.
+Model testers then lost names that were alone on a line above the header, or spanned three rows or merged cells. An export does not
+distinguish such a line from a title, so all text above a column now counts as its name, and a cell extends over the blank ones to its right.
+If that name suggests spend, a row without prior spend is refused for a nonzero number in the column. A line of one cell does not apply to a
+record ID or in a file with `prior_spend`, and "DP study" names no spend.
 
-**Open.** A line of one cell is still skipped as a title. A model tester also reports that a name is missed if it spans three rows or merged cells.
-No fix has been tried. `TestSpendNameAloneAboveTheHeaderIsRefused` is the expected failure.
+**Cost.** A file titled `Privacy budget export` with an `age` column needs `--ignore-column`, or its title removed.
+
+**Test.** `TestHeaderCellMayHaveLineBreaks`, `TestTokenColumnMayHaveALineBreak`, `TestSpendNameAboveTheHeaderIsRefused`,
+`TestSpendNameAloneAboveTheHeaderIsRefused` and `TestScanDropsNoSpendBelowAnyHeader`.

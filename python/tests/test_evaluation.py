@@ -639,6 +639,11 @@ def test_ignore_index_of_a_class_or_a_wrapped_loss_applies(create_loss):
         nn.PoissonNLLLoss(),
         lambda x, y: functional.gaussian_nll_loss(x, y, x.exp()),
         lambda x, y: functional.gaussian_nll_loss(x, y, functional.softplus(x + 3), full=True),
+        lambda x, y: functional.gaussian_nll_loss(x, y, 9 + x),
+        lambda x, y: functional.gaussian_nll_loss(x, y, x.clone()[:1].clamp_(min=1)._base),
+        lambda x, y: functional.gaussian_nll_loss(x, y, (1 + x.exp()).mul_(0.1)),
+        lambda x, y: functional.gaussian_nll_loss(x, y, (1 + x.exp()).clamp(max=0.5)),
+        lambda x, y: functional.gaussian_nll_loss(x, y, torch.ones_like(x).add(x.sigmoid(), alpha=-1)),
         pytest.param(
             lambda x, y: x.exp() - x * y,
             marks=pytest.mark.xfail(reason="a formula's range is unknown", raises=pytest.fail.Exception, strict=True),
@@ -676,6 +681,11 @@ def test_patient_with_a_nan_loss_counts_as_zero(vectorize, caplog):
         lambda _: {"var": 1.0},
         lambda x: {"var": 1 + x.exp(), "eps": 1},
         lambda x: {"var": 2 * torch.ones_like(x)},
+        lambda x: {"var": 1 + x.exp()},
+        lambda x: {"var": (functional.softplus(x) + 0.2).view(-1), "full": True},
+        lambda x: {"var": x.clamp(min=1)},
+        lambda x: {"var": torch.tensor(2.0).expand_as(x)},
+        lambda x: {"var": torch.ones(len(x), dtype=torch.float64).to(x)},
         lambda x: {"var": x.exp(), "eps": 1},
         lambda _: {"var": 0.5, "full": True},
     ],
@@ -686,3 +696,9 @@ def test_gaussian_loss_that_cannot_be_negative_is_accepted(build_keywords):
         *arguments, lambda x, y: functional.gaussian_nll_loss(x, y, **build_keywords(x)), task="regression"
     )
     assert len(trainer.run_round()) == 4
+
+
+def test_variance_that_the_model_bounds_is_accepted():
+    model, dataset = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.ones(4, 1))
+    model.register_forward_hook(lambda _, __, x: (x, 1 + x.exp()))
+    LocalTrainer(model, dataset, range(4), lambda x, y: functional.gaussian_nll_loss(x[0], y, x[1]), task="regression")

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from numbers import Real
@@ -15,8 +16,10 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from pomona._constants import get_operator_name
 from pomona._keywords import restore_keywords
 from pomona._loss_agreement import check_loss_agreement
+from pomona._lower_bounds import LowerBoundTracker
 from pomona._markers import find_counted_markers
 from pomona._predictions import EvaluationError, LossConvention, select_tensor
 from pomona._replica import Replica
@@ -47,7 +50,6 @@ _LOGIT_CONSUMERS = (*_PROBABILITY_FUNCTIONS, "log_sigmoid", "log_softmax", "logs
 _PROBABILITY_CONSUMERS = frozenset({"binary_cross_entropy", "neg", "rsub"})
 _LOGARITHM_FUNCTIONS = ("log", "log10", "log1p", "log2", "special_xlog1py", "special_xlogy", "xlogy")
 _CLAMPING_FUNCTIONS = ("clamp", "clamp_min", "clip")
-_FILLING_FUNCTIONS = ("full_like", "new_full", "new_ones", "new_zeros", "ones_like", "zeros_like")
 _CLASS_LOSSES = ("cross_entropy", "nll_loss")
 _LOSSES = (*_CLASS_LOSSES, "binary_cross_entropy", "binary_cross_entropy_with_logits", "soft_margin_loss")
 
@@ -91,7 +93,7 @@ class _OriginRecorder(TorchFunctionMode):
     def record_call(self, function: Any, arguments: Any, keywords: Any) -> Any:
         if self._is_in_call:
             return function(*arguments, **keywords)
-        name = getattr(getattr(function, "overloadpacket", function), "__name__", "").strip("_")
+        name = get_operator_name(function)
         operands = [self.get_origin(item) for item in tree_leaves((arguments, keywords)) if torch.is_tensor(item)]
         if name in _LOSSES:
             self.loss_calls.append((name, operands[0], operands[1], keywords.get("ignore_index")))
@@ -248,46 +250,41 @@ def find_loss_convention(
 class _SignedLossRecorder(TorchFunctionMode):
     """Records the result of a loss of PyTorch that can be negative."""
 
-    def __init__(self, constants: Iterable[torch.Tensor]) -> None:
+    def __init__(self, tracker: LowerBoundTracker | None) -> None:
         super().__init__()
         self.signed_loss: torch.Tensor | None = None
-        # The tensors whose values depend on no row and no trainable parameter, by id.
-        self._constants = {id(tensor): tensor for tensor in constants}
-
-    def _is_constant(self, value: Any) -> bool:
-        return all(id(leaf) in self._constants for leaf in tree_leaves(value) if torch.is_tensor(leaf))
+        self._tracker = tracker
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
         result = function(*arguments, **keywords)
         if function is gaussian_nll_loss:
-            # Only eps bounds a variance that other rows or weights can change.
-            variance = keywords.get("eps", 0)
-            if self._is_constant(arguments[2]):
-                variance = max(float(torch.as_tensor(arguments[2]).min()), variance)
+            variance = max(keywords.get("eps", 0), self._tracker.get_lower_bound(arguments[2]) if self._tracker else 0)
             if variance * (math.tau if keywords.get("full") else 1) < 1:
                 self.signed_loss = result
         elif function is poisson_nll_loss and not keywords.get("full"):
             self.signed_loss = result
-        if isinstance(result, torch.Tensor):
-            if getattr(function, "__name__", "") in _FILLING_FUNCTIONS or self._is_constant((arguments, keywords)):
-                self._constants[id(result)] = result
-            else:
-                self._constants.pop(id(result), None)
-        elif function is torch.Tensor.__setitem__:
-            self._constants.pop(id(arguments[0]), None)
         return result
+
+
+def _compute_unsigned_losses(replica: Replica, rows: Rows, tracker: LowerBoundTracker | None) -> torch.Tensor | None:
+    """Return None if the loss function returns an unchanged signed loss."""
+    inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
+    with replica.isolate_call(0), tracker or nullcontext():
+        outputs = replica.call_model(inputs)
+        with _SignedLossRecorder(tracker) as recorder:
+            losses = replica.loss_function(outputs, targets)
+    return None if losses is recorder.signed_loss else losses
 
 
 def _has_row_losses(replica: Replica, rows: Rows) -> bool:
     """Raise EvaluationError if the loss function returns an unchanged signed loss."""
-    inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
-    with replica.isolate_call(0):
-        outputs = replica.call_model(inputs)
+    # A dispatch mode disables some kernels, so only a loss that would be refused runs under one.
+    if (losses := _compute_unsigned_losses(replica, rows, None)) is None:
         parameter_ids = set(map(id, replica.parameters.values()))
-        with _SignedLossRecorder(item for item in replica.tensors if id(item) not in parameter_ids) as recorder:
-            losses = replica.loss_function(outputs, targets)
-    if losses is recorder.signed_loss:
+        tracker = LowerBoundTracker(item for item in replica.tensors if id(item) not in parameter_ids)
+        losses = _compute_unsigned_losses(replica, rows, tracker)
+    if losses is None:
         raise EvaluationError(
             "loss_function can be negative, and evaluation rounds count a negative loss as 0: all hospitals must pass "
             "full=True to a Poisson loss, or add a constant to a Gaussian one, in a study whose max_loss is higher by "

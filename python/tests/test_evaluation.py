@@ -640,7 +640,7 @@ def test_ignore_index_of_a_class_or_a_wrapped_loss_applies(create_loss):
         lambda x, y: functional.gaussian_nll_loss(x, y, x.exp()),
         lambda x, y: functional.gaussian_nll_loss(x, y, functional.softplus(x + 3), full=True),
         lambda x, y: functional.gaussian_nll_loss(x, y, 9 + x),
-        lambda x, y: functional.gaussian_nll_loss(x, y, x.clone()[:1].clamp_(min=1)._base),
+        lambda x, y: functional.gaussian_nll_loss(x, y, x.exp()[:1].clamp_(min=1)._base),
         lambda x, y: functional.gaussian_nll_loss(x, y, (1 + x.exp()).mul_(0.1)),
         lambda x, y: functional.gaussian_nll_loss(x, y, (1 + x.exp()).clamp(max=0.5)),
         lambda x, y: functional.gaussian_nll_loss(x, y, torch.ones_like(x).add(x.sigmoid(), alpha=-1)),

@@ -280,3 +280,16 @@ def test_gradient_equals_that_of_padded_rows_or_the_mean_with_a_warning(name, is
             losses = compute_losses(model, padded[rows], OWNERS[rows], compute_loss)
         expected = sum_clipped_gradients(model, [torch.stack(list(losses)).mean()], 1e6)
         assert actual == pytest.approx(expected, rel=1e-4, abs=1e-4)
+
+
+@pytest.mark.parametrize("name", ["sparse tensor", "array", "object", "key for each row", "time steps"])
+def test_evaluation_of_an_unlabeled_row_ignores_an_unused_output(name, caplog):
+    def compute_loss(outputs, labels):
+        return functional.cross_entropy(outputs["logits"], labels, reduction="none")
+
+    model = VisitModel(lambda *arguments: {"logits": arguments[1], "unused": OTHER_OUTPUTS[name](*arguments)})
+    items, padded = create_datasets((0, -100, 1, 0, 1, 0))
+    for dataset in items, padded:
+        rows = LocalTrainer(model, dataset, OWNERS, compute_loss, task="binary", example_item=padded[0]).run_round()
+        assert sorted(rows["patient"]) == [0, 0, 1, 1, 2]
+    assert not caplog.text

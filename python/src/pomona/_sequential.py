@@ -72,6 +72,13 @@ class _Guard(TorchFunctionMode):
         return function(*arguments, **keywords)
 
 
+def _copy_rows(tensor: torch.Tensor, is_selected: torch.Tensor) -> torch.Tensor:
+    """Copy all of a tensor whose dimension 0 is not the row. A sparse tensor does not support a boolean index."""
+    if tensor.shape[:1] != is_selected.shape:
+        return tensor.clone()
+    return tensor.index_select(0, is_selected.nonzero()[:, 0].to(tensor.device))
+
+
 class SequentialRunner:
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
@@ -151,10 +158,8 @@ class SequentialRunner:
             return None
         if not self.reader.can_omit_rows(pair[0]):
             return self.replica.compute_loss(*pair)
-        # Indexing copies the rows, before the loss function could modify them.
-        labeled = tree_map_only(
-            is_regular_tensor, lambda item: item[~is_omitted] if item.shape[:1] == (row_count,) else item.clone(), pair
-        )
+        # Copy the rows before the loss function could modify them.
+        labeled = tree_map_only(is_regular_tensor, lambda item: _copy_rows(item, ~is_omitted), pair)
         if not self.reader.find_excluded_rows(pair[1], row_count).any():
             with suppress(Exception):
                 if (loss := self.replica.compute_loss(*pair)).isfinite():

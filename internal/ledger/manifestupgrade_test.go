@@ -202,19 +202,50 @@ func TestEmptyNodeVerifiesNoPeersManifest(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a node cannot tell a catalog that is down from one that has published without it.
-func TestNodeWithoutTheCatalogConfirmsNoEarlierManifest(t *testing.T) {
-	t.Parallel()
+// startNodeWithoutCatalog returns the follower of a starting server, and a ledger whose staleNode leads a shard and has missed manifest 2.
+func startNodeWithoutCatalog(t *testing.T) (rotation.Follower, *partitionedLedger) {
 	cluster := ledgertest.Start(t, separatedTopology)
-	follower := rotation.Follower{Manifests: identity.NewManifestStore(cluster.Deployment.GetManifest())}
+	first := cluster.Deployment.GetManifest()
+	follower := rotation.Follower{Manifests: identity.NewManifestStore(first)}
 	cluster.StopNodes(shardNodeID)
 	resetManifest(t, cluster, shardNodeID)
-	testutil.RequireNoError(t,
-		publishManifest(t, cluster, identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada")), catalogNodeID))
+	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
+	testutil.RequireNoError(t, publishManifest(t, cluster, second, catalogNodeID))
 	cluster.StopNodes(1, decisionNodeID, catalogNodeID)
 	cluster.StartNodes(shardNodeID)
 	client := cluster.NewClient("operator/admin", shardNodeID)
-	testutil.WaitUntil(t, "the node confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), client) == nil })
+	testutil.WaitUntil(t, "the node reaches a leader", func() bool { return follower.FetchManifest(t.Context(), client) == nil })
+	follower.Manifests = identity.NewManifestStore(first)
+	follower.Manifests.RequireConfirmation()
+	return follower, &partitionedLedger{staleNode: client, manifest: second}
+}
+
+// partitionedLedger sends the first call to staleNode, and answers the others with manifest.
+type partitionedLedger struct {
+	staleNode rotation.Ledger
+	manifest  *identity.Manifest
+	callCount int
+}
+
+func (ledger *partitionedLedger) GetManifest(ctx context.Context, request *pomonav1.GetManifestRequest) (*pomonav1.GetManifestResponse, error) {
+	if ledger.callCount++; ledger.callCount == 1 {
+		return ledger.staleNode.GetManifest(ctx, request)
+	}
+	return &pomonav1.GetManifestResponse{Manifest: ledger.manifest.EncodeJSON()}, nil
+}
+
+func TestStartingServerPrefersANodeThatReachesTheCatalog(t *testing.T) {
+	t.Parallel()
+	follower, ledger := startNodeWithoutCatalog(t)
+	testutil.RequireNoError(t, follower.FetchManifest(t.Context(), ledger))
+	checkEqual(t, "confirmed sequence", follower.Manifests.GetManifest().Sequence, 2)
+}
+
+// This test shows an open bug, and is expected to fail: a node cannot tell a catalog that is down from one that has published without it.
+func TestNodeWithoutTheCatalogConfirmsNoEarlierManifest(t *testing.T) {
+	t.Parallel()
+	follower, ledger := startNodeWithoutCatalog(t)
+	testutil.WaitUntil(t, "the node confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), ledger.staleNode) == nil })
 	if sequence := follower.Manifests.GetManifest().Sequence; sequence != 1 {
 		t.Fatalf("manifest %d was confirmed: if the bug is fixed, make this the expected result and delete the known issue", sequence)
 	}

@@ -27,6 +27,8 @@ const (
 	pollsPerNode = 15
 	// confirmationInterval is the delay after an isolated node's answer, while a server refuses calls.
 	confirmationInterval = 100 * time.Millisecond
+	// catalogSearchTimeout is how long such a server asks for a node that reaches the catalog.
+	catalogSearchTimeout = time.Second
 	// fetchTimeout allows for the largest chain on a slow link.
 	fetchTimeout = 20 * time.Second
 )
@@ -74,36 +76,43 @@ func (follower Follower) AdoptManifest(encoded []byte) error {
 
 // FetchManifest asks the ledger for a newer manifest, and adopts it. It supplies its own to a ledger that has lost one.
 // The answer of an isolated node confirms no manifest, so a server that awaits its first confirmation asks again until ctx ends.
+// Rounds continue without the catalog, so after catalogSearchTimeout it accepts a node that lacks only that group.
 func (follower Follower) FetchManifest(ctx context.Context, ledger Ledger) error {
+	var searchStartTime time.Time
 	for {
-		err := follower.fetchManifestOnce(ctx, ledger)
-		if !errors.Is(err, errIsolated) || !follower.Manifests.IsAwaitingConfirmation() || transport.Sleep(ctx, confirmationInterval) != nil {
+		isolation, err := follower.fetchManifestOnce(ctx, ledger)
+		if err != nil {
 			return err
+		}
+		now, isConfirmed, isAwaiting := time.Now(), isolation == "", follower.Manifests.IsAwaitingConfirmation()
+		if isolation == ledgerclient.IsolatedFromCatalog {
+			searchStartTime = cmp.Or(searchStartTime, now)
+			isConfirmed = !isAwaiting || now.Sub(searchStartTime) >= catalogSearchTimeout
+		}
+		if isConfirmed {
+			follower.Manifests.ConfirmManifest(now)
+			return nil
+		}
+		if !isAwaiting || transport.Sleep(ctx, confirmationInterval) != nil {
+			return errIsolated
 		}
 	}
 }
 
-func (follower Follower) fetchManifestOnce(ctx context.Context, ledger Ledger) error {
-	var isIsolated bool
-	ctx = ledgerclient.WithIsolationFlag(ctx, &isIsolated)
+func (follower Follower) fetchManifestOnce(ctx context.Context, ledger Ledger) (isolation ledgerclient.Isolation, err error) {
+	ctx = ledgerclient.WithIsolationFlag(ctx, &isolation)
 	manifest := follower.Manifests.GetManifest()
 	response, err := ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: manifest.Sequence})
 	if response.GetIsManifestMissing() {
 		response, err = ledger.GetManifest(ctx, &pomonav1.GetManifestRequest{KnownSequence: manifest.Sequence, Manifest: manifest.EncodeJSON()})
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	if len(response.GetManifest()) > 0 {
-		if err := follower.AdoptManifest(response.GetManifest()); err != nil {
-			return err
-		}
+		err = follower.AdoptManifest(response.GetManifest())
 	}
-	if isIsolated {
-		return errIsolated
-	}
-	follower.Manifests.ConfirmManifest(time.Now())
-	return nil
+	return isolation, err
 }
 
 // FollowLedger is Run with the ledger as the source. A node that is cut off from its peers still answers, with an old

@@ -55,23 +55,35 @@ func isGroupDown(header http.Header) bool { return header.Get(groupDownHeader) !
 
 const isolatedHeader = "Pomona-Isolated"
 
-// MarkIsolated adds to a response's header that the node may have missed a manifest, as when it reaches no group's leader.
+// Isolation is why a node may have missed a manifest, or empty.
+type Isolation string
+
+const (
+	// IsolatedFromAllGroups is for a node that reaches no group's leader, or whose manifest is unverified.
+	IsolatedFromAllGroups Isolation = "true"
+	// IsolatedFromCatalog is for a node that reaches some group's leader, but not the catalog's, which may be down.
+	IsolatedFromCatalog Isolation = "catalog"
+)
+
+// MarkIsolated adds to a response's header that the node may have missed a manifest.
 // The client's next call then starts at another node.
-func MarkIsolated(header http.Header) { header.Set(isolatedHeader, "true") }
+func MarkIsolated(header http.Header, isolation Isolation) {
+	header.Set(isolatedHeader, string(isolation))
+}
 
 type isolationFlagKey struct{}
 
-// WithIsolationFlag returns a context for sequential calls, each of which stores in isIsolated whether its answer
-// has the header of [MarkIsolated].
-func WithIsolationFlag(ctx context.Context, isIsolated *bool) context.Context {
-	return context.WithValue(ctx, isolationFlagKey{}, isIsolated)
+// WithIsolationFlag returns a context for sequential calls, each of which stores in isolation its answer's
+// header of [MarkIsolated].
+func WithIsolationFlag(ctx context.Context, isolation *Isolation) context.Context {
+	return context.WithValue(ctx, isolationFlagKey{}, isolation)
 }
 
 // recordIsolation reports whether header has the mark of [MarkIsolated], and stores that in the flag of ctx, if any.
 func recordIsolation(ctx context.Context, header http.Header) bool {
-	isIsolated := header.Get(isolatedHeader) != ""
-	if flag, found := ctx.Value(isolationFlagKey{}).(*bool); found {
-		*flag = isIsolated
+	isolation := Isolation(header.Get(isolatedHeader))
+	if flag, found := ctx.Value(isolationFlagKey{}).(*Isolation); found {
+		*flag = isolation
 	}
-	return isIsolated
+	return isolation != ""
 }

@@ -36,9 +36,10 @@ type Exchange struct {
 	// synchronized is closed once the node has asked each peer for its manifest.
 	synchronized chan struct{}
 	// refusal is nil once the manifest is verified, and until then says why the node does not serve.
-	refusal    atomic.Pointer[string]
-	quorum     router.QuorumChecker
-	isIsolated atomic.Bool
+	refusal atomic.Pointer[string]
+	quorum  router.QuorumChecker
+
+	isIsolated, isIsolatedFromCatalog atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
 	// encoded is the file of encodedManifest, which every process asks for at about the same time.
@@ -63,6 +64,7 @@ func New(configuration *config.Config, router *router.Router, placements *placem
 	}
 	exchange.quorum.Router = router
 	exchange.isIsolated.Store(true)
+	exchange.isIsolatedFromCatalog.Store(true)
 	if config.IsMissingFile(getCopyPath(configuration)) {
 		exchange.copiedManifest = nil
 		exchange.refusal.Store(new(unverifiedRefusal))
@@ -78,6 +80,7 @@ func (exchange *Exchange) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { exchange.verifyWithCatalog(ctx) })
 	running.Go(func() { _ = exchange.checkIsolation(ctx) })
+	running.Go(func() { _ = exchange.checkCatalogIsolation(ctx) })
 	// A revoked or disconnected voter still answers, with an old manifest, so each poll asks the next one.
 	turn := exchange.nodeID
 	pollVoter := func(ctx context.Context) error {
@@ -91,7 +94,7 @@ func (exchange *Exchange) Run(ctx context.Context) {
 		return nil
 	}
 	exchange.follower.Run(ctx, pollVoter, exchange.adoptCatalogManifest, exchange.recordPinnedManifest, exchange.checkRecordedDigests,
-		exchange.checkIsolation)
+		exchange.checkIsolation, exchange.checkCatalogIsolation)
 }
 
 // StoresManifests reports whether the cluster version lets commands carry manifests and their sequences.

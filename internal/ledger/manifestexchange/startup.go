@@ -43,7 +43,9 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 		switch path, refusal := request.URL.Path, exchange.refusal.Load(); {
 		case path == pomonav1connect.LedgerServiceGetManifestProcedure:
 			if exchange.isIsolated.Load() || refusal != nil {
-				ledgerclient.MarkIsolated(writer.Header())
+				ledgerclient.MarkIsolated(writer.Header(), ledgerclient.IsolatedFromAllGroups)
+			} else if exchange.isIsolatedFromCatalog.Load() {
+				ledgerclient.MarkIsolated(writer.Header(), ledgerclient.IsolatedFromCatalog)
 			}
 		case refusal != nil && *refusal == unverifiedRefusal && isRecoveryCall(request):
 		case refusal != nil && path != pomonav1connect.LedgerServicePublishManifestProcedure:

@@ -3,6 +3,7 @@ package manifestexchange
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -54,13 +55,23 @@ func (exchange *Exchange) verifyWithCatalog(ctx context.Context) {
 // checkIsolation records whether the node may be missing a publication, because it reaches no group's leader. The isolation
 // ends once the node has reached one, and has then asked its peers. It returns at that point, or when ctx ends.
 func (exchange *Exchange) checkIsolation(ctx context.Context) error {
-	for ctx.Err() == nil && exchange.quorum.CheckQuorum(ctx) != nil {
-		exchange.isIsolated.Store(true)
+	exchange.updateIsolation(ctx, &exchange.isIsolated, exchange.quorum.CheckQuorum)
+	return nil
+}
+
+// checkCatalogIsolation is checkIsolation for the catalog's leader, which publishes without any other group.
+func (exchange *Exchange) checkCatalogIsolation(ctx context.Context) error {
+	exchange.updateIsolation(ctx, &exchange.isIsolatedFromCatalog, exchange.quorum.CheckCatalogQuorum)
+	return nil
+}
+
+func (exchange *Exchange) updateIsolation(ctx context.Context, isIsolated *atomic.Bool, checkQuorum func(context.Context) error) {
+	for ctx.Err() == nil && checkQuorum(ctx) != nil {
+		isIsolated.Store(true)
 		_ = transport.Sleep(ctx, isolationInterval)
 	}
-	if exchange.isIsolated.Load() && ctx.Err() == nil {
+	if isIsolated.Load() && ctx.Err() == nil {
 		exchange.exchangeWithAllPeers(ctx)
-		exchange.isIsolated.Store(ctx.Err() != nil)
+		isIsolated.Store(ctx.Err() != nil)
 	}
-	return nil
 }

@@ -42,6 +42,17 @@ func (checker *QuorumChecker) CheckQuorum(ctx context.Context) error {
 	return nil
 }
 
+// CheckCatalogQuorum fails unless the catalog's leader confirms its quorum to this node.
+func (checker *QuorumChecker) CheckCatalogQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	proofs := make(chan *quorumProof, 1)
+	if checker.probeGroup(ctx, sharding.Catalog, proofs); <-proofs == nil {
+		return apierror.New(apierror.Unavailable, "the catalog has no leader that node %d can reach", checker.Router.options.NodeID)
+	}
+	return nil
+}
+
 // probeGroups asks the group that answered last, and all others if that one fails or takes probeDelay.
 func (checker *QuorumChecker) probeGroups(ctx context.Context) (*quorumProof, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -15,11 +15,13 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.nn.attention import SDPBackend, sdpa_kernel
+from torch.utils.checkpoint import checkpoint
 from torch.utils.data import ConcatDataset, Dataset, TensorDataset
 
 from local_round import Clock, LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
-from pomona import _layers, _time_limit
+from pomona import _engine, _layers, _rows, _time_limit
 from pomona._clipping import CLIP_FRACTION
 from pomona._references import find_generators
 from pomona._sequential import SequentialRunner
@@ -521,3 +523,61 @@ def test_measure_round_counts_invalid_patients():
     measurement = measure_round(nn.Linear(4, 3), dataset, [str(row % 30) for row in range(40)], nn.CrossEntropyLoss())
     assert (measurement.patient_count, measurement.sequential_reason) == (30, None)
     assert measurement.zeroed_counts == {"IndexError": 1, "non-finite gradient": 2}
+
+
+@pytest.mark.parametrize("is_recurrent", [True, False])
+def test_checkpointed_fused_layer_matches_plain_loop(is_recurrent):
+    def compute_outputs(layer, rows):
+        outputs = checkpoint(layer, rows, use_reentrant=False)
+        return outputs[0] if is_recurrent else outputs
+
+    model = Composite(compute_outputs, nn.LSTM(4, 4) if is_recurrent else nn.TransformerEncoderLayer(4, 2, 8, 0.0))
+    check_against_loop(model, TensorDataset(*torch.randn(2, 6, 5, 4)), np.arange(6) % 3, nn.MSELoss())
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize(("seconds_per_read", "expected_row_count"), [(8, 8), (14.5, 5)])
+def test_reading_and_computing_share_a_tenth_of_the_window(seconds_per_read, expected_row_count, vectorize):
+    clock, model, rows = Clock(), nn.Linear(8, 1), TensorDataset(torch.randn(8, 8), torch.ones(8, 1))
+
+    class RemoteDataset(Dataset):
+        def __getitem__(self, index):
+            clock.seconds += seconds_per_read
+            return rows[index]
+
+    options = {"example_item": EXAMPLE_ITEM, "window_seconds": 1000, "vectorize": vectorize}
+    trainer, limit_type = (
+        LocalTrainer(model, RemoteDataset(), [0] * 8, nn.MSELoss(), **options),
+        _time_limit.PatientLimit,
+    )
+    with (
+        patch.object(_rows, "time", clock),
+        patch.object(_engine, "time", clock),
+        patch.object(limit_type, "run_patient", autospec=True, side_effect=limit_type.run_patient) as run_patient,
+    ):
+        actual = trainer.run_round()
+    expected = sum_clipped_gradients(model, compute_losses(model, rows, [0] * expected_row_count, nn.MSELoss()))
+    assert compute_relative_error(actual, expected) < 1e-5
+    assert run_patient.called or vectorize
+    assert clock.seconds + sum(call.args[0].compute_seconds for call in run_patient.call_args_list) < 100.001
+
+
+@pytest.mark.parametrize(
+    "backend",
+    [
+        SDPBackend.MATH,
+        pytest.param(
+            SDPBackend.FLASH_ATTENTION,
+            marks=pytest.mark.xfail(reason="the kernel's gradient is wrong", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_attention_whose_keys_all_have_a_finite_mask_matches_plain_loop(backend):
+    def compute_attention(layer, rows):
+        return functional.scaled_dot_product_attention(*[layer(rows)] * 3, torch.full((5, 5), -1e9))
+
+    model, dataset = Composite(compute_attention, nn.Linear(4, 4)), TensorDataset(*torch.randn(2, 6, 1, 5, 4))
+    actual = LocalTrainer(model, dataset, range(6), nn.MSELoss(), clip_norm=100).run_round()
+    with sdpa_kernel(backend):
+        expected = sum_clipped_gradients(model, compute_losses(model, dataset, range(6), nn.MSELoss()), 100)
+    assert compute_relative_error(actual, expected) < 1e-5

@@ -440,7 +440,7 @@ class Engine:
                 rows = TableRows(id(source.table), np.concatenate([patient.row_indexes for patient in batch]))
             else:
                 typical: dict[Patient, Rows] = {}
-                for patient, parts in self._load_patients(source, batch, key, outcome):
+                for patient, parts, load_seconds in self._load_patients(source, batch, key, outcome):
                     layout = self.patient_limit.typical_layout
                     first_part = reorder_keys(parts[0], layout.structure) if self._reorders_keys else parts[0]
                     is_typical = len(parts) == 1 and first_part.layout == layout
@@ -448,7 +448,7 @@ class Engine:
                         typical[patient] = first_part
                     else:
                         outcome.atypical_count += not is_typical
-                        yield _create_patient_task(patient, parts)
+                        yield _create_patient_task(patient, parts, load_seconds)
                 if not typical:
                     continue
                 batch, rows = list(typical), concatenate_rows(list(typical.values()))
@@ -503,23 +503,30 @@ class Engine:
 
     def _load_patients(
         self, source: RowSource, patients: Sequence[Patient], key: bytes, outcome: Outcome
-    ) -> Iterator[tuple[Patient, list[Rows]]]:
-        """Count in `outcome` the patients whose rows fail to load."""
+    ) -> Iterator[tuple[Patient, list[Rows], float]]:
+        """Yield each patient, their rows and the seconds spent reading. Count in `outcome` those that fail to load."""
         for patient in patients:
             limit, seed = self.patient_limit, derive_seed(key, patient._ledger_index)
+            start_time, timeout_seconds = time.monotonic(), limit.get_load_timeout(len(patient.row_indexes))
             try:
-                parts = source.load_rows(limit.select_row_indexes(patient), seed, limit.load_seconds)
+                parts = source.load_rows(limit.select_row_indexes(patient), seed, timeout_seconds)
             except BaseException as error:
                 if not is_patient_failure(error, False):
                     raise
                 outcome.zeroed_counts[type(error).__name__] += 1
             else:
-                yield patient, parts
+                yield patient, parts, time.monotonic() - start_time
 
 
-def _create_patient_task(patient: Patient, parts: Sequence[Rows | TableRows]) -> _Task:
+def _create_patient_task(patient: Patient, parts: Sequence[Rows | TableRows], load_seconds: float = 0) -> _Task:
     row_count = len(patient.row_indexes)
-    return partial(RoundWorker.add_patient, ledger_index=patient._ledger_index, row_count=row_count, parts=parts)
+    return partial(
+        RoundWorker.add_patient,
+        ledger_index=patient._ledger_index,
+        row_count=row_count,
+        parts=parts,
+        load_seconds=load_seconds,
+    )
 
 
 def _create_batch_task(

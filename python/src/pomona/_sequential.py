@@ -96,7 +96,7 @@ class SequentialRunner:
         timeout_seconds: float = math.inf,
         mode: TorchFunctionMode | ConstantTracker | None = None,
     ) -> PatientResult:
-        """Compute one patient's result. `mode` is active during the forward pass."""
+        """Compute one patient's result. With `mode`, run only the forward pass, under that mode."""
         replica = self.replica
         with replica.isolate_call(seed):
             guard = _Guard(replica.stale_names, timeout_seconds)
@@ -119,7 +119,8 @@ class SequentialRunner:
             self.joiner.record_call(pairs[0], row_counts[0], mode if isinstance(mode, ConstantTracker) else None)
             joined_result = self._compute_joined_loss(pairs, sum(row_counts)) if len(pairs) > 1 else None
             loss, calls = joined_result or self._compute_mean_loss(pairs, row_counts)
-        if self.replica.is_training:
+        # A checkpoint would be recomputed without `mode`, and so possibly with other operators.
+        if self.replica.is_training and mode is None:
             if self.observe_loss is not None:
                 self.observe_loss(loss)
             # Reentrant activation checkpointing does not support torch.autograd.grad.

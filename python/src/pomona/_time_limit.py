@@ -21,6 +21,8 @@ from pomona._study import Patient
 # Up to this factor, time is extrapolated linearly. Beyond it, quadratically, as for attention between rows.
 _MAX_LINEAR_GROWTH = 8
 _MIN_GROWTH = 1.5
+# Reading leaves this multiple of a patient's expected time for computing.
+_RESERVE_FACTOR = 4
 
 
 class _Prefix(NamedTuple):
@@ -42,6 +44,18 @@ class PatientLimit(NamedTuple):
     def max_seconds(self) -> float:
         """The read that is in progress after `load_seconds` still finishes."""
         return 2 * self.load_seconds + self.compute_seconds
+
+    def get_load_timeout(self, row_count: int) -> float:
+        """Reading may use the part of `compute_seconds` that `row_count` typical rows do not need."""
+        return self.load_seconds + self.compute_seconds - self._get_reserved_seconds(row_count)
+
+    def deduct_load_time(self, elapsed_seconds: float, row_count: int) -> "PatientLimit":
+        remaining_seconds = max(self.max_seconds - elapsed_seconds, self._get_reserved_seconds(row_count))
+        return self._replace(compute_seconds=min(remaining_seconds, self.compute_seconds))
+
+    def _get_reserved_seconds(self, row_count: int) -> float:
+        expected_seconds = self.typical_seconds * max(row_count / self.typical_row_count, 1)
+        return min(max(_RESERVE_FACTOR * expected_seconds, self.load_seconds), self.compute_seconds)
 
     def select_row_indexes(self, patient: Patient) -> NDArray[np.intp]:
         return patient.row_indexes[: int(self.max_size)]

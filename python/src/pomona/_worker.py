@@ -116,8 +116,10 @@ class RoundWorker:
             counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
         return Outcome(counts + Counter(result.failure_counts), partial_totals=self._total.take_unshared_values())
 
-    def add_patient(self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows]) -> Outcome:
-        """`parts` has the first of the patient's `row_count` rows."""
+    def add_patient(
+        self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows], load_seconds: float
+    ) -> Outcome:
+        """`parts` has the first of the patient's `row_count` rows, which took `load_seconds` to read."""
         if not self._has_sequential_weights:
             self.sequential.replica.set_weights(self._weights)
             self._has_sequential_weights = True
@@ -126,7 +128,8 @@ class RoundWorker:
             with self.watchdog.limit_call(
                 self.patient_limit.max_seconds, partial(self._create_last_outcome, TimeoutError)
             ):
-                result, used_row_count = self.patient_limit.run_patient(self.sequential, rows, seed)
+                limit = self.patient_limit.deduct_load_time(load_seconds, row_count)
+                result, used_row_count = limit.run_patient(self.sequential, rows, seed)
             zeroed_count = self._total.add_patient(ledger_index, result)
         except RestorationError:
             self.watchdog.exit_process(partial(self._create_last_outcome, RestorationError))

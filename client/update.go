@@ -176,7 +176,8 @@ type Upload struct{ upload *agent.Upload }
 // Send uploads the update, and returns nil once the aggregator has it in the sum. Every call sends
 // the same bytes, which are added at most once. A call after the deadline still makes one try. If
 // the sampling rate is below 1, Send first waits for a time fixed beforehand. After an error, an
-// earlier try may still be in the sum: the released version's survivors show that.
+// earlier try may still be in the sum: GetUploadCharge of [Ledger] reports whether it was charged,
+// for as long as the round's model version is retained.
 func (upload *Upload) Send(ctx context.Context) error { return upload.upload.Send(ctx) }
 
 // Submit is the first half of Send, for a caller that cannot keep the upload until a relay has

@@ -10,8 +10,9 @@ import (
 // before it has read the body, and the transport then keeps reading. Once the vector is recycled,
 // that memory holds another update before its noise and masks.
 type bodyGuard struct {
-	mutex     sync.Mutex // guards isRevoked, and is held during each read
-	isRevoked bool
+	mutex         sync.Mutex // guards isRevoked and readByteCount, and is held during each read
+	isRevoked     bool
+	readByteCount int64
 	// recordProgress is called after each read that returns bytes.
 	recordProgress func()
 }
@@ -27,11 +28,13 @@ func guardBody(request *http.Request, recordProgress func()) *bodyGuard {
 	return guard
 }
 
-// revokeAccess waits for a read in progress, and makes every later one return io.EOF.
-func (guard *bodyGuard) revokeAccess() {
+// revokeAccess waits for a read in progress, and makes every later one return io.EOF. It returns the number of bytes
+// that were read from all bodies.
+func (guard *bodyGuard) revokeAccess() (readByteCount int64) {
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
 	guard.isRevoked = true
+	return guard.readByteCount
 }
 
 type guardedBody struct {
@@ -48,6 +51,7 @@ func (body guardedBody) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := body.ReadCloser.Read(buffer)
 	if byteCount > 0 {
+		body.guard.readByteCount += int64(byteCount)
 		body.guard.recordProgress()
 	}
 	return byteCount, err

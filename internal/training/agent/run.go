@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,11 +103,20 @@ func (agent *Agent) Run(
 		case IsPermanent(err), errors.Is(err, ErrRehearsalRequired), errors.Is(err, ErrTrainerFailing):
 			return err
 		}
-		agent.logger.Warn("missed an attempt", "error", err)
+		LogAttemptFailure(agent.logger, err)
 		if attempt == nil {
 			// The next AwaitAttempt reports a canceled ctx.
 			_ = transport.Sleep(ctx, awaitErrorDelay)
 		}
+	}
+}
+
+// LogAttemptFailure logs an error after which the client waits for the next attempt.
+func LogAttemptFailure(logger *slog.Logger, err error) {
+	if errors.Is(err, ErrUploadUnconfirmed) {
+		logger.Warn("the outcome of an upload is unknown", "error", err)
+	} else {
+		logger.Warn("missed an attempt", "error", err)
 	}
 }
 

@@ -6,19 +6,26 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
+
+// ErrUploadUnconfirmed accompanies the error of an upload that may be in the aggregator's sum.
+var ErrUploadUnconfirmed = errors.New("the update was sent but not confirmed, and its patients may be charged")
 
 // Upload is a masked vector and its sealed shares, which never change. It is safe for concurrent use.
 type Upload struct {
 	attempt  *Attempt
 	header   *pomonav1.UploadHeader
 	sendTime time.Time
+	// mayBeInSum is set by a request that sent its whole body and got no error response.
+	mayBeInSum atomic.Bool
 
 	mutex  sync.RWMutex // guards vector; each Send holds it for reading
 	vector *[]uint32    // nil after Close
@@ -47,8 +54,16 @@ func (upload *Upload) Send(ctx context.Context) error {
 	if err = receipt.AwaitConfirmation(confirmationCtx); needsFallback(ctx, err) {
 		upload.attempt.agent.logger.Debug("upload bypasses the relay", "error", err)
 		_, err = upload.sendVector(ctx, upload.attempt.bypassRelay())
+		return err
 	}
-	return err
+	return upload.markUnconfirmed(err)
+}
+
+func (upload *Upload) markUnconfirmed(err error) error {
+	if err == nil || !upload.mayBeInSum.Load() {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUploadUnconfirmed, err)
 }
 
 // Submit is the first half of Send. It returns a receipt if a relay has taken the vector, and
@@ -78,7 +93,7 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 		receipt, err = upload.sendRequest(ctx, server, recordProgress)
 		return err
 	})
-	return receipt, attempt.wrapError("upload", err)
+	return receipt, upload.markUnconfirmed(attempt.wrapError("upload", err))
 }
 
 // startRelayTimeout cancels an upload to a relay once it has made no progress for half of the time that was left, because the
@@ -115,8 +130,12 @@ func (upload *Upload) sendRequest(ctx context.Context, server server, recordProg
 	if err := runGuard(ctx, Guard.CheckUpload); err != nil {
 		return nil, err
 	}
-	defer guardBody(request, recordProgress).revokeAccess()
+	guard := guardBody(request, recordProgress)
 	response, err := roundwire.SendUpload(server.vectors.Client, request)
+	readByteCount := guard.revokeAccess()
+	if readByteCount >= request.ContentLength && apierror.GetDetail(err) == nil {
+		upload.mayBeInSum.Store(true)
+	}
 	clientIndex := upload.header.GetContributors()[0].GetClientIndex()
 	if receipt := response.GetReceipt(); receipt != nil && server.isRelay {
 		return &Receipt{upload.attempt, clientIndex, receipt.GetSumId(), time.Now().Add(receipt.GetFallbackTimeLeft().AsDuration())}, nil

@@ -3,8 +3,13 @@ package agent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"log/slog"
+	"math"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -68,5 +74,53 @@ func TestOnlyAStalledUploadBypassesTheRelay(t *testing.T) {
 				t.Errorf("%s: error is %v and isBypassed is %t, expected no error and %t", name, err, direct.hasAccepted, test.isBypassed)
 			}
 		})
+	}
+}
+
+// failingTransport reads up to readByteCount bytes of an upload. It then responds with refusal, or fails if that is nil.
+type failingTransport struct {
+	readByteCount int64
+	refusal       error
+}
+
+func (link *failingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	testutil.Must(io.Copy(io.Discard, io.LimitReader(request.Body, link.readByteCount)))
+	if link.refusal == nil {
+		return nil, io.ErrUnexpectedEOF
+	}
+	recorder := httptest.NewRecorder()
+	transport.WriteError(recorder, request, link.refusal)
+	return recorder.Result(), nil
+}
+
+func TestUploadWithALostResponseIsNotReportedAsMissed(t *testing.T) {
+	refused, truncated := failingTransport{math.MaxInt64, apierror.New(apierror.Stale, "uploads have closed")}, failingTransport{readByteCount: 1}
+	for name, test := range map[string]struct {
+		firstRequest  failingTransport
+		isUnconfirmed bool
+	}{
+		"refusal":        {refused, false},
+		"truncated body": {truncated, false},
+		"lost response":  {failingTransport{readByteCount: math.MaxInt64}, true},
+	} {
+		fixture := newFixture(t, 1)
+		agent := fixture.newAgent("a")
+		upload := testutil.Must(testutil.Must(fixture.joinAttempt(agent)).Seal(t.Context(), nil))
+		link := test.firstRequest
+		agent.toAggregators.vectors.Client = &http.Client{Transport: &link}
+		agent.retryPolicy.MaxAttemptCount = 1
+		if upload.Send(t.Context()) == nil {
+			t.Fatalf("%s: the first Send succeeded", name)
+		}
+		link = refused
+		err := upload.Send(t.Context())
+		if apierror.GetReason(err) != apierror.Stale || errors.Is(err, ErrUploadUnconfirmed) != test.isUnconfirmed {
+			t.Errorf("%s: error is %v, expected reason STALE and isUnconfirmed %t", name, err, test.isUnconfirmed)
+		}
+		var log strings.Builder
+		LogAttemptFailure(slog.New(slog.NewTextHandler(&log, nil)), err)
+		if strings.Contains(log.String(), "missed an attempt") == test.isUnconfirmed {
+			t.Errorf("%s: log is %q, expected a miss only if isUnconfirmed is false", name, log.String())
+		}
 	}
 }

@@ -114,8 +114,8 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		case errors.Is(err, client.ErrStudyEnded), errors.Is(err, client.ErrTrainerFailing), agent.IsPermanent(err):
 			return err
 		default:
-			missCounter.Inc()
-			runner.logger.Warn("missed an attempt", "error", err)
+			countAttemptFailure(err)
+			agent.LogAttemptFailure(runner.logger, err)
 			select {
 			case runner.misses <- err:
 			default:

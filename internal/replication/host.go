@@ -31,6 +31,7 @@ type Host struct {
 	pacer                          pacer
 	syncLatency                    *latency.Estimator
 	probes                         probeSchedule
+	writes                         writeMeter
 	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup

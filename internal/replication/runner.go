@@ -166,6 +166,9 @@ func (runner *runner) watchView(channel *chan struct{}) (runnerView, <-chan stru
 func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(message) }
 
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
+	if queueID == replica.QueueLog {
+		work = runner.host.writes.wrapWrite(work)
+	}
 	switch queue := &runner.queues[queueID]; {
 	case !queue.add(task{work: work, done: done}):
 	case queueID == replica.QueueApply && runner.view.leadership.IsLeader:

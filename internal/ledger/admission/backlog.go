@@ -36,6 +36,8 @@ type Backlog struct {
 	PeerDelay time.Duration
 	// SyncDelay is the duration of a sync of the node's own disk.
 	SyncDelay time.Duration
+	// WriteDelay is the duration of a write of large entries to the node's own disk.
+	WriteDelay time.Duration
 }
 
 func (backlog Backlog) getLogDelay() time.Duration { return backlog.CommitDelay + backlog.ApplyDelay }
@@ -49,7 +51,7 @@ func (backlog Backlog) findBottleneck() (resource pomonav1.Resource, pressure fl
 		return pomonav1.Resource_RESOURCE_CPU, cpuPressure
 	case backlog.ApplyDelay > backlog.CommitDelay:
 		return pomonav1.Resource_RESOURCE_APPLY, logPressure
-	case 8*backlog.SyncDelay >= backlog.CommitDelay:
+	case 8*backlog.SyncDelay >= backlog.CommitDelay, 4*backlog.WriteDelay >= backlog.CommitDelay:
 		// An entry waits for several syncs in sequence: those in progress, the leader's and a follower's.
 		return pomonav1.Resource_RESOURCE_DISK, logPressure
 	default:
@@ -61,6 +63,7 @@ func (backlog Backlog) findBottleneck() (resource pomonav1.Resource, pressure fl
 type ReplicaHost interface {
 	ListStatuses() []replication.Status
 	GetSyncLatency() time.Duration
+	GetWriteLatency() time.Duration
 }
 
 // FollowBacklog measures the backlog of host and of this process, and updates the limit, until ctx ends.
@@ -69,7 +72,7 @@ func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHos
 	var logs logMeter
 	var peers peerMeter
 	for transport.Sleep(ctx, UpdateInterval) == nil {
-		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency()}
+		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency(), WriteDelay: host.GetWriteLatency()}
 		statuses, now := host.ListStatuses(), time.Now()
 		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(statuses, now)
 		backlog.DelaysBySlowGroup = logs.listSlowDecisionGroups(now)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
@@ -36,6 +37,18 @@ func TestShardWithSlowFollowersIsNotTheNodesBacklog(t *testing.T) {
 		}
 		if delay != testCase.expectedDelay {
 			t.Errorf("%s: the commit delay is %s, expected %s", name, delay, testCase.expectedDelay)
+		}
+	}
+}
+
+func TestSlowWritesWithFastSyncsAreADiskBottleneck(t *testing.T) {
+	for writeDelay, expected := range map[time.Duration]pomonav1.Resource{
+		10 * time.Millisecond: pomonav1.Resource_RESOURCE_NETWORK,
+		time.Second:           pomonav1.Resource_RESOURCE_DISK,
+	} {
+		backlog := Backlog{CommitDelay: 2 * time.Second, SyncDelay: time.Millisecond, WriteDelay: writeDelay}
+		if resource, _ := backlog.findBottleneck(); resource != expected {
+			t.Errorf("WriteDelay %s: the bottleneck is %s, expected %s", writeDelay, resource, expected)
 		}
 	}
 }

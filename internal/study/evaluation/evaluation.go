@@ -199,8 +199,15 @@ func ComputeNoiseFactor(settings *pomonav1.EvaluationSpec, metrics *pomonav1.Eva
 	return math.Sqrt(1 + float64(4*offset*offset))
 }
 
+const (
+	// maxBinningError bounds the estimated difference between a released AUROC and that of the unbinned predictions.
+	maxBinningError = 0.04
+	// maxHiddenFraction bounds the estimated fraction of AUROC's distance from 0.5 that the bins hide.
+	maxHiddenFraction = 0.5
+)
+
 // computeAUROC counts a pair in one bin as half. It keeps negative bins, because clamping them would
-// add mass to every empty bin and pull the result toward 0.5.
+// add mass to every empty bin and pull the result toward 0.5. It returns nil if the bins are too coarse for the predictions.
 func computeAUROC(negativeBins, positiveBins []float64) *float64 {
 	var negativeCount, positiveCount, orderedPairCount float64
 	for bin, positives := range positiveBins {
@@ -211,7 +218,17 @@ func computeAUROC(negativeBins, positiveBins []float64) *float64 {
 	if negativeCount < 1 || positiveCount < 1 {
 		return nil
 	}
-	return new(clampToUnit(orderedPairCount / (negativeCount * positiveCount)))
+	auroc := clampToUnit(orderedPairCount / (negativeCount * positiveCount))
+	// A bin hides the order of its pairs, and a model separates them about in proportion to the bin's larger share of a label.
+	var hiddenFraction float64
+	for bin := range positiveBins {
+		negativeShare, positiveShare := negativeBins[bin]/negativeCount, positiveBins[bin]/positiveCount
+		hiddenFraction += float64(negativeShare * positiveShare * max(negativeShare, positiveShare))
+	}
+	if hiddenFraction > maxHiddenFraction || math.Abs(auroc-0.5)*hiddenFraction/(1-hiddenFraction) > maxBinningError {
+		return nil
+	}
+	return &auroc
 }
 
 // HashClientName returns the element of earlier_survivor_hashes for a survivor's "hospital/name".

@@ -51,6 +51,54 @@ func TestBinaryMetricsWeighEachPatientOnce(t *testing.T) {
 	expectNear(t, "auroc", metrics.GetAuroc(), (1.5+1.5)/4)
 }
 
+// evaluateLogisticModel evaluates a model of a normal feature, whose logits are logitScale times the true ones.
+func evaluateLogisticModel(binCount uint32, weight, bias, logitScale float64) (auroc *float64, unbinnedAUROC float64) {
+	spec := newSpec(&pomonav1.EvaluationSpec{ScoreBinCount: binCount}, math.MaxInt32)
+	vector := make([]float32, CountCoordinates(spec.Evaluation))
+	sum := quantization.Sum{Gradient: make([]float64, len(vector))}
+	var negativeCount, positiveCount, orderedPairCount float64
+	for feature := -5.0; feature < 5; feature += 0.01 {
+		logit, patientCount := weight*feature+bias, 1e6*math.Exp(-feature*feature/2)
+		negatives, positives := patientCount/(1+math.Exp(logit)), patientCount/(1+math.Exp(-logit))
+		for label, count := range []float64{negatives, positives} {
+			EncodePatient(vector, spec, []Row{{Label: float32(label), Prediction: float32(1 / (1 + math.Exp(-logitScale*logit)))}})
+			for coordinate, value := range vector {
+				sum.Gradient[coordinate] += count * float64(value)
+			}
+		}
+		orderedPairCount += positives * (negativeCount + negatives/2)
+		negativeCount, positiveCount = negativeCount+negatives, positiveCount+positives
+	}
+	return DecodeMetrics(spec, sum).Auroc, orderedPairCount / (negativeCount * positiveCount)
+}
+
+func TestAUROCIsOmittedIfTheBinsDistortIt(t *testing.T) {
+	for _, weight := range []float64{0.1, 0.3, 0.5, 1, 2, 3} {
+		for bias := -8.0; bias <= 8; bias += 0.5 {
+			for _, logitScale := range []float64{0.01, 0.3, 1, 3} {
+				auroc, expected := evaluateLogisticModel(0, weight, bias, logitScale)
+				if auroc != nil && math.Abs(*auroc-expected) > 0.05 {
+					t.Errorf("weight %v, bias %v, logitScale %v: auroc is %.3f, expected %.3f", weight, bias, logitScale, *auroc, expected)
+				}
+				if auroc == nil && logitScale == 1 && weight >= 0.3 && math.Abs(bias) <= 2 {
+					t.Errorf("weight %v, bias %v: auroc is unset for a calibrated model of a common outcome", weight, bias)
+				}
+			}
+		}
+	}
+	if auroc, expected := evaluateLogisticModel(256, 1, -5.1, 1); auroc == nil || math.Abs(*auroc-expected) > 0.01 {
+		t.Errorf("auroc of a rare outcome with 256 bins is unset or differs from %.3f", expected)
+	}
+}
+
+// This test shows an open bug, and is expected to fail: the first bin has nearly all predictions of an outcome of 1%.
+func TestDefaultBinsGiveTheAUROCOfARareOutcome(t *testing.T) {
+	if auroc, _ := evaluateLogisticModel(0, 1, -5.1, 1); auroc != nil {
+		t.Fatalf("auroc is %.3f: if that is right, make this the expected result and delete the known issue", *auroc)
+	}
+	t.Skip("expected failure: auroc is unset")
+}
+
 func TestOtherTasksOmitMetrics(t *testing.T) {
 	patients := [][]Row{{{Loss: 1, Label: 2, Prediction: 2}}, {{Loss: 2, Label: 2, Prediction: 0}}}
 	multiclass := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{Task: multiclassTask}, testParameterCount), patients...)

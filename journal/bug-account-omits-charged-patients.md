@@ -10,8 +10,16 @@ committed but unreleased, or the ledger does not answer, the client drops out un
 **Cost.** Up to 1 s of such a round's window, or the attempt.
 
 **Open.** If the other round is undecided, the ledger holds as much for it as the account does. The account then differs because it is strict, has
-uploads of unknown outcome, or the ledger is wrong, and it overrides the admission as promised. Dropping out there would cost a large hospital most rounds.
-Holding the allowance before the join would also hold it for patients whom the ledger denies, so a study that has reached its ceiling could keep them from all others. Neither was built.
+uploads of unknown outcome, or the ledger is wrong, and it overrides the admission as promised. Three fixes were built, and run on a strict account with a mock
+ledger. Two studies joined together for 50 rounds, and each round added a patient with five rounds of allowance. Without a fix, 48 charged patients were omitted.
+
+| Attempt | Result |
+| --- | --- |
+| Drop out instead of omitting | None omitted, but the second study lost 16 of its 50 uploads. If that aborts the attempt, other hospitals' strict accounts count it for all their patients. |
+| Reserve the allowance in memory from the start of a join | None omitted by one agent, but 48 by two that share the account. Three studies at their ceilings kept a fourth from 3 of a patient's 5 rounds. |
+| The same, except for patients whom the ledger last denied to that study | The fourth study got all 5 rounds. Two agents still omitted 48. |
+
+For several agents, each join would have to write its patients to the account's file, in a new kind of record, which version 2 agents would not honor. That was not built.
 No spend is understated, and the charge is not repeated while the account omits the patient, because the next join does not name them.
 
 **Tests.** `TestHoldSettlesUploadsThatBlockAdmittedPatients` and `TestUploadChargeFollowsTheAttempt`. `TestStrictAccountOmitsNoAdmittedPatient` is expected to fail.

@@ -10,7 +10,8 @@ Found by a model tester.
 - **Cost:** While the fault lasts, about one study stalls for 70 s every 11 minutes, as does a study without an aggregator that is assigned to it. A healthy aggregator
   that releases no round gets no study for up to 10 minutes after one has lost its trainers.
 - **Still open:** That stall. Without a study, an aggregator gets no client's call whether or not the fault has ended, and the ledger's probes
-  take another route. If it refused moves for good, each passing fault or stopped study would retire a healthy aggregator. A shorter timeout
+  take another route. Deferring moves until the next release was built. It failed `TestAggregatorWithoutClientsStallsOneStudyPerDeferral`: no study
+  moved there again, so each passing fault or stopped study would retire a healthy aggregator. A shorter timeout
   would do the same where trainers pause between rounds. A fix needs clients to probe aggregators that do not hold their study, which is a new
   protocol. `TestAggregatorWithoutClientsAcceptsNoMove` is expected to fail.
 - **Test:** `TestFirstClientStallDefersMovesUntilItIsExplained` and `TestAggregatorWithoutClientsStallsOneStudyPerDeferral`.

@@ -13,8 +13,8 @@ learns of a merge within 48 s. No read can make that zero, because a merge may f
 **Cost.** On average, at most one small read for each agent every 2 s.
 
 **Open, for the cost.** An account keeps one total for each token, and not the rounds that had it. Adding 2√(ab) for totals a and b, the bound for unsampled
-rounds, was built. It fixed the test's case, but failed `TestAccountLearnsMergeOfKnownPatients` and `TestHoldKeepsPatientWhoWasMergedDuringTheJoin`: it omitted
-patients whom the ledger admits and charges. It is also no bound with sampling. At z = 2, a rate of 0.01 and order 16, half the noise costs 13,000 times as much.
+rounds, was built. It fixed the test's case, but exhausted a person with half of the allowance left, whose tokens had each spent a quarter in
+different studies. It is also no bound with sampling. At z = 2, a rate of 0.01 and order 16, half the noise costs 13,000 times as much.
 Tokens with the same totals may have shared every round or none, so no function of the stored totals is right. The ledger's figure covers all hospitals, and
 cannot be divided among them.
 

@@ -27,7 +27,8 @@ import (
 // check passes, that action preceded step 1, so steps 2 and 3 cover it.
 //
 // If another program deletes or replaces the file, that is step 1 without the count. So steps 2 and 3 are also due
-// unless lockFile has the file's inode number, which is written after step 3.
+// unless lockFile has the file's inode number, which is written after step 3. It is cleared before step 2,
+// because a later file may reuse the number of an earlier one.
 const (
 	writerLockSuffix = ".writer"
 	// preemptionTimeout doubles with each incomplete preemption, up to maxTimeoutDoublings times, so that step 3 ends
@@ -110,7 +111,9 @@ func (store *store) completePreemption() error {
 	if info, err := store.writerLock.Stat(); err != nil || info.Size() == 0 && bytes.Equal(inode, storedInode) {
 		return err
 	}
-	for _, runStep := range []func() error{store.removeTemporarySnapshots, store.readOrCreateFile, store.writeSnapshot} {
+	for _, runStep := range []func() error{
+		store.clearWriterInode, store.checkWriterLock, store.removeTemporarySnapshots, store.readOrCreateFile, store.writeSnapshot,
+	} {
 		if err := runStep(); err != nil {
 			store.closeFile()
 			return err
@@ -119,7 +122,16 @@ func (store *store) completePreemption() error {
 	if _, err := store.lockFile.WriteAt(inode, writerInodeOffset); err != nil {
 		return err
 	}
+	if err := store.checkWriterLock(); err != nil {
+		// The write may have followed a later holder's clearWriterInode.
+		return errors.Join(err, store.clearWriterInode())
+	}
 	return store.writerLock.Truncate(0)
+}
+
+func (store *store) clearWriterInode() error {
+	_, err := store.lockFile.WriteAt(binary.LittleEndian.AppendUint64(nil, 0), writerInodeOffset)
+	return err
 }
 
 // removeTemporarySnapshots relies on the names that config.ReplaceFiles gives its temporary files.

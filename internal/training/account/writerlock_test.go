@@ -132,3 +132,27 @@ func TestPreemptionKeepsOtherTemporaryFiles(t *testing.T) {
 	path := filepath.Join(filepath.Dir(options.Path), "."+filepath.Base(options.Path)+".agent+study.rounds123")
 	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), store.removeTemporarySnapshots(), os.Remove(path)))
 }
+
+// Moving the lock file away and back equals two deletions, after which the file system reuses the first inode number.
+func TestReusedInodeDoesNotHideAnIncompletePreemption(t *testing.T) {
+	options := makeOptions(t, newMockLedger(worstCaseUnits))
+	holder, waiter := openAccount(t, options), openAccount(t, options)
+	testutil.RequireNoError(t, joinAttempt(t, holder, makeAttempt("first", 1, 1, nil), 1).WaitUntilDurable())
+	paths := []string{options.Path, options.Path + writerLockSuffix}
+	for _, path := range paths {
+		testutil.RequireNoError(t, os.Rename(path, path+".moved"))
+	}
+	if err := holder.store.acquireFileLock(t.Context()); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected the missing account to interrupt step 3", err)
+	}
+	for _, path := range paths {
+		testutil.RequireNoError(t, os.Rename(path+".moved", path))
+	}
+	err := config.ReplaceFiles([]string{options.Path}, 0o600, func(string, *os.File) error {
+		testutil.RequireNoError(t, joinAttempt(t, waiter, makeAttempt("second", 1, 1, nil), 2).WaitUntilDurable())
+		return nil
+	})
+	if !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error is %v, expected the holder's temporary snapshot to be removed", err)
+	}
+}

@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // committedRoundCounter counts the reads of a charged round, of which each retry of its release makes one.
@@ -76,4 +81,54 @@ func TestStoppingAStudyEndsTheRetriesOfItsRelease(t *testing.T) {
 	isReachable.Store(true)
 	study.waitForRelease(survivors)
 	study.checkWeights(survivors)
+}
+
+// fixedStudyLedger answers GetStudy with study, or fails if that is nil.
+type fixedStudyLedger struct {
+	pomonav1connect.LedgerServiceClient
+	study *pomonav1.Study
+}
+
+func (ledger fixedStudyLedger) GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
+	if ledger.study == nil {
+		return nil, apierror.New(apierror.Unavailable, "the decision group has no leader")
+	}
+	return &pomonav1.GetStudyResponse{Study: ledger.study}, nil
+}
+
+func TestSignersAreProbedOnlyWhileTheirRoundIsPending(t *testing.T) {
+	t.Parallel()
+	var directory *trusteeDirectory
+	stopAggregator := startCluster(t).startAggregator(t, "only", func(started *aggregator) { directory = started.trustees })
+	stopAggregator()
+	committee := directory.current.committee
+	missing := &missingSignersError{trusteeIndexes: []int{0}, roundContext: secagg.Context{
+		Round: 1, CommitteeHash: committee.GetHash(), TrusteeNonces: make([]secagg.Nonce, committee.GetSize()),
+	}}
+	const running, stopped = pomonav1.StudyState_STUDY_STATE_RUNNING, pomonav1.StudyState_STUDY_STATE_STOPPED
+	for name, testCase := range map[string]struct {
+		study *pomonav1.Study
+		// expectedCount is the number of probes in the first minute.
+		expectedCount int64
+	}{
+		"not pending": {&pomonav1.Study{State: running, CurrentRound: 1}, 1},
+		"later round": {&pomonav1.Study{State: running, CurrentRound: 2, ReleasePending: true}, 1},
+		"running":     {&pomonav1.Study{State: running, CurrentRound: 1, ReleasePending: true}, 33},
+		"unreadable":  {nil, 33},
+		"stopped":     {&pomonav1.Study{State: stopped, CurrentRound: 1, ReleasePending: true}, 11},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			trustee := &unreachableTrustee{isReachable: &atomic.Bool{}}
+			trustees := &trusteeDirectory{manifests: directory.manifests, manifest: directory.manifest, current: &trusteeClients{
+				committee: committee, processes: [][]*trusteeProcess{{{TrusteeServiceClient: trustee}}},
+			}}
+			waiting := &aggregator{ledger: fixedStudyLedger{study: testCase.study}, trustees: trustees, modelMemory: semaphore.NewWeighted(0)}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			newStudyRunner(waiting, "study", nil).waitForSigners(ctx, missing)
+			if count := trustee.failureCount.Load(); count != testCase.expectedCount {
+				t.Errorf("%s: %d probes, expected %d", name, count, testCase.expectedCount)
+			}
+		})
+	}
 }

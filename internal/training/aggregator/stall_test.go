@@ -232,3 +232,21 @@ func TestAggregatorWithoutClientsAcceptsNoMove(t *testing.T) {
 	}
 	t.Skip("expected failure: the aggregator accepts moves although no client has called it")
 }
+
+func TestReleaseEndsTheDeferralOfMoves(t *testing.T) {
+	t.Parallel()
+	cluster, stallTime := startCluster(t), time.Now()
+	var detector *stallDetector
+	cluster.startAggregator(t, "only", func(started *aggregator) {
+		detector = &started.stalls
+		detector.listStalledStudies(nil, stallTime)
+		detector.deferralTimesByStudy[allStudies] = stallTime
+	})
+	cluster.createStudy(t, "released", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) { spec.RoundCount = 2 }).runAttempt(nil)
+	pollUntil(t, func(context.Context) error {
+		if detector.hasRecentStall(stallTime) {
+			return errors.New("hasRecentStall is true after a release")
+		}
+		return nil
+	})
+}

@@ -37,6 +37,9 @@ const (
 	commitSampleTicks = ticksPerSecond / 2
 )
 
+// minStallTicks is the duration from which a task of each queue counts as latency. Healthy replicas have shorter ones under load.
+var minStallTicks = [QueueCount]int64{QueueLog: ticksPerSecond, QueueApply: 3 * ticksPerSecond, QueueCheckpoint: 10 * ticksPerSecond}
+
 // handoverState decides when a leader transfers leadership.
 type handoverState struct {
 	preferredLeader uint64
@@ -114,8 +117,22 @@ func (replica *Replica) resetHandover() {
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
 }
 
-// measureLatency takes the larger of the disk's latency and the round trip to
-// the nearest quorum.
+// tickStalls returns how long a stalled task has delayed commands, or zero. A read or write of one file can stall while
+// the log's syncs finish.
+func (replica *Replica) tickStalls() (stallDuration time.Duration) {
+	for queue := range QueueCount {
+		if replica.taskCounts[queue] > 0 && (queue != QueueCheckpoint || replica.hasBacklog()) {
+			replica.stallTickCounts[queue]++
+		}
+		if tickCount := replica.stallTickCounts[queue]; tickCount >= minStallTicks[queue] {
+			stallDuration = max(stallDuration, time.Duration(tickCount)*TickInterval)
+		}
+	}
+	return stallDuration
+}
+
+// measureLatency takes the largest of the disk's latency, the duration of a stall and the round trip to
+// the nearest quorum. It is called once at each tick.
 func (replica *Replica) measureLatency() {
 	voters := replica.getAppliedMembership().Voters
 	roundTrips := make([]time.Duration, 1, 8) // This replica's own is zero.
@@ -125,7 +142,7 @@ func (replica *Replica) measureLatency() {
 		}
 	}
 	slices.Sort(roundTrips)
-	replica.handover.latency = max(replica.environment.GetSyncLatency(), roundTrips[len(voters)/2])
+	replica.handover.latency = max(replica.environment.GetSyncLatency(), replica.tickStalls(), roundTrips[len(voters)/2])
 }
 
 // listCaughtUpMembers returns the other members that answer and have applied

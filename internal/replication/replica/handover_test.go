@@ -100,3 +100,35 @@ func TestBacklogRefusesNoUrgentCommand(t *testing.T) {
 		t.Errorf("errors are %v, expected ErrOverloaded", errs)
 	}
 }
+
+func TestLeaderHandsOverIfOneTaskStalls(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		queue                               Queue
+		hasBacklog, finishesTasks, mustMove bool
+	}{
+		"log":                     {QueueLog, false, false, true},
+		"apply":                   {QueueApply, false, false, true},
+		"busy apply":              {QueueApply, false, true, false},
+		"checkpoint":              {QueueCheckpoint, false, false, false},
+		"checkpoint with backlog": {QueueCheckpoint, true, false, true},
+	} {
+		group, runTicks := newScriptedLeader(t)
+		runTicks(1, 0, 0, 0)
+		group.countTask(testCase.queue, func() {})
+		for range 12 * ticksPerSecond {
+			if testCase.finishesTasks {
+				group.countTask(testCase.queue, func() {})()
+			}
+			if testCase.hasBacklog {
+				group.limits.CheckpointBytes = 0
+			}
+			group.measureLatency()
+			// With the limit of 0, the scripted tasks would finish a checkpoint.
+			group.limits = DefaultLimits
+			runTicks(1, group.handover.latency, 0, 0)
+		}
+		if handoverCount := group.counters.SlowHandovers; handoverCount > 0 != testCase.mustMove {
+			t.Errorf("%s: SlowHandovers is %d, with mustMove %t", name, handoverCount, testCase.mustMove)
+		}
+	}
+}

@@ -55,6 +55,8 @@ type Replica struct {
 	applied    wire.Position
 	applier    applier
 	taskCounts [QueueCount]int
+	// stallTickCounts has, for each queue, the ticks at which it had a task since it last finished one.
+	stallTickCounts [QueueCount]int64
 
 	// recovery is nil once the replica has recovered. Exactly one of receiver
 	// and node is set after that, and at most receiver before.
@@ -280,6 +282,7 @@ func (replica *Replica) countTask(queue Queue, done func()) func() {
 	replica.taskCounts[queue]++
 	return func() {
 		replica.taskCounts[queue]--
+		replica.stallTickCounts[queue] = 0
 		done()
 	}
 }

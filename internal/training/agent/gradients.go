@@ -30,6 +30,9 @@ const (
 type callTimes struct {
 	// requiredTime is the window in which 99% of the calls have callTimeMargin times their duration.
 	requiredTime, elapsedTime time.Duration
+	// lateCount calls exceeded callTimeout.
+	lateCount   int
+	callTimeout time.Duration
 }
 
 // GradientFunction returns the gradient over all of one patient's records.
@@ -119,7 +122,7 @@ func addEachPatient[Result any](
 		slices.Sort(durations)
 		requiredTime := callTimeMargin / ComputeFraction * float64(callsPerWorker) * float64(durations[len(durations)*99/100])
 		update.mutex.Lock()
-		update.rehearsedCalls = callTimes{time.Duration(requiredTime), time.Since(startTime)}
+		update.rehearsedCalls = callTimes{time.Duration(requiredTime), time.Since(startTime), int(lateCount.Load()), timeout}
 		update.mutex.Unlock()
 	}
 	if failedCount.Load()+lateCount.Load() > 0 {

@@ -134,14 +134,25 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 	case err != nil:
 		return fmt.Errorf("rehearsal: %w", err)
 	case update.countFiniteGradients() < sampleSize:
-		return fmt.Errorf("the rehearsal added %d finite results, expected %d",
-			update.countFiniteGradients(), sampleSize)
+		return update.explainMissingResults()
 	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	calls := update.rehearsedCalls
 	trainingTime := time.Since(startTime) + max(0, calls.requiredTime-calls.elapsedTime)
 	return study.storeTiming(isEvaluation, trainerTiming{max(trainingTime, time.Nanosecond), calls.requiredTime})
+}
+
+// explainMissingResults returns the error of a rehearsal that lacks a finite result for some patients.
+func (update *Update) explainMissingResults() error {
+	finiteCount, sampleSize := update.countFiniteGradients(), len(update.sampled)
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if calls := update.rehearsedCalls; finiteCount+calls.lateCount >= sampleSize {
+		return fmt.Errorf("%d of the rehearsal's %d calls exceeded their timeout of %v, which includes any wait for a processor: %w",
+			calls.lateCount, sampleSize, calls.callTimeout, ErrTrainerTooSlow)
+	}
+	return fmt.Errorf("the rehearsal added %d finite results, expected %d", finiteCount, sampleSize)
 }
 
 // newRehearsalUpdate returns an update of round 0. It has no session, so it cannot be sealed.

@@ -102,6 +102,24 @@ type history struct {
 	tokensByIndex   map[patient.Index]client.Token
 	// unrecordedShare bounds the direct transactions since the backup or the export of the logs.
 	unrecordedShare float64
+	// sharedValueRandom draws the calls for sharedValueTokens.
+	sharedValueRandom *rand.Rand
+}
+
+// sharedValueTokens are nearly exhausted, except while one hospital's shared prior spend equals the other's.
+var sharedValueTokens = makeTokens("shared", 16)
+
+// runSharedValueCalls lowers the prior spend of some of sharedValueTokens, and then charges them.
+func (history *history) runSharedValueCalls() {
+	for position, caller := range history.callers[1:] {
+		enrollment := client.Enrollment{Policy: "standard", Tokens: sharedValueTokens, SharesPriorSpend: position == 1}
+		for range enrollment.Tokens {
+			enrollment.PriorSpendUnits = append(enrollment.PriorSpendUnits, capacityUnits/2-history.sharedValueRandom.Uint64N(2))
+		}
+		testutil.Must(caller.EnrollTokens(history.t.Context(), enrollment))
+	}
+	key, _ := history.reserveTokens(sharedValueTokens, 0.1)
+	testutil.Must(history.operator.CommitBudget(history.t.Context(), &pomonav1.CommitBudgetRequest{Key: key}))
 }
 
 func (history *history) drawTokens(count int) (tokens []client.Token) {
@@ -255,7 +273,7 @@ func (history *history) createPolicies(count int) {
 
 func (history *history) readBudgets() map[client.Token]*pomonav1.GetBudgetResponse {
 	ctx, budgets := history.t.Context(), map[client.Token]*pomonav1.GetBudgetResponse{}
-	for _, token := range history.resolveTokens(history.tokens) {
+	for _, token := range history.resolveTokens(slices.Concat(history.tokens, sharedValueTokens)) {
 		budget, err := history.operator.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: token[:]})
 		if history.requireExpectedError(err); err == nil {
 			budgets[token] = budget
@@ -269,7 +287,7 @@ func (history *history) compareBudgets(step string, lostBudgets map[client.Token
 	budgets := history.readBudgets()
 	key, admitted := history.reserveTokens(history.tokens, 1000)
 	history.releaseKey(key)
-	for position, token := range history.tokens {
+	for position, token := range slices.Concat(history.tokens, sharedValueTokens) {
 		lost, restored, isAdmitted := lostBudgets[token], budgets[token], slices.Contains(admitted, token)
 		if lost != nil && (restored.GetRemainingUnits() > lost.RemainingUnits || lost.ConsentWithdrawn && isAdmitted) {
 			history.t.Fatalf("%s: token %d has budget %v and admission %v, and had %v", step, position, restored, isAdmitted, lost)
@@ -285,6 +303,7 @@ func (history *history) compareBudgets(step string, lostBudgets map[client.Token
 func (history *history) runGap() {
 	t := history.t
 	history.runRandomCalls(30)
+	history.runSharedValueCalls()
 	history.waitForNextModel()
 	history.saveOutput("audit.jsonl", "auditor", "audit", "export")
 	history.saveOutput("access.jsonl", "auditor", "audit", "access")
@@ -319,8 +338,8 @@ func (history *history) runGap() {
 		history.requireExpectedError(calls[position]())
 		usableCount = history.compareBudgets(fmt.Sprint("after repeating call ", position), lostBudgets)
 	}
-	if usableCount < len(lostBudgets)/3 {
-		t.Errorf("%d of %d patients are admitted, expected at least a third", usableCount, len(lostBudgets))
+	if patientCount := len(lostBudgets) - len(sharedValueTokens); usableCount < patientCount/3 {
+		t.Errorf("%d of %d patients are admitted, expected at least a third", usableCount, patientCount)
 	}
 }
 
@@ -331,7 +350,7 @@ func TestRestoredLedgerNeverExceedsLostLedger(t *testing.T) {
 			topology := localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 2, AggregatorCount: 1}
 			history := &history{
 				fixture: startFixture(t, topology), random: rand.New(rand.NewPCG(seed, 1)),
-				tokensByIndex: map[patient.Index]client.Token{},
+				tokensByIndex: map[patient.Index]client.Token{}, sharedValueRandom: rand.New(rand.NewPCG(seed, 2)),
 			}
 			for _, name := range []string{"admin", "hospital-0", "hospital-1"} {
 				caller := history.openLedger(name)
@@ -342,6 +361,7 @@ func TestRestoredLedgerNeverExceedsLostLedger(t *testing.T) {
 			history.createPolicies(2)
 			history.tokens = history.startTraining()[:12]
 			history.runRandomCalls(20)
+			history.runSharedValueCalls()
 			history.createBackup()
 			history.createPolicies(3)
 			history.runGap()

@@ -241,10 +241,15 @@ func (shard *Shard) chargeGap(slot uint32, units uint64) {
 	chargedUnits := min(units, *balance)
 	*balance -= chargedUnits
 	shard.dirtyPages[slot/pageSlotCount] = true
-	if units > chargedUnits && shard.withExcess.Contains(patient.MakeIndex(shard.id, slot)) {
-		// An unbounded prior spend is returned when it is restated, so the charge must displace it.
+	// The total of an itemized patient can fall, which returns allowance, so the charge must displace it. A single value never falls.
+	index := patient.MakeIndex(shard.id, slot)
+	if units > chargedUnits && (shard.withExcess.Contains(index) || shard.itemized.Contains(index) && shard.hasThirdVersion()) {
 		shard.priorSpendUnits[slot] -= min(units-chargedUnits, shard.priorSpendUnits[slot])
 		shard.dirtyPatientPages[slot/pageSlotCount] = true
+		if !shard.withExcess.Contains(index) {
+			totalUnits, _ := sumPriorAndMergedUnits(shard.readPriorSpend(index))
+			shard.chargePriorSpend(index, totalUnits)
+		}
 	}
 }
 

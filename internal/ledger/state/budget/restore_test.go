@@ -65,6 +65,30 @@ func TestRestatedPriorSpendDoesNotReturnTheGapCharge(t *testing.T) {
 	shard.expectRemaining(100-30-5, 0, 0, 100-40-7)
 }
 
+// Token 0 is in the backup, and token 1 is enrolled after the restore.
+func TestLoweredPriorSpendDoesNotReturnTheGapCharge(t *testing.T) {
+	shard, policy := newTestShard(t, 0), &pomonav1.Policy{Name: "first", Order: 4, CapacityUnits: 100}
+	shard.mustApply(makeEnroll("north", policy, []int{0}, nil))
+	for number := range 2 {
+		digest := patient.Digest(makeDigests([]int{number}))
+		shard.replayDeclarations([]Declaration{
+			{Digest: digest, Hospital: "north", Units: 40, Order: 4},
+			{Digest: digest, Hospital: "south", Units: 50, Order: 4, IsShared: true},
+		})
+	}
+	testutil.RequireNoError(t, shard.CoverGap(Gap{
+		FirstPolicy: policy, UnitsByPolicy: []uint64{30}, Record: &statev1.GapRecord{UnitsByPolicy: []uint64{45}}, EndSlot: 1,
+		Charges: []AttributedCharge{{patient.PackSet(patient.NewSet(0)), []uint64{7}}},
+	}))
+	shard.mustApply(makeEnroll("north", policy, []int{1}, nil))
+	shard.restart()
+	shard.expectRemaining(0, 0)
+	for number := range 2 {
+		shard.mustApply(makeDeclaration("north", policy, number, 50))
+	}
+	shard.expectRemaining(100-50-30-7, 100-50-45)
+}
+
 func TestLostTotalOfSecondVersionIsALowerBound(t *testing.T) {
 	for seed := range uint64(20) {
 		shard, random := newSecondVersionRestore(t, 30), rand.New(rand.NewPCG(seed, 0))

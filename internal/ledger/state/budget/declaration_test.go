@@ -211,3 +211,92 @@ func TestEachActorOfAnEarlyWithdrawalHasAnAccessRecord(t *testing.T) {
 		t.Errorf("actors are %q, expected north and south", actors)
 	}
 }
+
+func TestLastDeclarationIsAConflictAsDocumented(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		unattributedUnits       uint64
+		values                  []testValue
+		isConflict, isUnbounded bool
+	}{
+		"raised":                {0, []testValue{{"north", 10, 8, false}, {"north", 20, 8, false}}, true, false},
+		"shared and equal":      {0, []testValue{{"north", 10, 8, false}, {"north", 20, 8, false}, {"south", 20, 8, true}}, false, false},
+		"lower order":           {0, []testValue{{"north", 10, 4, false}}, true, true},
+		"another's lower order": {0, []testValue{{"north", 10, 4, false}, {"south", 10, 8, false}}, true, false},
+		"total lowered":         {30, []testValue{{"north", 5, 8, false}, {"north", 30, 8, false}}, true, false},
+		"first value repeated":  {30, []testValue{{"north", 30, 8, false}}, false, false},
+		"repeated after raise":  {30, []testValue{{"north", 35, 8, false}, {"north", 30, 8, false}}, true, false},
+	} {
+		shard, lastPosition := newUpgradedShard(t, testCase.unattributedUnits, []string{"north"}), len(testCase.values)-1
+		for _, value := range testCase.values[:lastPosition] {
+			shard.mustApply(value.makeCommand())
+		}
+		command := testCase.values[lastPosition].makeCommand()
+		command.GetEnroll().RequestId = 1
+		for retryCount := range 2 {
+			response := shard.mustApply(command).Enrollment
+			if (len(response.ConflictPositions) == 1) != testCase.isConflict || (len(response.UnboundedPositions) == 1) != testCase.isUnbounded {
+				t.Errorf("%s, retry %d: response is %v, expected that of %+v", name, retryCount, response, testCase)
+			}
+		}
+	}
+}
+
+func TestExcessThatAllHoldsCoverIsNoConflict(t *testing.T) {
+	shard := newTestShard(t, 1)
+	versioned.WriteVersion(shard.store, clusterversion.Third)
+	shard.mustApply(makeReserve(0, 30, makeSet(0)))
+	shard.mustApply(makeReserve(1, 30, makeSet(0)))
+	shard.mustApply(makeDeclaration("north", testPolicy, 0, 100))
+	if response := shard.mustApply(makeDeclaration("north", testPolicy, 0, 100)).Enrollment; len(response.ConflictPositions) > 0 {
+		t.Errorf("response to the repetition is %v, expected no conflict", response)
+	}
+}
+
+func TestConversionKeepsAnUnboundedValueOfSecondVersion(t *testing.T) {
+	shard := newUpgradedShard(t, 0, nil, testValue{"north", 10, 4, false})
+	if units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), []testValue{{"south", 20, 8, false}}); units != math.MaxUint64 {
+		t.Errorf("prior spend is %d after another hospital's value, expected it to be unbounded", units)
+	}
+}
+
+func TestValueKeepsTheDuplicateCountOfItsFirstDeclaration(t *testing.T) {
+	shard := newUpgradedShard(t, 0, nil)
+	for _, step := range []struct {
+		tokenCount, expectedCount uint32
+		units                     uint64
+	}{{2, 1, 10}, {3, 1, 10}, {3, 2, 20}} {
+		shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: step.tokenCount, Finished: true}))
+		response := shard.mustApply(testValue{"north", step.units, 8, false}.makeCommand()).Enrollment
+		if !slices.Equal(response.DuplicateCounts, []uint32{step.expectedCount}) {
+			t.Errorf("step %+v: duplicate_counts is %v", step, response.DuplicateCounts)
+		}
+	}
+}
+
+func TestForwardedDeclarationNeedsAPositiveValueForEachToken(t *testing.T) {
+	shard := newUpgradedShard(t, 0, nil)
+	for _, units := range [][]uint64{nil, {0}, {1, 1}} {
+		if shard.declareForKeptTokens(&statev1.DeclarePriorSpend{TokenDigests: makeDigests([]int{0}), PriorSpendUnits: units}).Error == nil {
+			t.Errorf("prior_spend_units %v is accepted for one token", units)
+		}
+	}
+}
+
+func TestSecondVersionReportsOnlyAChangedValueAsAConflict(t *testing.T) {
+	shard := newTestShard(t, 1)
+	for _, step := range []struct {
+		hospital   string
+		units      uint64
+		isConflict bool
+	}{{"north", 20, true}, {"south", 10, true}, {"south", 10, false}, {"north", 15, true}} {
+		response := shard.mustApply(makeDeclaration(step.hospital, testPolicy, 0, step.units)).Enrollment
+		if (len(response.ConflictPositions) == 1) != step.isConflict {
+			t.Errorf("step %+v: response is %v", step, response)
+		}
+	}
+	keptDigest := makeDigests([]int{1})
+	shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, KeptDigest: keptDigest}))
+	if result := shard.mustApply(makeDeclaration("north", testPolicy, 0, 30)); !slices.Equal(result.KeptDigests, keptDigest) {
+		t.Errorf("result for a duplicate is %v, expected its kept digest", result)
+	}
+}

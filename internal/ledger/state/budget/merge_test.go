@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
@@ -114,4 +116,43 @@ func TestStatisticsAndHistogramCountAMergedPersonOnce(t *testing.T) {
 		}
 		shard.restart()
 	}
+}
+
+func TestJoinOfMergeStatesKeepsTheLaterOneInEitherOrder(t *testing.T) {
+	makeState := func(spendUnits uint64, duplicates ...*statev1.TokenPriorSpend) *statev1.MergeState {
+		return &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: spendUnits, Duplicates: duplicates}
+	}
+	states := []*statev1.MergeState{
+		makeState(35),
+		makeState(5, &statev1.TokenPriorSpend{UnattributedUnits: 30}),
+		makeState(5, &statev1.TokenPriorSpend{UnattributedUnits: 30, RequiresEqualValue: true}),
+	}
+	for position, later := range states {
+		for _, earlier := range states[:position] {
+			if first, second := joinMergeStates(earlier, later), joinMergeStates(later, earlier); !proto.Equal(first, later) || !proto.Equal(second, later) {
+				t.Errorf("the joins with %v are %v and %v, expected %v", earlier, first, second, later)
+			}
+		}
+	}
+}
+
+func TestMergedPersonHasTheLowestCapacityOfItsTokens(t *testing.T) {
+	var duplicates []*statev1.Balance
+	for _, capacityUnits := range []uint64{70, 40, 150} {
+		duplicates = append(duplicates, &statev1.Balance{
+			Policy: &pomonav1.Policy{CapacityUnits: capacityUnits}, Statement: &pomonav1.Statement{}, PriorSpend: &statev1.TokenPriorSpend{},
+		})
+	}
+	shard := newTestShard(t, 1)
+	shard.mustApply(makeMergeUpdate(0, DescribeDuplicates(testPolicy, duplicates)))
+	shard.expectRemaining(40)
+}
+
+func TestKeptTokenIsDeniedIfTheCostsEndBeforeItsDuplicatesPolicy(t *testing.T) {
+	shard := newTestShard(t, 2)
+	command := makeMergeUpdate(0, &statev1.MergeState{TokenCount: 3, Finished: true})
+	command.GetUpdateMerge().DuplicatePolicyIds = []uint32{testPolicy.Id, testPolicy.Id + 1}
+	shard.mustApply(command)
+	shard.mustApply(makeReserve(0, 10, makeSet(0, 1)))
+	shard.expectRemaining(100, 90)
 }

@@ -38,3 +38,15 @@ func TestCommitNeedsACostForEachReservedPolicy(t *testing.T) {
 		group.mustApply(commit)
 	}
 }
+
+func TestRequiredPoliciesApplyWithoutARestart(t *testing.T) {
+	group := newStudyGroup(t, 5)
+	group.mustApply(&statev1.RequirePolicies{Version: 3})
+	group.expectRejection(makeOpenAttempt(1, 1), apierror.Stale, "expected at least 3")
+	if err := apierror.FromDetail(group.apply(makeOpenAttempt(1, 1)).Error); !IsOutdatedPolicies(err) || IsMissingCost(err) {
+		t.Errorf("error is %v, expected only IsOutdatedPolicies to match", err)
+	}
+	if IsOutdatedPolicies(apierror.FromDetail(reject(apierror.Stale, "the lease has expired").Error)) {
+		t.Error("IsOutdatedPolicies matches an expired lease")
+	}
+}

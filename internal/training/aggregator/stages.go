@@ -75,7 +75,7 @@ func (runner *studyRunner) openAttempt(ctx context.Context, planned plan, charge
 	}
 	attempt := &attempt{
 		id:              opened.GetAttempt(),
-		epoch:           identity.Epoch(opened.GetEpoch()),
+		epoch:           runner.selectEpoch(identity.Epoch(opened.GetEpoch()), time.Now()),
 		definition:      runner.definition,
 		model:           runner.latestModel,
 		lastCommit:      runner.lastCommit,
@@ -148,6 +148,7 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 	}
 	roster, err := secagg.NewRoster(entries)
 	if err != nil {
+		runner.prefersLocalEpoch = !runner.prefersLocalEpoch
 		return nil, runner.refuseRoster(attempt, joined, err)
 	}
 	members := make([]*member, len(joined))

@@ -71,6 +71,8 @@ type studyRunner struct {
 	memoryExpiry *time.Timer
 	// rosterCounts has each hospital's number of clients in the last accepted roster.
 	rosterCounts map[string]int
+	// prefersLocalEpoch is an input of selectEpoch.
+	prefersLocalEpoch bool
 	// committedLog belongs to the latest attempt that this runner committed.
 	committedLog *stageLog
 	// lastCommit summarizes that attempt. Clients settle their accounts from it, without a call of their own.

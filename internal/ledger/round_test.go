@@ -11,6 +11,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -193,6 +194,10 @@ func TestInvalidRoundCallsChangeNothing(t *testing.T) {
 	nonFinite.Spec.ClipNorm, otherWeights.InitialWeights = math.NaN(), encodeWeights(10, 1)
 	unadmitted, uncertified := newCommitRequest(attempt, 10), newCommitRequest(attempt, 10)
 	unadmitted.UnchargedPatientSet, uncertified.Certificate = encodeIndexes(f.indexes[1]), nil
+	unmarkedSkip := &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: evaluation.SkipReason}
+	reportStalls := func(names ...string) error {
+		return getError(f.aggregator.RenewLease(ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1, StalledStudies: names}))
+	}
 	for _, testCase := range []struct {
 		err            error
 		expectedReason pomonav1.ErrorReason
@@ -207,6 +212,10 @@ func TestInvalidRoundCallsChangeNothing(t *testing.T) {
 		{getError(f.aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "study", Incarnation: incarnation})), apierror.InvalidArgument, "request_id is 0"},
 		{getError(f.aggregator.OpenAttempt(ctx, &pomonav1.OpenAttemptRequest{Study: "study", Incarnation: 1, RequestId: 2})), apierror.NotLeaseHolder, "incarnation 0x1"},
 		{getError(f.aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, Reason: string(make([]byte, 2000))})), apierror.InvalidArgument, "reason has length 2000"},
+		{getError(f.aggregator.AbortAttempt(ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt, SkipsRound: true})), apierror.InvalidArgument, "evaluation round"},
+		{getError(f.aggregator.AbortAttempt(ctx, unmarkedSkip)), apierror.InvalidArgument, "requires skips_round"},
+		{reportStalls("Invalid Name"), apierror.InvalidArgument, "Invalid Name"},
+		{reportStalls(make([]string, decision.MaxStudyCount+1)...), apierror.InvalidArgument, "stalled_studies has length"},
 		{getError(f.aggregator.CommitAttempt(ctx, newCommitRequest(attempt, 5))), apierror.InvalidArgument, "masked_sum has 24 bytes"},
 		{getError(f.aggregator.CommitAttempt(ctx, uncertified)), apierror.InvalidArgument, "certificate has length 0"},
 		{getError(f.aggregator.CommitAttempt(ctx, unadmitted)), apierror.InvalidArgument, "not admitted"},

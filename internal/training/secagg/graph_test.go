@@ -226,3 +226,14 @@ func TestMeasureRefusalRates(t *testing.T) {
 		}
 	}
 }
+
+func TestExactlyMinHonestSurvivorsSuffice(t *testing.T) {
+	roster := generateRoster(rand.New(rand.NewPCG(7, 8)), []int{2, 1, 1})
+	neighbors, survived := buildGraph(roster, 2), []bool{true, true, true, true}
+	if honestCount, err := checkSurvivors(roster, neighbors, survived, 2); honestCount != 2 || err != nil {
+		t.Errorf("honestCount is %d with error %v, expected 2", honestCount, err)
+	}
+	if _, err := checkSurvivors(roster, neighbors, survived, 3); err == nil {
+		t.Error("2 honest survivors are accepted with minHonestSurvivors 3")
+	}
+}

@@ -8,12 +8,13 @@ concatenated along their first dimension.
 **Fix.** Each value is treated separately, by one rule:
 
 - It is concatenated along the dimension that grew between two synthetic calls, if the rows' order in it is known. For a model that takes only one row, that is dimension 0.
-- It is passed once if it is equal in all rows and in both synthetic calls, and is a stored object, a zero, or a tensor whose operators read no row.
+- It is passed once if it is equal in all rows and in both synthetic calls, and is a stored object, a zero, or derives from no row, as the operators of a synthetic call show.
 - Any other, of any type, is replaced by a placeholder that records its use. Only a use makes the loss the mean of the rows' losses, with a warning.
 
 Three model testers found errors in earlier versions, which inferred constants from values. No value distinguishes a temperature from a count plus an offset.
 
-**Cost.** Up to three more synthetic calls at the start. A Python number that `forward` computes, or passes to `torch.tensor`, may be a count, so its use splits the loss.
+**Cost.** Up to three more synthetic calls at the start. Once Python code has read a row's value, as with `item()`, a number or a new `torch.tensor` may be a count,
+so its use splits the loss. A fourth tester found that assuming this of every literal split a weight penalty, and that a loss written for one row zeroed the patient. The latter now gives the mean.
 
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,
@@ -21,4 +22,4 @@ or if the loss is a mean over rows.
 
 Python offers no way to detect `is` or `type()` on a placeholder.
 
-**Tests.** `test_concatenation.py`, in which three are expected to fail. A seeded test compares 35 kinds of outputs, used and unused, with padded rows.
+**Tests.** `test_concatenation.py`, in which three are expected to fail. A seeded test compares 41 kinds of outputs, used and unused, with padded rows.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.distributions import Normal, kl_divergence
 from torch.nn import functional
 
 from local_round import LocalTrainer, compute_losses, sum_clipped_gradients
@@ -217,7 +218,13 @@ JOINABLE_OUTPUTS = {
     "stored tensor": lambda *_: CLASS_WEIGHTS,
     "literals": lambda *_: (None, True, "text", 0, 0.5, 2.0, torch.tensor(0.0)),
 }
-OTHER_OUTPUTS = {
+# These are joinable unless Python code has read a value of a row, as for the unused output "array".
+LITERAL_OUTPUTS = {
+    "literal tensors": lambda model, *_: model.weight[[0, 1]].norm() + torch.tensor(0.5),
+    "divergence": lambda model, *_: kl_divergence(Normal(model.weight, 0.1), Normal(0.0, 1.0)).sum(),
+    "computed numbers": lambda model, *_: (model.in_features, model.in_features**-0.5),
+}
+OTHER_OUTPUTS = LITERAL_OUTPUTS | {
     "ragged tensor": lambda _, x, inputs: inputs.sum(2) * x[:, :1],
     "time steps": lambda _, x, inputs: (inputs * x[:, :1, None]).unbind(1),
     "mean of rows": lambda _, x, __: x.mean(0, keepdim=True),
@@ -239,6 +246,9 @@ OTHER_OUTPUTS = {
     "clamped integer": lambda _, x, inputs: max(int(count_outlier_rows(inputs)), 1),
     "count with an offset": lambda _, x, inputs: count_outlier_rows(inputs).item() + 0.5,
     "count in a new tensor": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).item() + 0.5),
+    "count from a list": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).tolist() + 0.5),
+    "count from an array": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).numpy() + 0.5),
+    "count from a shape": lambda _, x, inputs: max(len(x[(inputs < 0).flatten(1).any(1)]), 1),
     "count added in place": lambda _, x, inputs: torch.full((), 0.5).add_(count_outlier_rows(inputs)),
 }
 OutputTuple = namedtuple("OutputTuple", ["logits", "selected", "unused"])
@@ -293,3 +303,31 @@ def test_evaluation_of_an_unlabeled_row_ignores_an_unused_output(name, caplog):
         rows = LocalTrainer(model, dataset, OWNERS, compute_loss, task="binary", example_item=padded[0]).run_round()
         assert sorted(rows["patient"]) == [0, 0, 1, 1, 2]
     assert not caplog.text
+
+
+def test_loss_that_accepts_only_one_row_is_averaged_with_a_warning(caplog):
+    def compute_loss(logits, labels):
+        return functional.cross_entropy(logits, labels.view(1))
+
+    model, (items, padded) = VisitModel(lambda _, logits, __: logits), create_datasets()
+    actual = LocalTrainer(model, items, OWNERS, compute_loss, example_item=padded[0], row_counts=[1]).run_round()
+    expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, nn.CrossEntropyLoss()))
+    assert actual == pytest.approx(expected, abs=1e-4)
+    assert "the rows of 2 patients one at a time" in caplog.text
+
+
+@pytest.mark.parametrize("name", LITERAL_OUTPUTS)
+def test_value_computed_from_literals_is_a_constant(name, caplog):
+    check_gradient(
+        lambda model, x, _: {"logits": x, "penalty": LITERAL_OUTPUTS[name](model)},
+        lambda x, y: compute_weighted_loss(x, y) + sum_values(x["penalty"]),
+    )
+    assert not caplog.text
+
+
+def test_row_count_of_a_single_row_model_is_not_a_constant(caplog):
+    model, (items, padded) = VisitModel(lambda _, x, __: (x.view(1, 2), len(x))), create_datasets()
+    LocalTrainer(
+        model, items, OWNERS, lambda x, _: x[0].sum() / x[1], example_item=padded[0], row_counts=[1]
+    ).run_round()
+    assert "the rows of 2 patients one at a time" in caplog.text

@@ -536,8 +536,26 @@ def test_checkpointed_fused_layer_matches_plain_loop(is_recurrent):
 
 
 @pytest.mark.parametrize("vectorize", [True, False])
-@pytest.mark.parametrize(("seconds_per_read", "expected_row_count"), [(8, 8), (14.5, 5)])
-def test_reading_and_computing_share_a_tenth_of_the_window(seconds_per_read, expected_row_count, vectorize):
+@pytest.mark.parametrize(
+    ("sampling_rate", "seconds_per_read", "expected_row_count"),
+    [
+        (1, 8, 8),
+        (1, 14.5, 5),
+        # With a secret sample, the round's margin covers the variance of the reads only up to 1.5% of the window.
+        (0.5, 8, 2),
+        pytest.param(
+            0.5,
+            4,
+            8,
+            marks=pytest.mark.xfail(
+                reason="longer reads could make a charged round late", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_reading_and_computing_share_a_tenth_of_the_window(
+    sampling_rate, seconds_per_read, expected_row_count, vectorize
+):
     clock, model, rows = Clock(), nn.Linear(8, 1), TensorDataset(torch.randn(8, 8), torch.ones(8, 1))
 
     class RemoteDataset(Dataset):
@@ -546,6 +564,7 @@ def test_reading_and_computing_share_a_tenth_of_the_window(seconds_per_read, exp
             return rows[index]
 
     options = {"example_item": EXAMPLE_ITEM, "window_seconds": 1000, "vectorize": vectorize}
+    options |= {"sampling_rate": sampling_rate, "load_seconds_per_patient": 0}
     trainer, limit_type = (
         LocalTrainer(model, RemoteDataset(), [0] * 8, nn.MSELoss(), **options),
         _time_limit.PatientLimit,

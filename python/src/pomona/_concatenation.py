@@ -23,7 +23,8 @@ class _RecordedNode:
         self.row_count = row_count
         self.value: Any = node if isinstance(node, int | float | str) else None
         # A row-major tensor is a reshaped view of one whose dimension 0 is the row, and has that tensor's order.
-        self.is_row_major = self.derives_from_constants = False
+        self.is_row_major = False
+        self.derives_from_constants = tracker is not None and not tracker.has_exported_rows
         if isinstance(node, torch.Tensor):
             self.value, base = node.detach().clone(), node._base
             self.derives_from_constants = tracker is not None and tracker.is_constant(node)
@@ -85,10 +86,11 @@ def _join_nodes(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
 
 def _join_leaves(leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
     first, values = leaves[0], [node.value for node in recorded]
+    is_constant = len(recorded) == 2 and any(node.derives_from_constants for node in recorded)
     if isinstance(first, int | float | str):
         # An equal number other than 0 may be a count. Python shares the objects of small integers, but not of floats.
-        is_stored = type(first) is not int and all(leaf is first for leaf in leaves)
-        if _are_equal([*leaves, *values]) and (is_stored or first == 0 or isinstance(first, str)):
+        is_constant |= type(first) is not int and all(leaf is first for leaf in leaves)
+        if _are_equal([*leaves, *values]) and (is_constant or first == 0 or isinstance(first, str)):
             return first
     elif all(leaf is first for leaf in leaves) and (not torch.is_tensor(first) or _are_equal(values)):
         return first
@@ -96,7 +98,7 @@ def _join_leaves(leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> An
         if (dimension := _find_row_dimension(first.shape, recorded)) is not None:
             is_squeezed = values and first.ndim < values[-1].ndim
             return torch.stack(list(leaves), dimension) if is_squeezed else torch.cat(list(leaves), dimension)
-        is_constant = any(node.derives_from_constants for node in recorded) or not any(map(torch.any, (first, *values)))
+        is_constant |= not any(map(torch.any, (first, *values)))
         if is_constant and _are_equal(leaves) and _are_equal(values) and len(values) == 2:
             return first
     return create_placeholder(leaves)

@@ -9,6 +9,11 @@ from torch.utils._pytree import tree_leaves
 
 from pomona._state import has_plain_storage
 
+# Python code receives values from these operators, as a number or a shape.
+_EXPORTING_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
+# It also does from these methods, which call no operator.
+_EXPORTING_METHODS = {getattr(torch.Tensor, name) for name in ("__array__", "__dlpack__", "numpy", "tolist")}
+
 
 class ConstantTracker(TorchDispatchMode):
     """An operator's result is constant if all of its tensor operands are."""
@@ -20,6 +25,8 @@ class ConstantTracker(TorchDispatchMode):
     def __init__(self, constants: Iterable[torch.Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._storages = set(map(_get_storage, constants))
+        # Until this is True, no Python number or array derives from a row's values.
+        self.has_exported_rows = False
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -28,12 +35,17 @@ class ConstantTracker(TorchDispatchMode):
     def is_constant(self, value: Any) -> bool:
         return self._storages.issuperset(list_storages(value))
 
+    def record_function(self, function: Any, arguments: Any) -> None:
+        self.has_exported_rows |= function in _EXPORTING_METHODS and not self.is_constant(arguments)
+
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        result = function(*arguments, **(keywords or {}))
-        if get_operator_name(function) in self.constant_operators or self.is_constant((arguments, keywords)):
+        result, name = function(*arguments, **(keywords or {})), get_operator_name(function)
+        is_literal = name == "lift_fresh" and not self.has_exported_rows  # torch.tensor calls that operator.
+        if is_literal or name in self.constant_operators or self.is_constant((arguments, keywords)):
             self._storages.update(list_storages(result))
         else:
             self._storages.difference_update(list_storages(result))
+            self.has_exported_rows |= not _EXPORTING_TAGS.isdisjoint(getattr(function, "tags", ()))
         return result
 
 

@@ -194,6 +194,7 @@ class Engine:
             typical_layout=layout,
             typical_row_count=rows.row_count,
             typical_seconds=seconds,
+            has_secret_sample=options.sampling_rate < 1,
         )
 
     def _record_joiner_calls(self, row_counts: Sequence[int]) -> None:

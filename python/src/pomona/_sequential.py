@@ -47,8 +47,9 @@ class PatientResult(NamedTuple):
 class _Guard(TorchFunctionMode):
     """Checks each PyTorch call of the model, the loss function and their gradient hooks."""
 
-    def __init__(self, stale_names: dict[int, str], timeout_seconds: float) -> None:
+    def __init__(self, stale_names: dict[int, str], timeout_seconds: float, tracker: ConstantTracker | None) -> None:
         super().__init__()
+        self._tracker = tracker
         self._stale_names, self._deadline = stale_names, time.monotonic() + timeout_seconds
         # A process that was only suspended must not lose a patient.
         self._cpu_deadline = time.thread_time() + timeout_seconds
@@ -66,6 +67,8 @@ class _Guard(TorchFunctionMode):
                         "model, which would not have the study's weights: access it through self in forward"
                     )
         self.has_untracked_access |= function in _UNTRACKED_ACCESSORS
+        if self._tracker is not None:
+            self._tracker.record_function(function, arguments)
         if function is torch.autograd.backward:
             with self:
                 return redispatch_function(function, types, arguments, keywords)  # type: ignore[no-untyped-call]
@@ -99,7 +102,7 @@ class SequentialRunner:
         """Compute one patient's result. With `mode`, run only the forward pass, under that mode."""
         replica = self.replica
         with replica.isolate_call(seed):
-            guard = _Guard(replica.stale_names, timeout_seconds)
+            guard = _Guard(replica.stale_names, timeout_seconds, mode if isinstance(mode, ConstantTracker) else None)
             try:
                 with guard:
                     loss, calls, is_loss_split = self._run_passes(parts, mode)
@@ -133,7 +136,7 @@ class SequentialRunner:
         if isinstance(pair[0], Placeholder):
             return None
         placeholders = [leaf for leaf in tree_leaves(pair) if isinstance(leaf, Placeholder)]
-        with suppress(Exception) if placeholders else nullcontext():
+        with suppress(Exception):  # The loss function may accept only one row.
             result = self._compute_mean_loss([pair], [row_count])
             if not any(leaf.is_used for leaf in placeholders):
                 return result

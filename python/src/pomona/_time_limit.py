@@ -39,6 +39,7 @@ class PatientLimit(NamedTuple):
     typical_layout: Layout
     typical_row_count: int
     typical_seconds: float
+    has_secret_sample: bool
 
     @property
     def max_seconds(self) -> float:
@@ -54,6 +55,8 @@ class PatientLimit(NamedTuple):
         return self._replace(compute_seconds=min(remaining_seconds, self.compute_seconds))
 
     def _get_reserved_seconds(self, row_count: int) -> float:
+        if self.has_secret_sample:  # Longer reads would raise the variance of a charged round's time above its margin.
+            return self.compute_seconds
         expected_seconds = self.typical_seconds * max(row_count / self.typical_row_count, 1)
         return min(max(_RESERVE_FACTOR * expected_seconds, self.load_seconds), self.compute_seconds)
 

@@ -331,3 +331,15 @@ def test_row_count_of_a_single_row_model_is_not_a_constant(caplog):
         model, items, OWNERS, lambda x, _: x[0].sum() / x[1], example_item=padded[0], row_counts=[1]
     ).run_round()
     assert "the rows of 2 patients one at a time" in caplog.text
+
+
+@pytest.mark.xfail(reason="the loss may be meant to compare all pairs of rows", raises=AssertionError, strict=True)
+def test_loss_of_a_single_row_model_does_not_broadcast_over_rows():
+    def compute_loss(outputs, labels):
+        return (outputs - labels).square()
+
+    model, (items, padded) = VisitModel(lambda _, x, __: x[:, 0].view(1, 1)), create_datasets()
+    actual = LocalTrainer(model, items, OWNERS, compute_loss, example_item=padded[0], row_counts=[1]).run_round()
+    model.build_outputs = lambda _, x, __: x[:, 0]
+    expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, compute_loss))
+    assert actual == pytest.approx(expected, abs=1e-4)

@@ -702,3 +702,13 @@ def test_variance_that_the_model_bounds_is_accepted():
     model, dataset = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.ones(4, 1))
     model.register_forward_hook(lambda _, __, x: (x, 1 + x.exp()))
     LocalTrainer(model, dataset, range(4), lambda x, y: functional.gaussian_nll_loss(x[0], y, x[1]), task="regression")
+
+
+@pytest.mark.parametrize("copy_tensor", [lambda x: torch.from_numpy(x.numpy() + 0), lambda x: torch.tensor(x.tolist())])
+def test_variance_that_python_computes_from_rows_is_refused(copy_tensor):
+    model, dataset = nn.Linear(4, 1), TensorDataset(torch.eye(4), torch.ones(4, 1))
+    model.register_forward_hook(lambda _, __, x: (x, copy_tensor(9 + x)))
+    with pytest.raises(ValueError, match="can be negative"):
+        LocalTrainer(
+            model, dataset, range(4), lambda x, y: functional.gaussian_nll_loss(x[0], y, x[1]), task="regression"
+        )

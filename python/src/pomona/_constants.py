@@ -9,6 +9,8 @@ from torch.utils._pytree import tree_leaves
 
 from pomona._state import has_plain_storage
 
+# These read only the shape and the dtype of their tensor operand.
+_FILLING_OPERATORS = ("full_like", "new_full", "new_ones", "new_zeros", "ones_like", "zeros_like")
 # Python code receives values from these operators, as a number or a shape.
 _EXPORTING_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 # It also does from these methods, which call no operator.
@@ -19,8 +21,6 @@ class ConstantTracker(TorchDispatchMode):
     """An operator's result is constant if all of its tensor operands are."""
 
     supports_higher_order_operators = True
-    # These read only the shape and the dtype of their tensor operand.
-    constant_operators = frozenset({"full_like", "new_full", "new_ones", "new_zeros", "ones_like", "zeros_like"})
 
     def __init__(self, constants: Iterable[torch.Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -41,7 +41,7 @@ class ConstantTracker(TorchDispatchMode):
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         result, name = function(*arguments, **(keywords or {})), get_operator_name(function)
         is_literal = name == "lift_fresh" and not self.has_exported_rows  # torch.tensor calls that operator.
-        if is_literal or name in self.constant_operators or self.is_constant((arguments, keywords)):
+        if is_literal or name in _FILLING_OPERATORS or self.is_constant((arguments, keywords)):
             self._storages.update(list_storages(result))
         else:
             self._storages.difference_update(list_storages(result))

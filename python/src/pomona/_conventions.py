@@ -258,6 +258,8 @@ class _SignedLossRecorder(TorchFunctionMode):
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
         result = function(*arguments, **keywords)
+        if self._tracker is not None:
+            self._tracker.record_function(function, arguments)
         if function is gaussian_nll_loss:
             variance = max(keywords.get("eps", 0), self._tracker.get_lower_bound(arguments[2]) if self._tracker else 0)
             if variance * (math.tau if keywords.get("full") else 1) < 1:
@@ -271,7 +273,8 @@ def _compute_unsigned_losses(replica: Replica, rows: Rows, tracker: LowerBoundTr
     """Return None if the loss function returns an unchanged signed loss."""
     inputs, targets = rows.copy_pair(next(iter(replica.parameters.values())).device)
     with replica.isolate_call(0), tracker or nullcontext():
-        outputs = replica.call_model(inputs)
+        with _SignedLossRecorder(tracker):  # The tracker must see the model's functions too.
+            outputs = replica.call_model(inputs)
         with _SignedLossRecorder(tracker) as recorder:
             losses = replica.loss_function(outputs, targets)
     return None if losses is recorder.signed_loss else losses

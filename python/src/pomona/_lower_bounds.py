@@ -13,9 +13,6 @@ _COPYING_OPERATORS = ("clone", "repeat", "to_copy", "unsafe_view")
 
 
 class LowerBoundTracker(ConstantTracker):  # type: ignore[no-untyped-call]
-    # torch.tensor calls lift_fresh.
-    constant_operators = ConstantTracker.constant_operators | {"lift_fresh"}
-
     def __init__(self, constants: Iterable[torch.Tensor]) -> None:
         super().__init__(constants)
         self._bounds: dict[object, float] = {}

@@ -20,6 +20,6 @@ so its use splits the loss. A fourth tester found that assuming this of every li
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,
 or if the loss is a mean over rows.
 
-Python offers no way to detect `is` or `type()` on a placeholder.
+Python offers no way to detect `is` or `type()` on a placeholder. A loss that broadcasts over rows by mistake cannot be told from one that compares all pairs.
 
 **Tests.** `test_concatenation.py`, in which three are expected to fail. A seeded test compares 41 kinds of outputs, used and unused, with padded rows.

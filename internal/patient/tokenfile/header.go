@@ -38,8 +38,7 @@ type header struct {
 	// An enrollment checks the columns that may state spend in another form, that identify a person's record, and
 	// that name the linkage rule which derived the token.
 	otherSpendIndexes, recordIndexes, ruleIndexes []int
-	// titledSpendIndexes are the columns for which only the text above the header suggests spend.
-	titledSpendIndexes []int
+	titledSpendColumns                            []titledColumn
 	// hasRowWithoutSurplus and secondTokenLine are the state of checkJoinedRows.
 	hasRowWithoutSurplus bool
 	secondTokenLine      int
@@ -82,7 +81,7 @@ func findHeader(reader *bufio.Reader, options Options) (_ *header, line int, tex
 				if err != nil {
 					return nil, 0, "", fmt.Errorf("line %d: %w", line, err)
 				}
-				found.titledSpendIndexes = found.findTitledSpendColumns(titleLines[:start], options)
+				found.titledSpendColumns = found.findTitledSpendColumns(titleLines[:start], options)
 				return found, line, text, nil
 			}
 		}

@@ -78,16 +78,21 @@ func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
 // checkOtherSpends refuses a row without prior spend in which another column states some.
 func (header *header) checkOtherSpends(fields []string) error {
 	for _, index := range header.otherSpendIndexes {
-		if text := unwrapCell(getField(fields, index)); !isMissingValue(text) && strings.Trim(text, "0.,") != "" {
+		if hasNonzeroValue(getField(fields, index)) {
 			return fmt.Errorf("%s is empty or 0, but %s is not: state the spend as a Rényi value, or remove that column %s",
 				PriorSpendColumn, header.describeColumn(index), ignoreColumnRemedy)
 		}
 	}
-	for _, index := range header.titledSpendIndexes {
-		if nonzeroNumberPattern.MatchString(getField(fields, index)) {
-			return fmt.Errorf("%s has a number, and the text above the header suggests privacy spend: name that column %s in the header; "+
-				"if it means something else, remove that text %s", header.describeColumn(index), PriorSpendColumn, ignoreColumnRemedy)
+	for _, column := range header.titledSpendColumns {
+		if field := getField(fields, column.index); column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) {
+			return fmt.Errorf("%s has a value, and the text above the header suggests privacy spend: name that column %s in the header; "+
+				"if it means something else, remove that text %s", header.describeColumn(column.index), PriorSpendColumn, ignoreColumnRemedy)
 		}
 	}
 	return nil
+}
+
+func hasNonzeroValue(field string) bool {
+	text := unwrapCell(field)
+	return !isMissingValue(text) && strings.Trim(text, "0.,") != ""
 }

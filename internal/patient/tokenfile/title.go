@@ -14,18 +14,27 @@ const maxNameRowCount = 4
 
 var (
 	// studyNamePattern matches a "DP" that describes the study and not a quantity.
-	studyNamePattern = regexp.MustCompile(`(?i)\bDP[ _-](study|trial|cohort|training|export|patient|token)`)
-	// nonzeroNumberPattern finds a number within a cell's text, but not within a date, a time or an identifier.
-	nonzeroNumberPattern = regexp.MustCompile(`(^|[^\w/:.,-])[0.,]*[1-9][\d.,]*([eE][+-]?\d+)?($|[^\w/:.,-])`)
+	studyNamePattern = regexp.MustCompile(`(?i)\bDP[ _-](training[ _-])?(study|trial|cohort|export|patient|token)`)
+	// nonzeroNumberPattern finds a number, range or fraction within a cell's text, but not within a date, a time or an
+	// identifier. It also matches infinity and a spreadsheet's error value.
+	nonzeroNumberPattern = regexp.MustCompile(
+		`(?i)(^|[^\w/:.,-])(([\d.,]+[-/])?[0.,]*[1-9][\d.,]*(e[+-]?\d+)?|inf|infinity|∞|#[\w/]+[!?])($|[^\w/:.,-])`)
 )
 
-// findTitledSpendColumns returns the indexes of the unread columns for which titleLines suggest spend.
-func (header *header) findTitledSpendColumns(titleLines []string, options Options) (indexes []int) {
+// titledColumn is an unread column for which the text above the header suggests spend.
+type titledColumn struct {
+	index int
+	// hasOwnName is set if that text is directly above the column and cannot be a title. Any value is then refused.
+	hasOwnName bool
+}
+
+// findTitledSpendColumns returns the unread columns for which titleLines suggest spend.
+func (header *header) findTitledSpendColumns(titleLines []string, options Options) (columns []titledColumn) {
 	if options.CapacityUnits == nil {
 		return nil
 	}
 	ignored := normalizeNames(options.IgnoredColumns)
-	nameParts := make([][]string, len(header.names))
+	nameParts, ownParts := make([][]string, len(header.names)), make([][]string, len(header.names))
 	for len(titleLines) > 0 {
 		lineCount := countRowLines(titleLines, header.delimiter)
 		fields := splitLine(strings.Join(titleLines[:lineCount], ""), header.delimiter)
@@ -36,19 +45,24 @@ func (header *header) findTitledSpendColumns(titleLines []string, options Option
 			if field := getField(fields, index); strings.TrimSpace(field) != "" {
 				part = field
 			}
-			isTitle := isSingleCell && (header.priorSpendIndex >= 0 || slices.Contains(header.recordIndexes, index))
-			if part != "" && !isTitle && !slices.Contains(ignored, normalizeName(part)) {
-				nameParts[index] = append(nameParts[index], studyNamePattern.ReplaceAllString(part, "privacy"))
+			isRecordID := slices.Contains(header.recordIndexes, index)
+			isTitle := isSingleCell && isRecordID || header.priorSpendIndex >= 0 && (isSingleCell || isRecordID)
+			if part == "" || isTitle || slices.Contains(ignored, normalizeName(part)) {
+				continue
+			}
+			name := studyNamePattern.ReplaceAllString(part, "privacy")
+			if nameParts[index] = append(nameParts[index], name); !isSingleCell && part == getField(fields, index) {
+				ownParts[index] = append(ownParts[index], name)
 			}
 		}
 	}
 	for index, name := range header.names {
 		if index != header.tokenIndex && index != header.priorSpendIndex && !slices.Contains(ignored, name) &&
 			containsSpendName(append(nameParts[index], name)) {
-			indexes = append(indexes, index)
+			columns = append(columns, titledColumn{index, containsSpendName(append(ownParts[index], name))})
 		}
 	}
-	return indexes
+	return columns
 }
 
 // containsSpendName reports whether an element of parts before the last suggests spend, alone or with a later one.

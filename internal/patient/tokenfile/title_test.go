@@ -10,9 +10,11 @@ import (
 )
 
 func TestSpendNameAloneAboveTheHeaderIsRefused(t *testing.T) {
-	for _, value := range []string{"1", "0.5", `"0,5"`, "5E-01", "30", "ε=0.5", "0.5 (estimate)", `="0.5"`} {
+	for _, value := range []string{"1", "0.5", `"0,5"`, "5E-01", "30", "ε=0.5", "0.5 (estimate)", `="0.5"`, "inf", "0.5/8", "0.4-0.5", "#REF!"} {
 		checkRefusal(t, "Prior spend\n(order 4),Token\n"+value+",$A\n", "Prior spend", "above the header")
 	}
+	checkRefusal(t, "Patient,Prior spend\nToken,(order 4)\n$A,exhausted\n", "Prior spend", "above the header")
+	checkRefusal(t, ",DP training\ntoken,total\n$A,0.5\n", "total", "above the header")
 	checkRefusal(t, ",Privacy\nPatient,loss\nToken,(order 4)\n$A,1\n", "(order 4)", "above the header")
 	checkRefusal(t, ",Privacy,\nToken,notice,loss\n$A,yes,1\n", "loss", "above the header")
 	checkRefusal(t, "Prior spend,\n,Token\n1,$A\n", "Prior spend", "above the header")
@@ -22,6 +24,7 @@ func TestSpendNameAloneAboveTheHeaderIsRefused(t *testing.T) {
 
 func TestTitleThatSuggestsSpendIsAcceptedWithoutUnreadNumbers(t *testing.T) {
 	for _, table := range []string{
+		"Report,Prior spend export\ntoken,mrn,prior_spend\n$A,17,\n",
 		"mrn,token\n17,$A\n", "age,token,prior_spend\n54,$A,\n", "site,token,date\nH1,$A,2025-03-01 10:15\n", "2025,token\n0.00,$A\n,$B\n",
 	} {
 		if _, err := readRows(expandTokens("Prior spend export,\n"+table), hexOptions); err != nil {

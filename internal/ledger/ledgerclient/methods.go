@@ -346,7 +346,7 @@ func (client *Client) GetUploadCharge(
 func (client *Client) MergePatients(
 	ctx context.Context, request *pomonav1.MergePatientsRequest,
 ) (*pomonav1.MergePatientsResponse, error) {
-	return callLedger(ctx, client, stub.MergePatients, request, largeCall)
+	return callLedger(ctx, client, mergeAtThirdVersion, request, largeCall)
 }
 
 // WithdrawPatients calls LedgerService.WithdrawPatients.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
@@ -21,4 +22,18 @@ func (client *Client) requireClusterVersion(ctx context.Context, field string, m
 			field, minVersion, version, ErrClusterVersion)
 	}
 	return err
+}
+
+// mergeAtThirdVersion asks node for its cluster version first. A node of version 2 would accept the merge that the
+// upgraded ones refuse, without the checks of version 3.
+func mergeAtThirdVersion(node stub, ctx context.Context, request *pomonav1.MergePatientsRequest) (*pomonav1.MergePatientsResponse, error) {
+	layout, err := node.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if version := clusterversion.Normalize(layout.ClusterVersion); version < clusterversion.Third {
+		return nil, apierror.New(apierror.Unavailable, "a merge needs cluster version %d, but the cluster has version %d: %v",
+			clusterversion.Third, version, ErrClusterVersion)
+	}
+	return node.MergePatients(ctx, request)
 }

@@ -6,10 +6,13 @@ import (
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // This test shows an open bug, and is expected to fail: version 1 stored no owner of a prior spend.
@@ -88,4 +91,22 @@ func TestNewValueIsAddedToALostTotalOfSecondVersion(t *testing.T) {
 		t.Fatalf("prior spend is %d: if it is 65, the bug is fixed, so make this the expected result and delete the known issue", units)
 	}
 	t.Skip("expected failure: south's 35 units hide north's 30")
+}
+
+// This test shows an open bug, and is expected to fail: the direction of a merge is final.
+func TestRepetitionFreesAPersonWhomSecondVersionMergedAtTheWrongOrder(t *testing.T) {
+	makePolicy := func(epsilon float64, order uint32) *pomonav1.Policy {
+		capacityUnits := testutil.Must(accounting.ComputeCapacityUnits(epsilon, 1e-7, int(order)))
+		return &pomonav1.Policy{Epsilon: epsilon, Delta: 1e-7, Order: order, CapacityUnits: capacityUnits}
+	}
+	shard, kept, strict := newTestShard(t, 0), makePolicy(8, 5), makePolicy(2, 16)
+	shard.mustApply(makeEnroll("north", kept, []int{0}, nil))
+	shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, WithheldUnits: kept.CapacityUnits}))
+	versioned.WriteVersion(shard.store, clusterversion.Third)
+	duplicate := &statev1.Balance{Policy: strict, Statement: &pomonav1.Statement{}, PriorSpend: &statev1.TokenPriorSpend{}}
+	shard.mustApply(makeMergeUpdate(0, DescribeDuplicates(kept, []*statev1.Balance{duplicate})))
+	if shard.queryBalance("", 0).Balance.RemainingUnits > 0 {
+		t.Fatal("the person has allowance: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: a person without spend stays exhausted")
 }

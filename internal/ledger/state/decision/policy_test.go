@@ -41,9 +41,12 @@ func TestCommitNeedsACostForEachReservedPolicy(t *testing.T) {
 
 func TestRequiredPoliciesApplyWithoutARestart(t *testing.T) {
 	group := newStudyGroup(t, 5)
-	group.mustApply(&statev1.RequirePolicies{Version: 3})
-	group.expectRejection(makeOpenAttempt(1, 1), apierror.Stale, "expected at least 3")
-	if err := apierror.FromDetail(group.apply(makeOpenAttempt(1, 1)).Error); !IsOutdatedPolicies(err) || IsMissingCost(err) {
+	group.requirePolicies(&statev1.RequirePolicies{Version: 3})
+	rejection := group.checkPolicyVersion(&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{}})
+	if rejection == nil {
+		t.Fatal("policy_version 0 is accepted")
+	}
+	if err := apierror.FromDetail(rejection.Error); !IsOutdatedPolicies(err) || IsMissingCost(err) {
 		t.Errorf("error is %v, expected only IsOutdatedPolicies to match", err)
 	}
 	if IsOutdatedPolicies(apierror.FromDetail(reject(apierror.Stale, "the lease has expired").Error)) {

@@ -524,7 +524,7 @@ type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Loss     float64                `protobuf:"fixed64,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	Accuracy *float64               `protobuf:"fixed64,2,opt,name=accuracy,proto3,oneof" json:"accuracy,omitempty"`
-	// Also unset if the noised count of either label is below 1, or if the bins are too coarse for the predictions.
+	// Also unset if the noised count of either label is too small for its noise, or if the bins are too coarse for the predictions.
 	Auroc *float64 `protobuf:"fixed64,3,opt,name=auroc,proto3,oneof" json:"auroc,omitempty"`
 	// The noised number of sampled patients, at least 1.
 	PatientCount float64 `protobuf:"fixed64,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`

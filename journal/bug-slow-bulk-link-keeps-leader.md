@@ -10,6 +10,10 @@ reports that duration as its own latency for five minutes, so it does not take t
 leaders therefore wait three times as long, and so on. The holds ended after 18.9 s.
 
 **Cost.** An entry that takes over 20 s to reach a quorum can be abandoned, and its call must be retried. While the fault lasts, the preferred leader can stop its
-group for 20 s every five minutes. Entries that take less than 20 s slow the group without a handover.
+group for 20 s every five minutes. With all links at 30 kB/s, a study of 1 MB took 65 s and a repeated command, in place of 35 s.
 
-**Test.** `TestLeaderThatCommitsNothingStartsAnElection`.
+**What remains.** Entries that take less than 20 s slow the group without a handover: at 60 kB/s, 1 of 10 rounds ran. Followers send each other no entries, so a leader
+observes the same whether its own links are slow or all are. In the second case a lower limit would abandon ordinary models, at the cost above. Telling them apart
+needs a measurement of throughput between followers, which was not tried.
+
+**Test.** `TestLeaderThatCommitsNothingStartsAnElection`. `TestLeaderWithALowThroughputHandsOver` is the expected failure.

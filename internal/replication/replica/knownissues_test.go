@@ -17,3 +17,14 @@ func TestMajorityResumesAfterACrashWhileANodeIsDown(t *testing.T) {
 	group.checkRecovered(true)
 	t.Skip("expected failure: two of three voters ran for 60 s, and the replica recovered only when the third returned")
 }
+
+// This test shows an open bug, and is expected to fail: a leader does not know the throughput between its followers.
+func TestLeaderWithALowThroughputHandsOver(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	group.tickCount = commitSampleTicks
+	group.Propose(nil, func(Outcome) {})
+	if runTicks(15*ticksPerSecond, 0, 0, 0); group.counters.SlowHandovers > 0 {
+		t.Fatal("the leader handed over: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: a leader whose commit takes 15 s keeps its group")
+}

@@ -8,7 +8,7 @@ Found by a model tester.
   distance from 0.5. Over 792 logistic models, no released value is then off by more than 0.05. The share of tied pairs alone does not predict the
   error: it was 0.049 at a share of 0.14, and 0.004 at 0.5.
 - **Cost:** A model with few distinct predictions, such as a constant one, can get no AUROC, although its ties are real.
-- **Still open:** A rare outcome needs a higher `score_bin_count`, and a model with enough parameters for it. Another default would change the hash of
+- **Still open:** A rare outcome needs a higher `score_bin_count`, and enough parameters and patients for it. Another default would change the hash of
   existing study files, and raise everyone's noise. Bins on the logit scale need a new setting, because released agents add their equal bins to the same sum.
   Neither was built. `TestDefaultBinsGiveTheAUROCOfARareOutcome` is expected to fail.
 - **Test:** `TestAUROCIsOmittedIfTheBinsDistortIt`.

@@ -185,8 +185,16 @@ func DecodeMetrics(spec *pomonav1.StudySpec, sum quantization.Sum) *pomonav1.Eva
 	}
 	metrics.Noise = ComputeNoiseFactor(settings, metrics) * sum.GetCoordinateDeviation() / patientCount
 	bins := values[firstBinCoordinate:]
-	metrics.Auroc = computeAUROC(bins[:len(bins)/2], bins[len(bins)/2:])
+	metrics.Auroc = computeAUROC(bins[:len(bins)/2], bins[len(bins)/2:], computeMinLabelCount(spec))
 	return metrics
+}
+
+// computeMinLabelCount returns the least noised count of each label for which AUROC is released. It depends only on spec, so
+// that an omission does not reveal the roster.
+func computeMinLabelCount(spec *pomonav1.StudySpec) float64 {
+	settings := quantization.Settings{NoiseMultiplier: spec.GetNoiseMultiplier(), MaxDropout: spec.GetMaxDropout()}
+	binDeviation := 2 * settings.EstimateCoordinateDeviation(int(spec.GetClientCount()))
+	return max(1, minLabelDeviationCount*binDeviation*math.Sqrt(float64(spec.GetEvaluation().GetScoreBinCount())))
 }
 
 // ComputeNoiseFactor returns how much the division by a noised count raises the standard deviation of the accuracy or of
@@ -204,18 +212,20 @@ const (
 	maxBinningError = 0.04
 	// maxHiddenFraction bounds the estimated fraction of AUROC's distance from 0.5 that the bins hide.
 	maxHiddenFraction = 0.5
+	// A label's count must be minLabelDeviationCount standard deviations of its noise, or the noise decides both estimates.
+	minLabelDeviationCount = 4
 )
 
 // computeAUROC counts a pair in one bin as half. It keeps negative bins, because clamping them would
 // add mass to every empty bin and pull the result toward 0.5. It returns nil if the bins are too coarse for the predictions.
-func computeAUROC(negativeBins, positiveBins []float64) *float64 {
+func computeAUROC(negativeBins, positiveBins []float64, minLabelCount float64) *float64 {
 	var negativeCount, positiveCount, orderedPairCount float64
 	for bin, positives := range positiveBins {
 		orderedPairCount += float64(positives * (negativeCount + negativeBins[bin]/2))
 		negativeCount += negativeBins[bin]
 		positiveCount += positives
 	}
-	if negativeCount < 1 || positiveCount < 1 {
+	if negativeCount < minLabelCount || positiveCount < minLabelCount {
 		return nil
 	}
 	auroc := clampToUnit(orderedPairCount / (negativeCount * positiveCount))

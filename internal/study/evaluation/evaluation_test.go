@@ -188,3 +188,26 @@ func TestNoiseIsTheDeviationOfTheNoisierMetric(t *testing.T) {
 		}
 	}
 }
+
+func TestAUROCIsOmittedIfALabelsCountIsMostlyNoise(t *testing.T) {
+	spec := newSpec(&pomonav1.EvaluationSpec{}, testParameterCount)
+	spec.ClipNorm, spec.NoiseMultiplier, spec.ClientCount = 2, 8, 4
+	generator := rand.New(rand.NewPCG(1, 2))
+	for positiveCount, expectedCount := range map[float64]int{24: 0, 1000: 200} {
+		releasedCount := 0
+		for range 200 {
+			sum := quantization.Sum{Gradient: make([]float64, testParameterCount)}
+			for coordinate := range sum.Gradient {
+				sum.Gradient[coordinate] = 19 * generator.NormFloat64()
+			}
+			sum.Gradient[firstBinCoordinate] += 4000
+			sum.Gradient[firstBinCoordinate+DefaultScoreBinCount+1] += positiveCount
+			if DecodeMetrics(spec, sum).Auroc != nil {
+				releasedCount++
+			}
+		}
+		if releasedCount != expectedCount {
+			t.Errorf("%v positives: %d rounds have an auroc, expected %d", positiveCount, releasedCount, expectedCount)
+		}
+	}
+}
